@@ -11,9 +11,14 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +35,15 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_HANDSHAKE_BYTES = 512 + TokenSigner.MAX_TOKEN_LENGTH;
+    private static final int RESPONSE_TYPE = FrameType.RESPONSE.ordinal();
+    private static final int MAX_UNREPORTED_BYTES = 4 << 10;
     private static final int MAX_IDLE_SWEEPS = 5;
     private static final int FRAGMENT_WINDOW_BYTES = 1 << 20;
 
     final TransportLoop loop;
     private final SendQueue queue = new SendQueue();
     private final LargeFrameQueue largeFrames = new LargeFrameQueue();
+    private final List<Runnable> largeReleaseTasks = new ArrayList<>();
     private final FrameDecoder decoder = new FrameDecoder(this);
     private final FrameDecoder fragmentDecoder = new FrameDecoder(new FrameDecoder.Listener() {
         @Override
@@ -142,6 +150,12 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         } else {
             queue.addFrame(typeCode, parts);
         }
+        LongConsumer listener = loop.getTransport().responseListener;
+        if (listener != null && typeCode == RESPONSE_TYPE && length > MAX_UNREPORTED_BYTES) {
+            listener.accept(length);
+            Consumer<Runnable> tasks = large ? largeReleaseTasks::add : queue::addReleaseTask;
+            tasks.accept(() -> listener.accept(-length));
+        }
         requestFlush();
     }
 
@@ -177,6 +191,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
             queue.addFrame(FRAGMENT_TYPE, fragment);
             byteCount += fragment.length();
         }
+        if (largeFrames.isEmpty()) {
+            releaseLargeResponses();
+        }
         writingFragments = true;
         return true;
     }
@@ -202,6 +219,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         // The caller may be inside a flush or inside Peer.send, which must not call back.
         loop.execute(() -> {
             queue.discardFrames();
+            releaseLargeResponses();
             loop.removeConnection(this);
             if (channel != null) {
                 channel.close();
@@ -231,6 +249,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         } else if (typeCode != SilenceDetector.PONG_TYPE) {
             deliverFrame(typeCode, content);
         }
+    }
+
+    private void releaseLargeResponses() {
+        largeReleaseTasks.forEach(Runnable::run);
+        largeReleaseTasks.clear();
     }
 
     private void sendEmptyFrame(int typeCode) {

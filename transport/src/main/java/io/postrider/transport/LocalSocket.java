@@ -12,6 +12,7 @@ import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.socket.nio.NioDomainSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import java.net.UnixDomainSocketAddress;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ public final class LocalSocket {
 
     /** A larger buffer would make the pool allocate and clear new memory, and would leave the processor's cache. */
     private static final int CHUNK_BYTES = 256 << 10;
+    /** A node admits a result only if three copies of it fit in the heap. */
+    private static final long MAX_FRAME_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
     private final Channel channel = Epoll.isAvailable() ? new EpollDomainSocketChannel() : new NioDomainSocketChannel();
 
@@ -45,7 +48,8 @@ public final class LocalSocket {
                 .setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(8));
         loop.registerChannel(channel, () -> {
-            channel.pipeline().addLast(new FrameReader(frame -> loop.execute(() -> listener.onFrame(frame))));
+            channel.pipeline()
+                    .addLast(new FrameReader(MAX_FRAME_BYTES, frame -> loop.execute(() -> listener.onFrame(frame))));
             channel.closeFuture().addListener(_ -> loop.execute(listener::onClose));
             channel.connect(
                             Epoll.isAvailable()
@@ -83,13 +87,15 @@ public final class LocalSocket {
         channel.close();
     }
 
-    private static final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
+    static final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
+        private final long maxFrameBytes;
         private final Consumer<byte[]> receiver;
         private final byte[] header = new byte[Integer.BYTES];
         private byte[] target = header;
         private int position;
 
-        FrameReader(Consumer<byte[]> receiver) {
+        FrameReader(long maxFrameBytes, Consumer<byte[]> receiver) {
+            this.maxFrameBytes = maxFrameBytes;
             this.receiver = receiver;
         }
 
@@ -102,9 +108,16 @@ public final class LocalSocket {
                     if (target != header) {
                         receiver.accept(target);
                     }
-                    target = target == header ? new byte[LittleEndian.getInt(header, 0)] : header;
+                    target = target == header ? allocateFrame(LittleEndian.getInt(header, 0)) : header;
                 }
             }
+        }
+
+        private byte[] allocateFrame(int length) {
+            if (length < 0 || length > maxFrameBytes) {
+                throw new MalformedDataException("frame has " + length + " bytes; the limit is " + maxFrameBytes);
+            }
+            return new byte[length];
         }
 
         @Override

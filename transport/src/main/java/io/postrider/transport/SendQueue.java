@@ -14,6 +14,7 @@ final class SendQueue {
 
     private final List<ByteBuf> buffers = new ArrayList<>();
     private final byte[] header = new byte[FrameDecoder.HEADER_BYTES];
+    private final List<Runnable> releaseTasks = new ArrayList<>();
     private long bufferedBytes;
     private long writingBytes;
 
@@ -49,6 +50,11 @@ final class SendQueue {
         }
     }
 
+    /** Runs {@code task} when the frames that await the next flush have been written or discarded. */
+    void addReleaseTask(Runnable task) {
+        releaseTasks.add(task);
+    }
+
     /** Passes all frames to {@code channel} as one gathering write and returns their size. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
     long flushTo(Channel channel) {
@@ -61,12 +67,19 @@ final class SendQueue {
                 channel.write(buffer);
             }
             buffers.clear();
-            channel.writeAndFlush(last).addListener(_ -> writingBytes -= byteCount);
+            List<Runnable> tasks = List.copyOf(releaseTasks);
+            releaseTasks.clear();
+            channel.writeAndFlush(last).addListener(_ -> {
+                writingBytes -= byteCount;
+                tasks.forEach(Runnable::run);
+            });
         }
         return byteCount;
     }
 
     void discardFrames() {
+        releaseTasks.forEach(Runnable::run);
+        releaseTasks.clear();
         buffers.forEach(ByteBuf::release);
         buffers.clear();
         bufferedBytes = 0;

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ public final class Transport implements AutoCloseable {
     private final List<TransportLoop> loops = new ArrayList<>();
     private final Statistics statistics =
             new Statistics(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+    volatile @Nullable LongConsumer responseListener;
     private @Nullable EventLoopGroup acceptor;
 
     /** Counters over all loops. */
@@ -112,6 +114,11 @@ public final class Transport implements AutoCloseable {
             throw new IllegalStateException("cannot listen on " + address + ": " + result.cause(), result.cause());
         }
         return ((InetSocketAddress) result.channel().localAddress()).getPort();
+    }
+
+    /** {@code listener} gets the size of each large response that enters a send queue, and the negated size when it leaves. */
+    public void setResponseListener(LongConsumer listener) {
+        responseListener = listener;
     }
 
     public TransportLoop getLoop(int index) {

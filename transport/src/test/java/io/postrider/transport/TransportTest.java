@@ -87,6 +87,18 @@ class TransportTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, LargeFrameQueue.MIN_FRAME_BYTES})
+    void reportsALargeResponseUntilItIsWritten(int byteCount) throws Exception {
+        BlockingQueue<Long> changes = new LinkedBlockingQueue<>();
+        server.transport.setResponseListener(changes::add);
+
+        addEndpoint(new TestEndpoint(CLUSTER))
+                .sendFrame(server.info, 0, FrameType.REQUEST, Slice.of(new byte[byteCount]));
+
+        assertThat(List.of(takeNext(changes), takeNext(changes))).containsExactly((long) byteCount, (long) -byteCount);
+    }
+
     /** An initializer that runs later can find the channel closed and its pipeline empty. */
     @Test
     void initializesAChannelBeforeItsFirstEvent() throws Exception {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** For one term of a directory leader, asks data shards whether their leaders have heap for new mailboxes. */
 final class ShortageProbe {
-    /** A silent shard counts as having space, because a creation for an unavailable shard waits for its return. */
+    /** A silent shard has space unless its last answer was a refusal, because a creation for an unavailable shard waits for its return. */
     private static final int TIMEOUT_MS = 2000;
     /** Spares most requests of a bulk creation the round trip. */
     private static final long SPACE_VALIDITY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -27,6 +27,7 @@ final class ShortageProbe {
     private final CallLimiter limiter;
     private final Map<Integer, Probe> probes = new TreeMap<>();
     private final Map<Integer, Long> spaceFoundAtNs = new HashMap<>();
+    private final Map<Integer, Failure> lastShortages = new HashMap<>();
 
     private static final class Probe {
         final List<Consumer<@Nullable Failure>> callbacks = new ArrayList<>();
@@ -80,18 +81,18 @@ final class ShortageProbe {
         Probe probe = probes.computeIfAbsent(shardId, _ -> new Probe());
         probe.callbacks.add(callback);
         if (probe.callbacks.size() == 1) {
-            probe.timer = context.loop().schedule(TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> finishProbe(shardId, null));
             limiter.queueCall(shardId);
         }
     }
 
     private void sendProbe(int shardId) {
-        Objects.requireNonNull(probes.get(shardId)).call = context.cluster()
-                .callShard(shardId, new DataRequest.CheckHeapSpace(), response -> {
-                    boolean isShortage =
-                            response instanceof Failure failure && failure.code() == ErrorCode.LIMIT_EXCEEDED;
-                    finishProbe(shardId, isShortage ? (Failure) response : null);
-                });
+        Probe probe = Objects.requireNonNull(probes.get(shardId));
+        probe.timer = context.loop()
+                .schedule(TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> finishProbe(shardId, lastShortages.get(shardId)));
+        probe.call = context.cluster().callShard(shardId, new DataRequest.CheckHeapSpace(), response -> {
+            boolean isShortage = response instanceof Failure failure && failure.code() == ErrorCode.LIMIT_EXCEEDED;
+            finishProbe(shardId, isShortage ? (Failure) response : null);
+        });
     }
 
     private void finishProbe(int shardId, @Nullable Failure shortage) {
@@ -100,6 +101,9 @@ final class ShortageProbe {
         limiter.releaseSlot(shardId);
         if (shortage == null) {
             spaceFoundAtNs.put(shardId, context.loop().getNanoTime());
+            lastShortages.remove(shardId);
+        } else {
+            lastShortages.put(shardId, shortage);
         }
         probe.callbacks.forEach(callback -> callback.accept(shortage));
     }

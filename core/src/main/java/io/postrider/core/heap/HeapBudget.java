@@ -14,6 +14,12 @@ public final class HeapBudget {
     /** A reference in an inbox, whose array is at least half full. */
     public static final int EVENT_BYTES = 16;
 
+    /** A result of at most this size never waits for other responses, and does not count as one. */
+    public static final int MAX_SMALL_RESPONSE_BYTES = 16 << 10;
+
+    /** Larger responses have their own quota, so that the slow download of a briefcase delays no subscriber. */
+    private static final int MAX_ORDINARY_RESPONSE_BYTES = 16 << 20;
+
     private static final long MIN_BACKLOG_COUNT = 16;
     private static final long MIN_COMMIT_WINDOW_BYTES = 64 << 10;
     private static final long UNLIMITED_HEAP_BYTES = 1L << 50;
@@ -33,6 +39,9 @@ public final class HeapBudget {
     /** The results above {@link #getLargeResultBytes}, from their admission until their commits apply. */
     public final SharedQuota largeResults = new SharedQuota();
 
+    private final AtomicLong ordinaryResponseBytes = new AtomicLong();
+    private final AtomicLong bulkResponseBytes = new AtomicLong();
+    private final AtomicLong movingBytes = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
     private final long maxHeapBytes;
     private final LongSupplier liveBytesEstimator;
@@ -135,6 +144,40 @@ public final class HeapBudget {
         }
         largeResults.addUsedBytes(byteCount);
         return true;
+    }
+
+    /** Counts a response from its creation until the socket has taken it. A negative {@code byteCount} releases it. */
+    public void addResponseBytes(long byteCount) {
+        if (Math.abs(byteCount) > MAX_SMALL_RESPONSE_BYTES) {
+            getResponseCounter(Math.abs(byteCount)).addAndGet(byteCount);
+        }
+    }
+
+    public boolean hasResponseSpace(long byteCount) {
+        return byteCount <= MAX_SMALL_RESPONSE_BYTES
+                || getResponseCounter(byteCount).get() < maxHeapBytes / 16;
+    }
+
+    /** Pages shrink before any response must wait, so that slow readers with backlogs do not use up the quota. */
+    public int limitPageBytes(int byteCount) {
+        return ordinaryResponseBytes.get() < maxHeapBytes / 32
+                ? byteCount
+                : Math.min(byteCount, MAX_SMALL_RESPONSE_BYTES / 2);
+    }
+
+    private AtomicLong getResponseCounter(long byteCount) {
+        return byteCount <= MAX_ORDINARY_RESPONSE_BYTES ? ordinaryResponseBytes : bulkResponseBytes;
+    }
+
+    /** Returns false if the move must wait, because a node may hold both the source's and the destination's copy. */
+    public boolean tryReserveMove(long byteCount) {
+        long maxBytes = maxHeapBytes / 32;
+        return movingBytes.getAndUpdate(usedBytes -> usedBytes <= maxBytes ? usedBytes + byteCount : usedBytes)
+                <= maxBytes;
+    }
+
+    public void releaseMove(long byteCount) {
+        movingBytes.addAndGet(-byteCount);
     }
 
     /** Returns the limit of the code and params of one mailbox. */

@@ -56,6 +56,15 @@ public final class MailboxWriter {
         return mailbox.getUndeliveredBytes() + mailbox.requests.measureBriefcases();
     }
 
+    /** Returns the approximate heap use of another copy of the mailbox, which shares only its code. */
+    public static long estimateCopyBytes(Mailbox mailbox) {
+        return estimateBulkBytes(mailbox)
+                - mailbox.inbox.getByteCount()
+                + estimateRemainderBytes(mailbox)
+                + (mailbox.controller == null ? 0 : mailbox.controller.length())
+                + sumDefinitions(mailbox, definition -> definition.params() == null ? 0 : definition.params().length);
+    }
+
     /** Returns the size of the mailbox's definitions and controller that this writer has not written yet. */
     public long estimateNewCodeBytes(Mailbox mailbox) {
         String controller = mailbox.controller;

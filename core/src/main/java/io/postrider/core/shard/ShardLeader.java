@@ -147,7 +147,7 @@ final class ShardLeader implements ShardListener {
             case DataRequest.QueryClient query -> timers.clients.onQuery(query, responder);
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.CheckHeapSpace _ ->
-                responder.accept(Objects.requireNonNullElse(leadership.growth.budget.checkSpace(), Response.DONE));
+                responder.accept(Objects.requireNonNullElse(leadership.growth.checkSpace(), Response.DONE));
             case DataRequest.Install install -> leadership.propose(new Command.InstallMailboxes(install), 0, responder);
             case DataRequest.Reserve reserve -> arrivals.onReserve(reserve, responder);
             case DataRequest.CopyChunk chunk -> {

@@ -198,7 +198,9 @@ final class GroupLifecycle {
         if (operation.force()) {
             OperationResult result = removeGroup(group);
             // The result of an effect is kept for days, and nothing reads its briefcase.
-            return operation.awaitResult() || state.getFormatVersion() < 3 ? result : OperationResult.COMPLETED;
+            return operation.awaitResult() || state.getFormatVersion() < 3
+                    ? result
+                    : new OperationResult.Detached(null, 0);
         }
         if (!operation.awaitResult()) {
             return OperationResult.COMPLETED;

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A value that would be too deep or repeat too much is {@code {"$graph": [...]}}, in which {@code $ref} is an index.
  */
 public final class JsonValues {
+    private static final int HEAP_BYTES_PER_BYTE = 6;
+    private static final int HEAP_BYTES_PER_VALUE = 64;
+    private static final int HEAP_BYTES_PER_OBJECT = 384;
     static final Map<String, TypedArray.Type> ARRAY_TYPES_BY_KEY = Arrays.stream(TypedArray.Type.values())
             .collect(Collectors.toUnmodifiableMap(type -> "$" + type.className, type -> type));
 
@@ -71,6 +74,32 @@ public final class JsonValues {
         } catch (MalformedDataException _) {
             return new ValueToJson().decodeGraph(value);
         }
+    }
+
+    /** Returns about the heap that {@link #toJson} and the text of its result need, without the repetitions of references. */
+    public static long estimateHeapBytes(Slice value) {
+        long byteCount = 0;
+        long copiedBytes = 0;
+        int previousTag = ValueTag.NULL;
+        for (ValueReader reader = new ValueReader().reset(value); reader.hasRemaining(); ) {
+            int tag = reader.peekTag();
+            int position = reader.getPosition();
+            if (tag == ValueTag.TYPED_ARRAY || tag == ValueTag.VIEW) {
+                TypedArray.Type type = reader.beginTypedArray();
+                long lengthOrOffset = reader.readVarInt();
+                long elementCount = tag == ValueTag.VIEW ? reader.readVarInt() : lengthOrOffset / type.elementBytes;
+                boolean hasElementNodes = type != TypedArray.Type.UINT8 && previousTag != ValueTag.VIEW;
+                byteCount += hasElementNodes ? HEAP_BYTES_PER_VALUE * elementCount : 0;
+                copiedBytes += tag == ValueTag.VIEW ? type.elementBytes * elementCount : 0;
+                TreeDecoder.checkExpansion(copiedBytes, value.length());
+                reader.rewind(position);
+            }
+            byteCount += reader.peekType().hasIdentity() ? HEAP_BYTES_PER_OBJECT : HEAP_BYTES_PER_VALUE;
+            long childCount = reader.skipHeader();
+            byteCount += tag == ValueTag.ARRAY ? 0 : HEAP_BYTES_PER_VALUE * childCount;
+            previousTag = tag;
+        }
+        return byteCount + HEAP_BYTES_PER_BYTE * (value.length() + copiedBytes);
     }
 
     /** JSON Schema's {@code $ref} has a string, and stays an ordinary key. */

@@ -43,6 +43,7 @@ final class ShardReplica implements ConsensusListener {
     private final HostListener listener;
     private final Consumer<ShardReplica> onUnusable;
     private final ReplicaHandle handle;
+    private final StateMachine stateMachine;
     private final Applier applier;
     private final Compactor compactor;
     private final SnapshotServer snapshotServer;
@@ -66,7 +67,7 @@ final class ShardReplica implements ConsensusListener {
         this.listener = listener;
         log = context.log();
         handle = new ReplicaHandle(context);
-        StateMachine stateMachine = listener.onReplicaCreated(handle);
+        stateMachine = listener.onReplicaCreated(handle);
         compactor = new Compactor(context, stateMachine);
         applier = new Applier(context, stateMachine, this::onApplied, () -> {
             LOGGER.warn("shard {}: stored data is damaged and will be copied from a peer", log.getShardId());
@@ -360,7 +361,8 @@ final class ShardReplica implements ConsensusListener {
                 context.store().isDiskFull(),
                 context.environment().cpuPercent().getAsInt(),
                 node.machine(),
-                context.getFailureDomain() == FailureDomain.SITE ? node.site() : "");
+                context.getFailureDomain() == FailureDomain.SITE ? node.site() : "",
+                stateMachine.describeHeapShortage());
     }
 
     @Override

@@ -61,6 +61,11 @@ public final class HeapGuard {
         }
     }
 
+    /** Returns whether the heap can hold {@code byteCount} more bytes for a short time. */
+    public static boolean hasSpace(long byteCount) {
+        return byteCount <= COLLECTION_THRESHOLD_BYTES && hasSpace(1, byteCount);
+    }
+
     private static synchronized boolean hasSpace(int copyCount, long byteCount) {
         long maxUsedBytes = COLLECTION_THRESHOLD_BYTES - copyCount * byteCount;
         if (HeapMeter.getUsedBytes() <= maxUsedBytes) {

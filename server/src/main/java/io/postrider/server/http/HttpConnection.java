@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Routes routes;
     private final RequestMemory memory;
+    private final ReplyLease lease;
     /** Holds pipelined input. Reading stops while a request runs, so one read bounds it. */
     private final ArrayDeque<HttpObject> input = new ArrayDeque<>();
 
@@ -40,6 +41,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         super(false);
         this.routes = routes;
         this.memory = memory;
+        lease = memory.createLease();
     }
 
     @Override
@@ -101,7 +103,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
             keepAlive = HttpUtil.isKeepAlive(request) && !expectsContinue;
             invocation = routes.authorizeRequest(
-                    request, () -> !isInputClosed && context.channel().isActive());
+                    request, () -> !isInputClosed && context.channel().isActive(), lease);
             memory.checkRequestSize(HttpUtil.getContentLength(request, 0L));
             keepAlive = HttpUtil.isKeepAlive(request);
             if (expectsContinue) {
@@ -133,7 +135,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private Reply computeReply(Routes.Invocation request, Slice content) {
         try {
             Object result = memory.parseBody(content, request.starter()).get();
-            return result instanceof Reply reply ? reply : Reply.ofJson(200, result);
+            return lease.adoptReply(result instanceof Reply reply ? reply : Reply.ofJson(200, result));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
             return HttpError.convertFailure(failure).createReply();
         } finally {
@@ -168,6 +170,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         context.writeAndFlush(response)
                 .addListener(result -> context.executor().execute(() -> {
+                    lease.releaseBytes();
                     if (keepAlive && result.isSuccess()) {
                         responding = false;
                         processInput(context);

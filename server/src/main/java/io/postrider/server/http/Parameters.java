@@ -11,7 +11,12 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** The arguments of a request or of one item of a bulk request. Each is a member of the body or a query parameter. */
-record Parameters(Map<String, List<String>> query, JsonNode body, Principal principal, BooleanSupplier isConnected) {
+record Parameters(
+        Map<String, List<String>> query,
+        JsonNode body,
+        Principal principal,
+        BooleanSupplier isConnected,
+        ReplyLease lease) {
     /** The largest integer that every JSON parser reads exactly. */
     static final long MAX_INTEGER = (1L << 53) - 1;
 
@@ -61,7 +66,7 @@ record Parameters(Map<String, List<String>> query, JsonNode body, Principal prin
             throw createInvalidArgument(name + " must be an array");
         }
         List<Parameters> items = new ArrayList<>();
-        body.path(name).forEach(item -> items.add(new Parameters(Map.of(), item, principal, isConnected)));
+        body.path(name).forEach(item -> items.add(new Parameters(Map.of(), item, principal, isConnected, lease)));
         return items;
     }
 

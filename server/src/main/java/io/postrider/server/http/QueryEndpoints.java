@@ -1,22 +1,28 @@
 package io.postrider.server.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.value.JsonValues;
+import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reads mailbox names, descriptions and briefcases. */
 record QueryEndpoints(Gateway gateway) {
+    /** The frame, its decoded pages and the growing buffer in which they are joined. */
+    private static final int BRIEFCASE_COPY_COUNT = 6;
+
     Supplier<?> listNames(Parameters parameters) {
         String glob = parameters.contains("glob") ? gateway.getName(parameters, "glob") : "*";
         int limit = (int) parameters.getInteger("limit", 1, 100_000, 100);
@@ -27,23 +33,45 @@ record QueryEndpoints(Gateway gateway) {
     Supplier<?> describeMailbox(Parameters parameters) {
         String mailbox = gateway.getName(parameters, "mailbox");
         CompletableFuture<Optional<MailboxInfo>> info = getClient(parameters).describeMailbox(mailbox);
+        RequestMemory memory = parameters.lease().memory;
         return () -> info.join()
-                .map(found -> JsonValues.toJson(Trees.encodeTree(Views.describeMailbox(found))))
+                .map(found -> convertToReply(
+                        memory, "the description", Trees.encodeTree(Views.describeMailbox(found)), tree -> tree))
                 .orElseThrow(() -> new PostriderException(
                         ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox + "' does not exist"));
     }
 
     Supplier<?> getBriefcase(Parameters parameters) {
-        CompletableFuture<EncodedValue> briefcase = getClient(parameters)
-                .getBriefcase(gateway.getName(parameters, "mailbox"), gateway.getName(parameters, "group"));
+        String mailbox = gateway.getName(parameters, "mailbox");
+        String group = gateway.getName(parameters, "group");
+        ClusterClient client = getClient(parameters);
+        CompletableFuture<Optional<MailboxInfo>> info = client.describeMailbox(mailbox);
+        ReplyLease lease = parameters.lease();
         return () -> {
+            long byteCount = BRIEFCASE_COPY_COUNT
+                    * info.join().stream()
+                            .flatMap(found -> found.description().groups().stream())
+                            .filter(found -> found.name().equals(group))
+                            .mapToLong(MailboxDescription.Group::briefcaseBytes)
+                            .sum();
+            if (!lease.tryReserve(byteCount)) {
+                throw ReplyLease.createRefusal();
+            }
+            lease.memory.requireHeap("the briefcase", byteCount);
+            CompletableFuture<EncodedValue> briefcase = client.getBriefcase(mailbox, group);
             try {
-                return Map.of("briefcase", JsonValues.toJson(briefcase.join().bytes()));
+                return convertToReply(
+                        lease.memory, "the briefcase", briefcase.join().bytes(), tree -> Map.of("briefcase", tree));
             } catch (MalformedDataException exception) {
                 throw new PostriderException(
                         ErrorCode.LIMIT_EXCEEDED, "the briefcase has no JSON form: " + exception.getMessage());
             }
         };
+    }
+
+    private static Reply convertToReply(
+            RequestMemory memory, String subject, Slice value, Function<JsonNode, Object> wrapper) {
+        return new Reply(200, "application/json", memory.convertToJson(subject, value, wrapper));
     }
 
     private ClusterClient getClient(Parameters parameters) {

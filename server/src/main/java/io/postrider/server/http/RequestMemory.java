@@ -6,25 +6,33 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.JsonValues;
+import io.postrider.script.worker.HeapGuard;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/** Bounds the heap that HTTP requests take from the node: an eighth for bodies and a quarter for parse trees. */
+/** Bounds the heap that HTTP requests take from the node: an eighth each for bodies and replies, and a quarter for JSON trees. */
 final class RequestMemory {
     private static final int TREE_BYTES_PER_BYTE = 4;
     private static final int TREE_BYTES_PER_VALUE = 120;
+    private static final int MAX_UNCHECKED_BYTES = 1 << 20;
 
     private final int maxRequestBytes;
     private final int treeBudgetBytes;
     private final Semaphore bodyBudget;
     private final Semaphore treeBudget;
+    private final AtomicLong replyBytes = new AtomicLong();
+    private final long replyBudgetBytes;
     private final ObjectMapper parser;
 
     RequestMemory(Limits limits, long heapBytes) {
@@ -32,6 +40,7 @@ final class RequestMemory {
         // Escapes and base64 make JSON longer than the encoded message.
         maxRequestBytes = (int) Math.min(bodyBudgetBytes, 3L * limits.maxMessageBytes() + (8 << 20));
         treeBudgetBytes = (int) Math.min(heapBytes / 4, 1 << 30);
+        replyBudgetBytes = heapBytes / 8;
         bodyBudget = new Semaphore(bodyBudgetBytes);
         treeBudget = new Semaphore(treeBudgetBytes, true);
         StreamReadConstraints constraints =
@@ -84,6 +93,51 @@ final class RequestMemory {
             throw Parameters.createInvalidArgument(JsonValues.describeSyntaxError(exception.getMessage()));
         } finally {
             treeBudget.release((int) treeBytes);
+        }
+    }
+
+    ReplyLease createLease() {
+        return new ReplyLease(this, replyBytes, replyBudgetBytes);
+    }
+
+    /** Waits for memory, and returns the JSON text of {@code value} after {@code wrapper} has been applied to its tree. */
+    byte[] convertToJson(String subject, Slice value, Function<JsonNode, Object> wrapper) {
+        long heapBytes = JsonValues.estimateHeapBytes(value);
+        int permitCount = heapBytes <= MAX_UNCHECKED_BYTES ? 0 : (int) Math.min(heapBytes, treeBudgetBytes);
+        if (permitCount > 0) {
+            treeBudget.acquireUninterruptibly(permitCount);
+        }
+        try {
+            requireHeap(subject, heapBytes);
+            ByteArrayOutputStream text = new ByteArrayOutputStream() {
+                @Override
+                public synchronized void write(byte[] source, int offset, int length) {
+                    // References can expand beyond the estimate.
+                    if (length > buf.length - count && 3L * count > heapBytes) {
+                        requireHeap(subject, 4L * count);
+                    }
+                    super.write(source, offset, length);
+                }
+            };
+            Reply.MAPPER
+                    .writer()
+                    .without(SerializationFeature.WRAP_EXCEPTIONS)
+                    .writeValue(text, wrapper.apply(JsonValues.toJson(value)));
+            return text.toByteArray();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        } finally {
+            treeBudget.release(permitCount);
+        }
+    }
+
+    /** The refusal is retryable if {@code byteCount} is within the budget for trees. */
+    void requireHeap(String subject, long byteCount) {
+        if (byteCount > MAX_UNCHECKED_BYTES && !HeapGuard.hasSpace(byteCount)) {
+            throw new PostriderException(
+                    byteCount <= treeBudgetBytes ? ErrorCode.UNAVAILABLE : ErrorCode.LIMIT_EXCEEDED,
+                    "the JSON form of " + subject + " needs about " + byteCount
+                            + " bytes of heap, which this node does not have; a script or the Java client can read it");
         }
     }
 

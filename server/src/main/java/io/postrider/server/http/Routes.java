@@ -97,7 +97,7 @@ final class Routes {
         addResource("/openapi.yaml", "/web/openapi.yaml", "application/yaml");
     }
 
-    Invocation authorizeRequest(HttpRequest request, BooleanSupplier isConnected) {
+    Invocation authorizeRequest(HttpRequest request, BooleanSupplier isConnected, ReplyLease lease) {
         QueryStringDecoder uri =
                 QueryStringDecoder.builder().semicolonIsNormalChar(true).build(request.uri());
         Map<String, Route> routesByMethod = routesByPath.get(uri.rawPath());
@@ -120,7 +120,8 @@ final class Routes {
             // The token may be revoked while the body arrives, or while a poll waits.
             return new Invocation(route.access() != Access.PUBLIC, body -> {
                 Principal principal = authenticator.requireAccess(route.access(), authorization);
-                Supplier<?> pending = route.endpoint().start(new Parameters(query, body, principal, isConnected));
+                Supplier<?> pending =
+                        route.endpoint().start(new Parameters(query, body, principal, isConnected, lease));
                 return () -> {
                     Object result = pending.get();
                     if (isRead) {
@@ -177,7 +178,11 @@ final class Routes {
             for (JsonNode item : parameters.body()) {
                 try {
                     results.add(single.apply(new Parameters(
-                            parameters.query(), item, parameters.principal(), parameters.isConnected())));
+                            parameters.query(),
+                            item,
+                            parameters.principal(),
+                            parameters.isConnected(),
+                            parameters.lease())));
                 } catch (PostriderException exception) {
                     results.add(CompletableFuture.failedFuture(exception));
                 }

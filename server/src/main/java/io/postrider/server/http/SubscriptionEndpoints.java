@@ -2,33 +2,28 @@ package io.postrider.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonRawValue;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.MalformedDataException;
-import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
-import io.postrider.protocol.value.JsonValues;
 import io.postrider.transport.TokenSigner;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads mailboxes through durable cursors. The caller keeps the read position, so any node can serve each request. */
 final class SubscriptionEndpoints {
@@ -36,8 +31,6 @@ final class SubscriptionEndpoints {
 
     /** References let a body of 100 bytes expand to 16 MiB, so the stored size does not bound a response. */
     private static final int PAGE_JSON_BYTES = 8 * PAGE_BYTES;
-
-    private static final long MIN_WAIT_MS = 20;
 
     private final Gateway gateway;
     private final LocationHandles locations;
@@ -83,33 +76,21 @@ final class SubscriptionEndpoints {
         CallOptions options = parameters.getCallOptions();
         long fromOffset = parameters.getInteger("fromOffset", 0, Parameters.MAX_INTEGER, 0);
         long waitMs = parameters.getInteger("waitMs", 0, options.timeoutMs() - 1, 0);
-        CompletableFuture<Polled> page = gateway.runCall(
-                "poll", options, call -> startPoll(call, key, parameters.principal(), fromOffset, waitMs));
-        return () -> convertPage(page.join());
+        Principal principal = parameters.principal();
+        ReplyLease lease = parameters.lease();
+        CompletableFuture<Polled> page =
+                gateway.runCall("poll", options, call -> startPoll(call, key, principal, lease, fromOffset, waitMs));
+        return () -> convertPage(page.join(), lease.memory);
     }
 
-    private void startPoll(Call<Polled> call, Key key, Principal principal, long fromOffset, long waitMs) {
+    private void startPoll(
+            Call<Polled> call, Key key, Principal principal, ReplyLease lease, long fromOffset, long waitMs) {
         locations.adoptLocation(key.mailbox(), key.mailboxId(), key.location());
         Consumer<OperationResult.Messages> complete = page ->
                 call.complete(new Polled(page, locations.formatUpdate(key.mailbox(), key.mailboxId(), key.location())));
-        List<Cancellable> steps = new ArrayList<>();
-        Consumer<Operation> execute = operation -> steps.add(gateway.getRouter()
-                .execute(key.mailbox(), key.mailboxId(), RequestId.NONE, operation, (_, result) -> {
-                    switch (result) {
-                        case OperationResult.Messages messages -> complete.accept(messages);
-                        case Failure failure -> call.finish(failure);
-                        default -> complete.accept(new OperationResult.Messages(fromOffset, Slice.EMPTY));
-                    }
-                }));
-        execute.accept(DeviceAccess.bindOwner(new Operation.Poll(key.name(), fromOffset, PAGE_BYTES), principal));
-        // An empty page needs an answer from the mailbox, so that an unreachable mailbox does not look idle.
-        steps.add(gateway.getRouter()
-                .getLoop()
-                .schedule(
-                        Math.max(waitMs, MIN_WAIT_MS),
-                        TimeUnit.MILLISECONDS,
-                        () -> execute.accept(new Operation.Locate())));
-        call.setStep(() -> steps.forEach(Cancellable::cancel));
+        Operation poll = DeviceAccess.bindOwner(new Operation.Poll(key.name(), fromOffset, PAGE_BYTES), principal);
+        new PollCall(gateway.getRouter(), call, key.mailbox(), key.mailboxId(), poll, lease, complete)
+                .startPoll(fromOffset, waitMs);
     }
 
     private CompletableFuture<Object> runOperation(Parameters parameters, Function<String, Operation> factory) {
@@ -141,16 +122,16 @@ final class SubscriptionEndpoints {
                 parameters.getText("location", ""));
     }
 
-    private static Page convertPage(Polled polled) {
+    private static Page convertPage(Polled polled, RequestMemory memory) {
         OperationResult.Messages page = polled.page();
         List<JsonMessage> messages = new ArrayList<>();
         long jsonBytes = 0;
         for (ByteReader reader = new ByteReader(page.records()); reader.hasRemaining(); ) {
             Message message = Message.readRecord(reader.readLong(), reader);
-            if (jsonBytes >= PAGE_JSON_BYTES) {
+            byte[] body = jsonBytes < PAGE_JSON_BYTES ? convertBody(message, memory, messages.isEmpty()) : null;
+            if (body == null) {
                 return new Page(messages, message.offset(), polled.locationUpdate());
             }
-            byte[] body = Reply.encodeJson(convertBody(message));
             jsonBytes += body.length;
             messages.add(new JsonMessage(
                     message.offset(),
@@ -162,12 +143,18 @@ final class SubscriptionEndpoints {
         return new Page(messages, page.nextOffset(), polled.locationUpdate());
     }
 
-    /** One body must not keep a reader from the others. */
-    private static JsonNode convertBody(Message message) {
+    /** One body must not keep a reader from the others. Returns null if the page must end before a body for which the heap has no space. */
+    private static byte @Nullable [] convertBody(Message message, RequestMemory memory, boolean isFirst) {
         try {
-            return JsonValues.toJson(message.body().bytes());
+            return memory.convertToJson(
+                    "the message at offset " + message.offset(), message.body().bytes(), tree -> tree);
         } catch (MalformedDataException exception) {
-            return Reply.MAPPER.createObjectNode().put("$unreadable", exception.getMessage());
+            return Reply.encodeJson(Reply.MAPPER.createObjectNode().put("$unreadable", exception.getMessage()));
+        } catch (PostriderException refusal) {
+            if (isFirst) {
+                throw refusal;
+            }
+            return null;
         }
     }
 }

@@ -9,6 +9,7 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.SupersededException;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
+import io.postrider.script.worker.HeapGuard;
 import io.postrider.server.http.HttpServer;
 import io.postrider.server.http.NodeMonitor;
 import io.postrider.server.node.NodeRuntime;
@@ -79,6 +80,7 @@ final class NodeProcess implements NodeMonitor {
         boolean isRestart = DataDirectory.hasLog(directory.getPath());
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
         transport = Transport.openNode(cluster, self, failureHandler);
+        transport.setResponseListener(HeapGuard.BUDGET::addResponseBytes);
         NodeConfig config = new NodeConfig(
                 self,
                 new ProcessInfo(ProcessHandle.current().pid(), options.dataDirectory(), Addresses.formatHttpUrl(self)),

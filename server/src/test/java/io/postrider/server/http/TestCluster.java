@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
@@ -21,9 +22,9 @@ import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
 /** One real cluster that all tests of this package share. */
 final class TestCluster implements AutoCloseable {
     final Path directory = Files.createTempDirectory("postrider-http");
-    final LocalCluster local = LocalCluster.start(new LocalClusterOptions(directory));
-    final ClusterFile file = ClusterFile.read(local.getOperatorFile());
-    final PostriderClient client = PostriderClient.connect(local.getOperatorFile());
+    final LocalCluster local;
+    final ClusterFile file;
+    final PostriderClient client;
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -42,7 +43,16 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    TestCluster() throws IOException {}
+    TestCluster() throws IOException {
+        this(List.of());
+    }
+
+    TestCluster(List<String> jvmOptions) throws IOException {
+        LocalClusterOptions options = new LocalClusterOptions(directory);
+        local = LocalCluster.start(jvmOptions.isEmpty() ? options : options.setJvmOptions(jvmOptions));
+        file = ClusterFile.read(local.getOperatorFile());
+        client = PostriderClient.connect(local.getOperatorFile());
+    }
 
     String getUrl(int nodeIndex) {
         return "http://" + local.listNodes().get(nodeIndex).getAddress();
@@ -50,15 +60,21 @@ final class TestCluster implements AutoCloseable {
 
     /** {@code requestLine} is the method and the path. An empty token omits the header. */
     Result sendRequest(int nodeIndex, String token, String requestLine, String body) throws Exception {
+        HttpResponse<String> response =
+                sendRequest(nodeIndex, token, requestLine, body, HttpResponse.BodyHandlers.ofString());
+        return new Result(response.statusCode(), response.body());
+    }
+
+    <T> HttpResponse<T> sendRequest(
+            int nodeIndex, String token, String requestLine, String body, HttpResponse.BodyHandler<T> bodyHandler)
+            throws Exception {
         String[] parts = requestLine.split(" ", 2);
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(getUrl(nodeIndex) + parts[1]))
                 .method(parts[0], HttpRequest.BodyPublishers.ofString(body));
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }
-        HttpResponse<String> response =
-                http.send(request.timeout(Duration.ofMinutes(2)).build(), HttpResponse.BodyHandlers.ofString());
-        return new Result(response.statusCode(), response.body());
+        return http.send(request.timeout(Duration.ofMinutes(2)).build(), bodyHandler);
     }
 
     @Override

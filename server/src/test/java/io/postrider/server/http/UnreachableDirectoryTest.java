@@ -8,6 +8,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
@@ -141,6 +142,7 @@ class UnreachableDirectoryTest {
                 new QueryStringDecoder(query).parameters(),
                 Reply.MAPPER.readTree(BODY),
                 Principal.SHARED_DEVICE,
-                () -> true);
+                () -> true,
+                new RequestMemory(Limits.DEFAULT, 1 << 30).createLease());
     }
 }

@@ -131,6 +131,11 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
+    public @Nullable String describeHeapShortage() {
+        return service.describeHeapShortage();
+    }
+
+    @Override
     public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }

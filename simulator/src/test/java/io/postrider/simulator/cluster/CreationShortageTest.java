@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -53,6 +56,24 @@ class CreationShortageTest {
                 .toList()) {
             fixture.cluster.waitUntil("the call ends", creation::isDone);
             assertThat(creation.exceptionNow()).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+        }
+    }
+
+    @Test
+    void ownerThatStopsAnsweringDuringAShortageGetsNoNewMailbox() {
+        ClusterFixture large = ClusterFixture.startMachines(1, 6);
+        large.getMachine(0).getNodes().forEach(node -> node.setLiveHeapBytes(1L << 50));
+        for (int round = 0; round < 2; round++) {
+            for (int index = 0; index < NAME_COUNT; index++) {
+                CompletableFuture<?> creation =
+                        large.getOperator().createMailbox("rig/" + index, Target.ofMachine("machine-0"));
+                large.cluster.waitUntil("the call ends", creation::isDone);
+                assertThat(creation).isCompletedExceptionally();
+            }
+            large.cluster
+                    .getNetwork()
+                    .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                            || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CheckHeapSpace));
         }
     }
 

@@ -10,6 +10,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -25,12 +26,15 @@ import io.postrider.simulator.harness.SimulatedNode;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that grows without end on nodes with a tiny heap. */
 class HeapLimitsTest {
@@ -142,6 +146,101 @@ class HeapLimitsTest {
                 scenario.operator.attachGroup(Selector.of("rig"), groups.getLast()),
                 ErrorCode.LIMIT_EXCEEDED,
                 "bytes of code and params");
+    }
+
+    @Test
+    void largeMailboxesOfABulkMoveAreCopiedOneAtATime() {
+        List.of("large/1", "large/2", "large/3").forEach(this::createLargeMailbox);
+        MailboxHistory neighbor = scenario.createMailbox("neighbor", scenario.getMachine(1));
+        Set<String> reservedNames = new HashSet<>();
+        cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve reserve) {
+                reservedNames.add(reserve.name());
+            }
+            return true;
+        });
+        List<String> namesAtFirstArrival = new ArrayList<>();
+        CompletableFuture<Void> arrival =
+                scenario.runAtStep("ApplyLastChunk", () -> namesAtFirstArrival.addAll(reservedNames));
+
+        var locations = cluster.await(scenario.operator.moveMailbox(
+                Selector.of("large/*"), Target.ofMachine(scenario.getMachine(1).getName())));
+
+        assertThat(arrival).isDone();
+        assertThat(namesAtFirstArrival).hasSize(1);
+        assertThat(locations.values())
+                .hasSize(3)
+                .allMatch(located -> located.location().shardId() == neighbor.shardId);
+    }
+
+    @Test
+    void shortageThatBeginsDuringTheCopyAbortsTheMove() {
+        scenario.createMailbox("large", scenario.getMachine(0));
+        SendStream stream = scenario.openStream("large");
+        stream.sendMessage(100_000);
+        scenario.waitUntilAnswered(stream);
+        MailboxHistory neighbor = scenario.createMailbox("neighbor", scenario.getMachine(1));
+        SimulatedNode destination = cluster.findLeader(neighbor.shardId).getNode();
+        CompletableFuture<Void> reservation =
+                scenario.runAtStep("ReserveMailbox", () -> destination.setLiveHeapBytes(HEAP_BYTES / 10 * 9));
+
+        scenario.assertFailure(
+                scenario.startMove("large", scenario.getMachine(1)), ErrorCode.LIMIT_EXCEEDED, "of live data");
+
+        assertThat(reservation).isDone();
+    }
+
+    @Test
+    void shortageOfAFollowerRefusesNewState() {
+        beginFollowerShortage();
+
+        scenario.assertFailure(
+                scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "version 1")),
+                ErrorCode.LIMIT_EXCEEDED,
+                "follower");
+        scenario.assertFailure(setParams("x".repeat(100_000)), ErrorCode.LIMIT_EXCEEDED, "follower");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K49", withExceptions = AssertionError.class)
+    void outboxExceedsItsLimitByOneRunAtMost() {
+        MailboxHistory backlog = scenario.createMailbox("backlog", scenario.getMachine(0));
+        scenario.sendMessages(scenario.openStream("backlog"), 50);
+        cluster.getHandlers().setBehavior(run -> scenario.history.emitMessage(run, "missing", 1000));
+
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("backlog"), HandlerRuntime.defineGroup("check", "version 1")));
+        scenario.scheduler.runFor(3000);
+
+        assertThat(backlog.state.getUndeliveredBytes()).isLessThan(2 * HEAP_BYTES / 32);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K35", withExceptions = AssertionError.class)
+    void shortageOfAFollowerStopsTheGrowthOfExistingMailboxes() {
+        beginFollowerShortage();
+
+        scenario.openSender(null).getStream("rig").sendMessage(20);
+        scenario.scheduler.runFor(3000);
+
+        assertThat(rig.state.channels.asList()).isEmpty();
+    }
+
+    @Test
+    void largeResultWaitsUntilOtherResponsesAreSent() {
+        createLargeMailbox("large");
+        HeapBudget budget = cluster.findLeader(rig.shardId).getNode().getPages().getHeapBudget();
+        budget.addResponseBytes(HEAP_BYTES);
+
+        CompletableFuture<?> description = scenario.operator.describeMailbox("large");
+        cluster.await(scenario.operator.describeMailbox("rig"));
+        scenario.scheduler.runFor(2000);
+        assertThat(description).isNotDone();
+
+        budget.addResponseBytes(-HEAP_BYTES);
+        cluster.await(description);
+        assertThat(budget.hasResponseSpace(HEAP_BYTES)).isTrue();
     }
 
     @Test
@@ -334,5 +433,27 @@ class HeapLimitsTest {
     private CompletableFuture<?> setParams(String text) {
         return scenario.operator.setParams(
                 Selector.of("rig"), "check", _ -> Values.encode(Map.of("text", text)), false);
+    }
+
+    private void createLargeMailbox(String name) {
+        GroupSpec group = new GroupSpec(
+                "check",
+                HandlerRuntime.defineGroup("check", "version 1").code(),
+                Values.encode(Map.of("table", new byte[300_000])),
+                null,
+                0);
+        scenario.createMailbox(name, scenario.getMachine(0));
+        cluster.await(scenario.operator.attachGroup(Selector.of(name), group));
+        scenario.waitUntilHandled(name);
+    }
+
+    private void beginFollowerShortage() {
+        cluster.groupReplicasByShard().get(rig.shardId).stream()
+                .filter(replica -> replica != cluster.findLeader(rig.shardId))
+                .findFirst()
+                .orElseThrow()
+                .getNode()
+                .setLiveHeapBytes(HEAP_BYTES / 10 * 9);
+        scenario.scheduler.runFor(3000);
     }
 }

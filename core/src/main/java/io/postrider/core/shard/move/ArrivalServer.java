@@ -102,13 +102,13 @@ public final class ArrivalServer {
                 moves.heldAppends.releaseBatches(chunk.mailboxId());
                 responder.accept(response);
             });
-        } else if (chunk.mayUseReserve() || !refuseIfDiskFull(responder)) {
+        } else if (chunk.mayUseReserve() || !(refuseIfDiskFull(responder) || refuseIfHeapFull(responder))) {
             leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), responder);
         }
     }
 
     private void onPrepared(DataRequest.Reserve request, @Nullable Failure codeFailure, Consumer<Response> responder) {
-        Failure failure = codeFailure != null ? codeFailure : leadership.growth.budget.checkSpace();
+        Failure failure = codeFailure != null ? codeFailure : leadership.growth.checkSpace();
         if (HandlerEngine.WORKER_UNAVAILABLE.equals(failure)) {
             responder.accept(new Failure(
                     ErrorCode.MOVE_ABORTED,
@@ -130,6 +130,14 @@ public final class ArrivalServer {
                     audit.request();
                     responder.accept(response);
                 });
+    }
+
+    private boolean refuseIfHeapFull(Consumer<Response> responder) {
+        Failure shortage = leadership.growth.checkSpace();
+        if (shortage != null) {
+            responder.accept(shortage);
+        }
+        return shortage != null;
     }
 
     private boolean refuseIfDiskFull(Consumer<Response> responder) {

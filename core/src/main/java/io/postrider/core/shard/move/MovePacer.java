@@ -1,6 +1,7 @@
 package io.postrider.core.shard.move;
 
 import io.postrider.core.mailbox.MailboxWriter;
+import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import java.util.ArrayDeque;
 
@@ -21,6 +22,13 @@ final class MovePacer {
     /** The rate rises in proportion to a longer queue, so that the time to start all moves grows only logarithmically. */
     private static final int SHORT_QUEUE_LENGTH = 128;
 
+    /** The rate alone bounds the copies of smaller mailboxes. */
+    private static final long MAX_UNRESERVED_BYTES = 64 << 10;
+
+    private static final int SPACE_CHECK_INTERVAL_MS = 50;
+
+    private final ArrayDeque<OutgoingMove> movesAwaitingSpace = new ArrayDeque<>();
+    private final DeferredTask spaceCheck;
     private final Leadership leadership;
     private final ArrayDeque<OutgoingMove> queue = new ArrayDeque<>();
     private boolean isWaiting;
@@ -30,10 +38,43 @@ final class MovePacer {
 
     MovePacer(Leadership leadership) {
         this.leadership = leadership;
+        spaceCheck = new DeferredTask(leadership, SPACE_CHECK_INTERVAL_MS, this::admitWaitingMoves);
         scheduledNs = leadership.context.loop().getNanoTime();
     }
 
     void enqueueMove(OutgoingMove move) {
+        if (tryReserveHeap(move)) {
+            scheduleMove(move);
+        } else {
+            movesAwaitingSpace.add(move);
+            spaceCheck.request();
+        }
+    }
+
+    private void admitWaitingMoves() {
+        while (!movesAwaitingSpace.isEmpty()) {
+            OutgoingMove move = movesAwaitingSpace.getFirst();
+            if (move.isQueued() && !tryReserveHeap(move)) {
+                spaceCheck.request();
+                return;
+            }
+            scheduleMove(movesAwaitingSpace.removeFirst());
+        }
+    }
+
+    private boolean tryReserveHeap(OutgoingMove move) {
+        long byteCount = MailboxWriter.estimateCopyBytes(move.mailbox);
+        if (byteCount <= MAX_UNRESERVED_BYTES || leadership.hasEnded()) {
+            return true;
+        }
+        boolean isReserved = leadership.growth.budget.tryReserveMove(byteCount);
+        if (isReserved) {
+            move.heapReservation = leadership.track(_ -> () -> leadership.growth.budget.releaseMove(byteCount));
+        }
+        return isReserved;
+    }
+
+    private void scheduleMove(OutgoingMove move) {
         queue.add(move);
         if (!isWaiting) {
             startDueMoves();

@@ -50,6 +50,7 @@ public final class OutgoingMove {
     private Phase phase = Phase.QUEUED;
     private long startMs;
     private Cancellable reservation = Cancellable.NONE;
+    Cancellable heapReservation = Cancellable.NONE;
     private Cancellable stallCheck = Cancellable.NONE;
     private @Nullable MailboxTransfer transfer;
     private long reservationId;
@@ -273,7 +274,13 @@ public final class OutgoingMove {
         if (transfer == null) {
             transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, departure.reservationId());
         }
-        transfer.copyRemainder(() -> driver.onArrived(this, departure));
+        // An unavailable destination must not block the moves to other shards.
+        stallCheck = leadership.schedule(STALL_TIMEOUT_MS, heapReservation::cancel);
+        transfer.copyRemainder(() -> {
+            stallCheck.cancel();
+            heapReservation.cancel();
+            driver.onArrived(this, departure);
+        });
     }
 
     void cancel() {
@@ -282,6 +289,7 @@ public final class OutgoingMove {
         streamWait.cancel();
         handlerWait.releaseGroups();
         reservation.cancel();
+        heapReservation.cancel();
         stallCheck.cancel();
         if (transfer != null) {
             transfer.cancel();

@@ -1,11 +1,13 @@
 package io.postrider.core.shard.operation;
 
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.cluster.StageLatency.Stage;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Operation;
@@ -28,6 +30,7 @@ final class HeldRequest {
 
     final List<Item> items = new ArrayList<>();
 
+    private final List<Cancellable> charges = new ArrayList<>(0);
     private final Leadership leadership;
     private final Consumer<HeldRequest> onAnswered;
     private final Consumer<Response> responder;
@@ -48,6 +51,8 @@ final class HeldRequest {
 
         boolean finished;
         boolean isLogged;
+        /** The size of the result for which the node had no space at the last evaluation, or 0. */
+        long requiredBytes;
 
         /** The offset up to which a {@link ForwardingWait} last saw the relay's events handled. */
         long handledOffset = Long.MAX_VALUE;
@@ -78,11 +83,28 @@ final class HeldRequest {
             return responseBytes >= MAX_RESPONSE_BYTES;
         }
 
+        /** Returns false if a result of {@code byteCount} bytes must wait until other responses are sent. */
+        boolean checkSpace(long byteCount) {
+            requiredBytes = leadership.growth.budget.hasResponseSpace(byteCount) ? 0 : byteCount;
+            return requiredBytes == 0;
+        }
+
+        /** Unlike {@link #finish}, leaves the item open if its result is large and has no space. */
+        boolean tryFinish(OperationResult finalResult) {
+            long byteCount = measureResult(finalResult);
+            boolean hasSpace =
+                    checkSpace(byteCount) && (byteCount <= HeapBudget.MAX_SMALL_RESPONSE_BYTES || !isResponseFull());
+            if (hasSpace) {
+                finish(finalResult);
+            }
+            return hasSpace;
+        }
+
         void finish(OperationResult finalResult) {
             result = finalResult;
             finished = true;
             finishedCount++;
-            responseBytes += measureResult(finalResult);
+            chargeResult(measureResult(finalResult));
             if (finalResult instanceof OperationResult.Messages page
                     && page.records().length() > 0) {
                 long acceptedAtMs = LittleEndian.getLong(
@@ -138,6 +160,17 @@ final class HeldRequest {
                 .orElse(Math.max(MAX_HOLD_MS, longHoldMs)));
     }
 
+    /** The transport continues the count when it has the response. */
+    private void chargeResult(long byteCount) {
+        responseBytes += byteCount;
+        if (byteCount > HeapBudget.MAX_SMALL_RESPONSE_BYTES && !answered) {
+            charges.add(leadership.track(_ -> {
+                leadership.growth.budget.addResponseBytes(byteCount);
+                return () -> leadership.growth.budget.addResponseBytes(-byteCount);
+            }));
+        }
+    }
+
     private void limitHold(long maxHoldMs) {
         if (finishedCount == items.size()) {
             sendResponse();
@@ -154,6 +187,9 @@ final class HeldRequest {
         onAnswered.accept(this);
         responder.accept(
                 new DataResponse.Executed(items.stream().map(Item::getResult).toList()));
+        // The list of woken items outlives the response.
+        items.forEach(item -> item.result = OperationResult.COMPLETED);
+        charges.forEach(Cancellable::cancel);
     }
 
     private static long measureResult(OperationResult result) {
@@ -162,6 +198,7 @@ final class HeldRequest {
             case OperationResult.Detached detached ->
                 detached.briefcase() == null ? 0 : Briefcase.measureChange(detached.briefcase());
             case OperationResult.Messages messages -> messages.records().length();
+            case OperationResult.Described(MailboxDescription description) -> measureParams(description.details());
             case OperationResult.DeadLetters letters ->
                 letters.deadLetters().stream()
                         .mapToLong(Diagnostics::measureDeadLetter)
@@ -174,5 +211,13 @@ final class HeldRequest {
                         .sum();
             default -> 0;
         };
+    }
+
+    private static long measureParams(MailboxDescription.@Nullable Details details) {
+        return details == null
+                ? 0
+                : details.groups().stream()
+                        .mapToLong(group -> group.params() == null ? 0 : group.params().length)
+                        .sum();
     }
 }

@@ -162,7 +162,8 @@ final class OperationAdmission {
                     for (int index = 0; index < results.size(); index++) {
                         items.get(index).isLogged = true;
                         if (!(results.get(index) instanceof OperationResult.Pending)) {
-                            items.get(index).finish(results.get(index));
+                            // The request log keeps a large result until the response has space for it.
+                            items.get(index).tryFinish(results.get(index));
                         }
                     }
                     onApplied.run();

@@ -53,13 +53,22 @@ public final class OperationEvaluator {
 
     /** Finishes the item, or leaves it open with the result to report if the answer cannot wait any longer. */
     void evaluate(Item item) {
+        item.requiredBytes = 0;
 
         Mailbox mailbox = state.findMailbox(item.request.mailboxId());
         OperationResult result = item.isResponseFull()
                 ? requestRetry(item, leadership.context.loop().getNanoTime())
                 : mailbox == null ? evaluateAbsent(item) : evaluatePresent(item, mailbox);
-        if (result != null) {
-            item.finish(result);
+        if (result != null && item.tryFinish(result)) {
+            return;
+        }
+        if (item.requiredBytes > 0) {
+            item.result = requestRetry(item, leadership.context.loop().getNanoTime());
+            if (item.operation instanceof Operation.Poll && item.resumeToken == 0) {
+                // A reader with a short wait must learn at once that the mailbox is not empty.
+                item.finish(
+                        new OperationResult.Pending(1, leadership.context.loop().getNanoTime()));
+            }
         } else if (mailbox != null) {
             item.result = requestRetry(item, measureProgress(item, mailbox));
         }
@@ -70,6 +79,10 @@ public final class OperationEvaluator {
     }
 
     private long measureProgress(Item item, Mailbox mailbox) {
+        if (item.operation instanceof Operation.Poll) {
+            // Readers take progress to mean that a page awaits space.
+            return 0;
+        }
         if (item.operation instanceof Operation.Move) {
             OutgoingMove move = moves.findMove(mailbox);
             return mailbox.moveId + (move == null ? 0 : move.getLastProgressMs());
@@ -128,7 +141,7 @@ public final class OperationEvaluator {
             case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
             case Operation.WaitUntilHandled _ -> checkHandled(item, mailbox);
             case Operation.PrepareDeletion prepare -> prepareDeletion(item, mailbox, prepare);
-            case Operation.Poll poll -> pollMessages(mailbox, poll);
+            case Operation.Poll poll -> pollMessages(item, mailbox, poll);
             case Operation.ListDeadLetters list -> listDeadLetters(mailbox.getDeadLetters(), list.afterId());
             case Operation.ListSuspensions list ->
                 listDeadLetters(
@@ -235,7 +248,7 @@ public final class OperationEvaluator {
                         channel.isExpired() ? 0 : channel.id, current.generation(), channel.getLastSequence());
     }
 
-    private @Nullable OperationResult pollMessages(Mailbox mailbox, Operation.Poll poll) {
+    private @Nullable OperationResult pollMessages(Item item, Mailbox mailbox, Operation.Poll poll) {
         Subscription subscription = mailbox.findSubscription(poll.name());
         if (subscription == null) {
             return Failures.describeMissingSubscription(mailbox, poll.name());
@@ -245,11 +258,15 @@ public final class OperationEvaluator {
             return refusal;
         }
         Inbox inbox = mailbox.inbox;
-        int maxBytes = Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES);
+        int maxBytes = leadership.growth.budget.limitPageBytes(Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES));
         ByteWriter records = new ByteWriter();
         long offset = inbox.findMessage(
                 Math.max(mailbox.readerOffsets.toInboxOffset(poll.fromOffset()), subscription.cursor()));
         for (; offset < inbox.getNextOffset() && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
+            if (!item.checkSpace(
+                    (long) records.getSize() + Long.BYTES + state.store.getLength(inbox.getReference(offset)))) {
+                break;
+            }
             records.writeLong(mailbox.readerOffsets.toReaderOffset(offset));
             state.store.copyRecord(inbox.getReference(offset), records);
         }

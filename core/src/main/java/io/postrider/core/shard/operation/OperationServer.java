@@ -11,6 +11,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,11 +21,15 @@ import java.util.function.Consumer;
  * A result is derived only from state that a log entry or a quorum has shown to be current.
  */
 public final class OperationServer {
+    private static final int SPACE_CHECK_INTERVAL_MS = 10;
+
     private final Leadership leadership;
     private final OperationEvaluator evaluator;
     private final Long2ObjectOpenHashMap<List<Item>> waitingItems = new Long2ObjectOpenHashMap<>();
     private final List<Item> wokenItems = new ArrayList<>();
+    private final ArrayDeque<Item> itemsAwaitingSpace = new ArrayDeque<>();
     private final DeferredTask evaluation;
+    private final DeferredTask spaceCheck;
     private final OperationAdmission admission;
 
     public OperationServer(Leadership leadership, OperationEvaluator evaluator) {
@@ -32,6 +37,7 @@ public final class OperationServer {
         this.evaluator = evaluator;
         admission = new OperationAdmission(leadership);
         evaluation = new DeferredTask(leadership, 0, this::evaluateWokenItems);
+        spaceCheck = new DeferredTask(leadership, SPACE_CHECK_INTERVAL_MS, this::evaluateItemsAwaitingSpace);
     }
 
     public void onExecute(DataRequest.Execute request, Principal principal, Consumer<Response> responder) {
@@ -110,12 +116,30 @@ public final class OperationServer {
         wokenItems.clear();
     }
 
+    private void evaluateItemsAwaitingSpace() {
+        for (int count = itemsAwaitingSpace.size(); count > 0; count--) {
+            Item item = itemsAwaitingSpace.removeFirst();
+            if (item.checkSpace(item.requiredBytes)) {
+                evaluateItem(item);
+            } else if (item.isOpen()) {
+                awaitSpace(item);
+            }
+        }
+    }
+
+    private void awaitSpace(Item item) {
+        itemsAwaitingSpace.add(item);
+        spaceCheck.request();
+    }
+
     private void evaluateItem(Item item) {
         checkPatterns(item);
         if (item.isOpen()) {
             evaluator.evaluate(item);
         }
-        if (item.isOpen()) {
+        if (item.isOpen() && item.requiredBytes > 0) {
+            awaitSpace(item);
+        } else if (item.isOpen()) {
             waitingItems
                     .computeIfAbsent(item.request.mailboxId(), _ -> new ArrayList<>(1))
                     .add(item);

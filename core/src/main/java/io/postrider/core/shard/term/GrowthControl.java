@@ -86,8 +86,15 @@ public final class GrowthControl {
         };
     }
 
-    private @Nullable Failure checkAttachment(Mailbox mailbox, List<GroupSpec> specs) {
+    /** Returns null unless the heap of the leader or of a follower is too full for new mailboxes and groups. */
+    public @Nullable Failure checkSpace() {
         Failure shortage = budget.checkSpace();
+        String reason = shortage == null ? leadership.log.describeFollowerShortage() : null;
+        return reason != null ? new Failure(ErrorCode.LIMIT_EXCEEDED, reason) : shortage;
+    }
+
+    private @Nullable Failure checkAttachment(Mailbox mailbox, List<GroupSpec> specs) {
+        Failure shortage = checkSpace();
         return shortage != null
                 ? shortage
                 : checkDefinitionBytes(
@@ -126,7 +133,10 @@ public final class GrowthControl {
 
     /** The replaced value does not count as freed, because other mailboxes may share it. */
     private @Nullable Failure reserveValue(Mailbox mailbox, long byteCount) {
-        String reason = byteCount == 0 || budget.checkSpace() == null ? null : budget.reserveSpace(0, byteCount);
+        if (budget.checkSpace() == null) {
+            return checkSpace();
+        }
+        String reason = budget.reserveSpace(0, byteCount);
         return reason == null
                 ? null
                 : new Failure(

@@ -154,6 +154,11 @@ public final class HostedShard implements StateMachine {
     }
 
     @Override
+    public @Nullable String describeHeapShortage() {
+        return service.describeHeapShortage();
+    }
+
+    @Override
     public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }

@@ -1,0 +1,12 @@
+# A bulk move of large mailboxes halted the replicas
+
+Found by a tester (a model): moving 7 mailboxes with 60 MB briefcases halted two of three nodes with 768 MiB heaps.
+
+**Cause.** All moves passed the destination's check at once, before any had copied a byte. A node with replicas of both shards then held every mailbox twice.
+
+**Fix.** A source node starts the move of a mailbox above 64 KiB only while its running ones hold at most a 32nd of the heap. The others stay `queued`.
+The destination refuses chunks during a shortage until the mailbox has departed, which covers many sources with one destination.
+
+**Tests.** `HeapLimitsTest.largeMailboxesOfABulkMoveAreCopiedOneAtATime` and `shortageThatBeginsDuringTheCopyAbortsTheMove`.
+
+**Cost.** Large moves run one after another. One whose destination is silent delays the next by up to 15 s.

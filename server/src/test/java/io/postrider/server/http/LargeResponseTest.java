@@ -1,0 +1,82 @@
+package io.postrider.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.runtime.Role;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/** Responses whose sum or JSON form exceeds the heap of a node. */
+class LargeResponseTest {
+    private static final List<String> JVM_OPTIONS = List.of("-Xms64m", "-Xmx256m", "-XX:+ExitOnOutOfMemoryError");
+    private static final int SUBSCRIBER_COUNT = 120;
+    private static final int MESSAGE_BYTES = 3_000_000;
+
+    @Test
+    void allSubscribersReceiveALargeMessage() throws Exception {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            String token = cluster.file.deriveToken(Role.DEVICE);
+            cluster.client.createMailbox("firmware").join();
+            for (int index = 0; index < SUBSCRIBER_COUNT; index++) {
+                cluster.sendRequest(0, token, "POST /v1/subscriptions?mailbox=firmware&name=device-" + index, "");
+            }
+
+            List<Future<HttpResponse<Void>>> polls = new ArrayList<>();
+            for (int index = 0; index < SUBSCRIBER_COUNT; index++) {
+                String request =
+                        "GET /v1/subscriptions/messages?mailbox=firmware&timeoutMs=60000&waitMs=59000&name=device-"
+                                + index;
+                polls.add(executor.submit(
+                        () -> cluster.sendRequest(0, token, request, "", HttpResponse.BodyHandlers.discarding())));
+            }
+
+            // Lets the polls reach the leader. A late one only makes the test weaker.
+            Thread.sleep(3000);
+            cluster.client.sendMessage("firmware", new byte[MESSAGE_BYTES]).join();
+
+            for (Future<HttpResponse<Void>> poll : polls) {
+                assertThat(poll.get().statusCode()).isEqualTo(200);
+                assertThat(poll.get()
+                                .headers()
+                                .firstValueAsLong("content-length")
+                                .orElseThrow())
+                        .isGreaterThan(MESSAGE_BYTES);
+            }
+            for (int index = 0; index < cluster.local.listNodes().size(); index++) {
+                assertThat(cluster.sendRequest(index, token, "GET /v1/nodes", "")
+                                .status())
+                        .isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
+    void briefcaseWhoseJsonFormExceedsTheHeapIsRefused() throws Exception {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS)) {
+            byte[] source =
+                    "{ createBriefcase: () => new Int16Array(6e6).fill(1000) }".getBytes(StandardCharsets.UTF_8);
+            GroupCode code = new GroupCode(GroupCode.Language.JAVASCRIPT, source, "", 0);
+            cluster.client.createMailbox("rig").join();
+            cluster.client
+                    .attachGroup(Selector.of("rig"), new GroupSpec("trace", code, null, null, 60_000))
+                    .join();
+            cluster.client.getBriefcase("rig", "trace").join();
+
+            TestCluster.Result result = cluster.sendRequest(
+                    0, cluster.file.deriveToken(Role.OPERATOR), "GET /v1/briefcase?mailbox=rig&group=trace", "");
+
+            assertThat(result.status()).isEqualTo(413);
+            assertThat(result.text()).contains("bytes of heap");
+        }
+    }
+}
