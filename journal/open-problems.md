@@ -45,7 +45,6 @@
 - Replication is not relayed around a lost link.
 - At 20% packet loss and 20,000 messages/s, outputs waited 18 s. With 2%, a wait for 64 MiB of a handler's sends took 92 and 107 s. Early retransmission needs Linux 6.15 and BBR.
 - One shape (seed 1705984805) handled 227,000 messages/s when offered 256,000, but 34,000 to 163,000 at 512,000. One run, on a busy host.
-- Killing a node and its worker just as they share memory can leave a file `/dev/shm/postrider.requests.*`.
 
 ## Access
 

@@ -1,5 +1,6 @@
 package io.postrider.cli.command;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.postrider.cli.support.Commands.runCommand;
 import static io.postrider.cli.support.Commands.runWithInput;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,7 @@ import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.LogLine;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -186,6 +188,23 @@ class MailboxCommandsTest {
                                 "--cluster=" + cluster.getLocalCluster().getDeviceFile())
                         .requireFailure())
                 .contains("'in*' requires operator.json");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K61", withExceptions = AssertionError.class)
+    void tailPrintsTheFirstMessageOfANewMailbox() throws Exception {
+        cluster.runScript("createMailbox('rig/1');").requireSuccess();
+        TailSet tails = new TailSet(cluster.getClient(), "rig/*", new PrintWriter(new StringWriter()));
+        try {
+            tails.openTails();
+            cluster.runScript("createMailbox('rig/2'); sendMessage('rig/2', 1);").requireSuccess();
+            tails.openTails();
+            cluster.getClient().sendMessage("rig/2", 2).join();
+
+            assertThat(tails.takeBatch().messages().getFirst().offset()).isZero();
+        } finally {
+            tails.deleteTails();
+        }
     }
 
     @Test

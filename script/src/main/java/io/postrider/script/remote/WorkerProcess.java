@@ -2,6 +2,7 @@ package io.postrider.script.remote;
 
 import io.postrider.protocol.model.Limits;
 import io.postrider.script.resource.ClassArchive;
+import io.postrider.script.v8.RequestMemory;
 import io.postrider.script.v8.WorkerMain;
 import io.postrider.script.v8.WorkerOptions;
 import io.postrider.script.v8.WorkerProtocol;
@@ -97,6 +98,7 @@ final class WorkerProcess {
             Process child = startProcess(kind, socket, limits, isDedicated, spareIsolateCount);
             process.complete(child);
             deleteStaleDirectories();
+RequestMemory.deleteOrphans();
             try (BufferedReader lines = child.inputReader()) {
                 for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                     if (line.equals(WorkerProtocol.READY_LINE)) {
@@ -145,9 +147,7 @@ final class WorkerProcess {
                         HeapGuard.BUDGET.getLargeResultBytes(),
                         spareIsolateCount)
                 .formatArguments());
-        if (isDedicated) {
-            command.addAll(0, List.of("nice", "-n", "5"));
-        }
+        
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment().keySet().removeAll(Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
         // A mailbox must see the same dates on every machine.

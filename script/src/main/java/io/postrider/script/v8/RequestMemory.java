@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.postrider.protocol.codec.Slice;
+import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -29,6 +30,8 @@ public final class RequestMemory implements AutoCloseable {
     private static final long MIN_FREE_BYTES = 256 << 20;
 
     private static final Path DIRECTORY = Path.of("/dev/shm");
+    private static final String FILE_PREFIX = "postrider.requests.";
+    private static final long MIN_ORPHAN_AGE_MS = 600_000;
 
     final long id;
 
@@ -79,8 +82,19 @@ public final class RequestMemory implements AutoCloseable {
         }
     }
 
+    /** A file remains if a node and its worker are killed between its creation and its mapping. */
+    public static void deleteOrphans() {
+        File[] files = DIRECTORY.toFile().listFiles((_, name) -> name.startsWith(FILE_PREFIX));
+        for (File file : files == null ? new File[0] : files) {
+            long modifiedAtMs = file.lastModified();
+            if (modifiedAtMs < System.currentTimeMillis() - MIN_ORPHAN_AGE_MS) {
+                file.delete();
+            }
+        }
+    }
+
     static Path getPath(long id) {
-        return DIRECTORY.resolve("postrider.requests.".concat(Long.toHexString(id)));
+        return DIRECTORY.resolve(FILE_PREFIX.concat(Long.toHexString(id)));
     }
 
     public boolean canHold(int byteCount) {

@@ -1,5 +1,7 @@
 package io.postrider.simulator.scenario;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.ErrorCode;
@@ -12,6 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskRestartTest {
+    @Test
+    @ExpectedToFail(value = "K30", withExceptions = AssertionError.class)
+    void shardElectsALeaderAfterThreeRestartsWithNoFreeByte() {
+        shardElectsALeaderAfterRestartsWithNoFreeByte(3);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void shardElectsALeaderAfterRestartsWithNoFreeByte(int restartCount) {

@@ -1,5 +1,7 @@
 package io.postrider.simulator.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -53,6 +55,23 @@ class TombstoneEvictionTest {
                 .waitUntilHandled(Selector.of(selector), new WaitOptions(true, false)));
 
         assertThat(verdicts.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(60);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K61", withExceptions = AssertionError.class)
+    void transitiveWaitIgnoresAnUnrelatedMailboxWithTheSamePrefix() {
+        scenario.createMailbox("job/1x", scenario.getMachine(0), "check");
+        scenario.createMailbox("verdicts/1y", scenario.getMachine(1), "check");
+        cluster.await(scenario.operator.deleteMailbox(Selector.of("job/1x"), false));
+        evictTombstone("job/1x");
+        cluster.getHandlers().setBehavior(run -> run.setDurationMs(900));
+        scenario.sendMessages(scenario.openStream("verdicts/1y"), 60);
+
+        CompletableFuture<?> wait = scenario.operator
+                .withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
+                .waitUntilHandled(Selector.of("job/1x"), new WaitOptions(true, false));
+
+        assertThat(scenario.scheduler.runUntil(wait::isDone, 20_000)).isTrue();
     }
 
     /** Acts as a data shard that has deleted 9,000 other jobs. */
