@@ -30,7 +30,7 @@
 
 - Beside 3,000 faulty mailboxes, others miss their p99 of 100 ms, and by over a second if a built-in aborts V8. Healthy groups that share their code with 3,000 looping
   ones wait over 10 s. Under such faults the first suspension takes 6 to over 10 s.
-- On a saturated core, a group that calls `Array.from({length: 2e9})` was suspended after 17 to 41 s, and twice after 64 and 93 s. That fails the black-box check's limit of 60 s for a call.
+- Timeouts count CPU time. Beside three busy processes on its core, a group that calls `Array.from({length: 2e9})` is [suspended after 23 s](k36-slow-suspension.md).
 - Beside uninterruptible Java handlers, other Java groups have a p99 of 1.0 to 1.3 s.
 - Messages that precede a node's first attach wait 290 to 460 ms. A running control effect delays those of other groups.
 - With 4,000 mailboxes, timers added 4 to 11% of CPU time and up to 35% to the p99. A repeating timer costs a commit per expiration.

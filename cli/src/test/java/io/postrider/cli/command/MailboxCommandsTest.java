@@ -1,6 +1,5 @@
 package io.postrider.cli.command;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.postrider.cli.support.Commands.runCommand;
 import static io.postrider.cli.support.Commands.runWithInput;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MailboxCommandsTest {
     @RegisterExtension
@@ -197,7 +197,8 @@ class MailboxCommandsTest {
         TailSet tails = new TailSet(cluster.getClient(), "rig/*", new PrintWriter(new StringWriter()));
         try {
             tails.openTails();
-            cluster.runScript("createMailbox('rig/2'); sendMessage('rig/2', 1);").requireSuccess();
+            cluster.runScript("createMailbox('rig/2'); sendMessage('rig/2', 1);")
+                    .requireSuccess();
             tails.openTails();
             cluster.getClient().sendMessage("rig/2", 2).join();
 

@@ -16,6 +16,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,9 @@ final class PollingSubscription extends Subscription {
 
     /** About five seconds. Polls then wait longer, which saves packets but delays the discovery of a frozen leader. */
     private static final int IDLE_RESPONSE_COUNT = 20;
+
+    /** How long a poll with a shorter timeout may wait for the leader to confirm that there is no message. */
+    private static final long CONFIRMATION_TIMEOUT_MS = 1000;
 
     private static final long MAX_POLL_TIMEOUT_MS = TimeUnit.DAYS.toMillis(365);
 
@@ -50,6 +54,7 @@ final class PollingSubscription extends Subscription {
     private long nextOffset;
     private long lastResponseAtNs;
     private int emptyResponseCount;
+    private long pendingCount;
     private @Nullable OperationCall fetch;
     private @Nullable Cancellable tailTimer;
     private @Nullable Failure failure;
@@ -81,8 +86,16 @@ final class PollingSubscription extends Subscription {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             polls.add(call);
-            Cancellable timer = router.getLoop()
-                    .schedule(Math.min(timeoutMs, MAX_POLL_TIMEOUT_MS), TimeUnit.MILLISECONDS, () -> expirePoll(call));
+            long initialPendingCount = pendingCount;
+            CancellableSlot timer = new CancellableSlot();
+            timer.setStep(router.getLoop()
+                    .schedule(Math.min(timeoutMs, MAX_POLL_TIMEOUT_MS), TimeUnit.MILLISECONDS, () -> {
+                        if (timeoutMs < CONFIRMATION_TIMEOUT_MS && pendingCount == initialPendingCount) {
+                            timer.setStep(confirmEmpty(call, CONFIRMATION_TIMEOUT_MS - timeoutMs));
+                        } else {
+                            expirePoll(call);
+                        }
+                    }));
             call.setStep(() -> {
                 timer.cancel();
                 polls.remove(call);
@@ -119,6 +132,22 @@ final class PollingSubscription extends Subscription {
             deliverMessages();
             acknowledger.awaitIdle(() -> call.complete(null));
         });
+    }
+
+    /** Messages and failures are left to the outstanding fetch, which gets them too. */
+    private Cancellable confirmEmpty(Call<List<Message>> call, long timeoutMs) {
+        Cancellable timer = router.getLoop().schedule(timeoutMs, TimeUnit.MILLISECONDS, () -> expirePoll(call));
+        Cancellable query =
+                executeOperation(new Operation.Poll(name, nextOffset, 1, Operation.Poll.NO_HOLD), (_, result) -> {
+                    if (result instanceof OperationResult.Messages page
+                            && page.records().length() == 0) {
+                        call.complete(List.of());
+                    }
+                });
+        return () -> {
+            timer.cancel();
+            query.cancel();
+        };
     }
 
     private void expirePoll(Call<List<Message>> call) {
@@ -186,6 +215,7 @@ final class PollingSubscription extends Subscription {
         @Override
         public void onPending(boolean advanced) {
             lastResponseAtNs = router.getLoop().getNanoTime();
+            pendingCount += advanced ? 0 : 1;
             if (++emptyResponseCount == IDLE_RESPONSE_COUNT) {
                 location = Objects.requireNonNull(fetch).getLocation();
                 fetch.cancel();

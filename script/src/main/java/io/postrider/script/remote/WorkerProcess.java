@@ -98,7 +98,7 @@ final class WorkerProcess {
             Process child = startProcess(kind, socket, limits, isDedicated, spareIsolateCount);
             process.complete(child);
             deleteStaleDirectories();
-RequestMemory.deleteOrphans();
+            RequestMemory.deleteOrphans();
             try (BufferedReader lines = child.inputReader()) {
                 for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                     if (line.equals(WorkerProtocol.READY_LINE)) {
@@ -147,7 +147,7 @@ RequestMemory.deleteOrphans();
                         HeapGuard.BUDGET.getLargeResultBytes(),
                         spareIsolateCount)
                 .formatArguments());
-        
+
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         builder.environment().keySet().removeAll(Set.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
         // A mailbox must see the same dates on every machine.

@@ -1,13 +1,13 @@
 package io.postrider.script.remote;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Limits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ProcessPoolTest {
@@ -34,7 +34,11 @@ class ProcessPoolTest {
         ProcessPool pool = new ProcessPool(WorkerKind.JAVASCRIPT, Limits.DEFAULT);
         try {
             pool.acquireDedicated().socketPath.join();
-            ProcessHandle worker = ProcessHandle.current().children().filter(child -> !earlierChildren.contains(child)).findFirst().orElseThrow();
+            ProcessHandle worker = ProcessHandle.current()
+                    .children()
+                    .filter(child -> !earlierChildren.contains(child))
+                    .findFirst()
+                    .orElseThrow();
             assertThat(readNiceValue(worker)).isEqualTo(readNiceValue(ProcessHandle.current()));
         } finally {
             pool.close();

@@ -1,7 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.ErrorCode;
@@ -10,8 +8,10 @@ import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskRestartTest {
     @Test

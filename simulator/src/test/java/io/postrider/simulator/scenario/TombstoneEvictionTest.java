@@ -1,7 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -21,8 +19,10 @@ import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TombstoneEvictionTest {
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
@@ -61,15 +61,15 @@ class TombstoneEvictionTest {
     @ExpectedToFail(value = "K61", withExceptions = AssertionError.class)
     void transitiveWaitIgnoresAnUnrelatedMailboxWithTheSamePrefix() {
         scenario.createMailbox("job/1x", scenario.getMachine(0), "check");
-        scenario.createMailbox("verdicts/1y", scenario.getMachine(1), "check");
+        scenario.createMailbox("verdicts/100y", scenario.getMachine(1), "check");
         cluster.await(scenario.operator.deleteMailbox(Selector.of("job/1x"), false));
         evictTombstone("job/1x");
         cluster.getHandlers().setBehavior(run -> run.setDurationMs(900));
-        scenario.sendMessages(scenario.openStream("verdicts/1y"), 60);
+        scenario.sendMessages(scenario.openStream("verdicts/100y"), 60);
 
         CompletableFuture<?> wait = scenario.operator
                 .withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
-                .waitUntilHandled(Selector.of("job/1x"), new WaitOptions(true, false));
+                .waitUntilHandled(Selector.of("job/*x"), new WaitOptions(true, false));
 
         assertThat(scenario.scheduler.runUntil(wait::isDone, 20_000)).isTrue();
     }

@@ -270,7 +270,7 @@ public final class OperationEvaluator {
             records.writeLong(mailbox.readerOffsets.toReaderOffset(offset));
             state.store.copyRecord(inbox.getReference(offset), records);
         }
-        return records.getSize() == 0
+        return records.getSize() == 0 && (poll.longHoldMs() != Operation.Poll.NO_HOLD || offset < inbox.getNextOffset())
                 ? null
                 : new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(offset), records.toSlice());
     }
