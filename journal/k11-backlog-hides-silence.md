@@ -7,5 +7,7 @@
   The leader then logs that message's acceptance as its run time, and a tick ahead of the new message. `TimerChecker` allows that start.
 - **Test:** `WatchdogLimitsTest.backlogDoesNotHideASilence`.
 - **Cost:** Such a timer expires sooner than `delayMs` after its run, though not after `ctx.nowMs`.
+- **Wrong guess:** A mailbox without routes seemed to have no sends, but a tester (a model) put its first request into the backlog, and its deadline expired at once.
+  The run now checks again (`timerAfterTheFirstSendOfABacklogCountsFromItsRun`). A first send that follows the timer's run is still not seen.
 - **Still open:** A backlog at a relay, and a silence inside an outage. A device that awaits a reply or an acknowledgement
   [produces the same messages](timers.md#why-a-silence-inside-an-outage-is-undecidable) (`backlogOfARelayDoesNotHideASilence`).

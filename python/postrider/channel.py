@@ -19,6 +19,9 @@ _MAX_SILENCE_SECONDS = 2e6
 _MAX_SILENCE_COUNT = 4
 # The answer to a query while timers must wait for messages that have no sequence yet. The owner asks again.
 OPEN_SEQUENCE = (1 << 53) - 1
+# Plus the milliseconds since the application began to wait for a deferred message. Only timers due after that wait.
+DEFERRED_SEQUENCE = 2**52
+_RESUME_DELAY_SECONDS = 0.25
 _MAX_BLOCKED_SECONDS = 30
 _MAX_QUERY_INTERVAL_SECONDS = 1
 
@@ -43,6 +46,8 @@ class Channel:
         self._in_doubt_sequence = 0
         self._send_time = -math.inf
         self._stalled_at_send = 0.0
+        self._send_interval = 0.0
+        self.was_deferred = False
         # The application's wait for this channel since its last message.
         self.own_stall_seconds = 0.0
         # The sender's blocked time at the last message, or when timers last finished waiting for it.
@@ -65,6 +70,8 @@ class Channel:
             self._silences.append((self.acknowledged_count + len(self.bodies), duration, now - max(0, delay)))
         self._stalled_at_send = stalled_seconds
         self.own_stall_seconds = 0.0
+        self._send_interval = now - self._send_time if self._send_time > -math.inf else 0
+        self.was_deferred = False
         self._send_time = now
         self._covered_blocked_seconds = blocked_seconds
         self.bodies.append(text)
@@ -82,11 +89,11 @@ class Channel:
         members = f'"channel":"{self.handle}","firstSequence":{first_sequence},"silences":[{silences}]'
         return f'{{{members},"location":"{self._location}","bodies":[{",".join(bodies)}]}}'
 
-    def report_sequence(self, total_blocked_seconds: float) -> int:
+    def report_sequence(self, total_blocked_seconds: float, deferral: tuple[float, float] | None = None) -> int:
         """Returns the answer to a timer's query.
 
         An application that was blocked by the cluster sends its next message that much later, so the answer stays open
-        for as long, or until that message.
+        for as long, or until that message. `deferral` is the start and end of its last wait for a deferred message.
         """
         now = time.monotonic()
         blocked_seconds = min(_MAX_BLOCKED_SECONDS, total_blocked_seconds - self._covered_blocked_seconds)
@@ -98,6 +105,11 @@ class Channel:
             is_exhausted = blocked_seconds == _MAX_BLOCKED_SECONDS
             self._covered_blocked_seconds = math.inf if is_exhausted else total_blocked_seconds
         self._timer_wait_start_time = math.inf
+        if deferral and not self.bodies and not self.was_deferred:
+            start_time, end_time = deferral
+            resume_time = end_time + _RESUME_DELAY_SECONDS + min(self._send_interval, end_time - start_time)
+            if self._send_time <= start_time and now < resume_time:
+                return DEFERRED_SEQUENCE + int((now - start_time) * 1000)
         return self.last_sequence + len(self.bodies)
 
     def is_opening(self) -> bool:

@@ -53,6 +53,7 @@ class Sender:
         self._is_closed = False
         self._stall_time = -math.inf
         self._stalled_seconds = 0.0
+        self._deferral: tuple[float, float] | None = None
         self._blocked_seconds = 0.0
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
@@ -229,6 +230,9 @@ class Sender:
                 # Two clients whose messages wait for timers would otherwise wait for each other.
                 if not channel.is_deferred():
                     self._blocked_seconds += elapsed_seconds
+                else:
+                    self._deferral = (start_time, now)
+                    channel.was_deferred = True
                 self._stall_time = now
         return None
 
@@ -285,7 +289,8 @@ class Sender:
             is_opening = None in channels and any(channel.is_opening() for channel in self._channels.values())
             unknown_sequence = OPEN_SEQUENCE if is_opening else 0
             return [
-                channel.report_sequence(self._blocked_seconds) if channel else unknown_sequence for channel in channels
+                channel.report_sequence(self._blocked_seconds, self._deferral) if channel else unknown_sequence
+                for channel in channels
             ]
 
     def _post_items(self, pool: ConnectionPool, runs: Runs, post: Callable[[ConnectionPool, Runs], Any]) -> None:

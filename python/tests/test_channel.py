@@ -4,7 +4,7 @@ import json
 import unittest
 from unittest import mock
 
-from postrider.channel import OPEN_SEQUENCE, Channel
+from postrider.channel import DEFERRED_SEQUENCE, OPEN_SEQUENCE, Channel
 
 
 class ChannelTest(unittest.TestCase):
@@ -16,6 +16,17 @@ class ChannelTest(unittest.TestCase):
             channel.add_body("2", stalled_seconds=3.5, blocked_seconds=0)
         silence = json.loads(channel.format_item(channel.bodies, 4))["silences"][-1]
         self.assertEqual(silence, {"sequence": 2, "durationMs": 3500, "ageMs": 500})
+
+    def test_timers_wait_while_another_channel_is_deferred(self) -> None:
+        channel = Channel("rig")
+        with mock.patch("time.monotonic", return_value=0) as get_time:
+            for now in (0, 1):
+                get_time.return_value = now
+                channel.add_body("1", 0, 0)
+            channel.bodies.clear()
+            for now, expected in [(5, DEFERRED_SEQUENCE + 3000), (6, DEFERRED_SEQUENCE + 4000), (7, 0)]:
+                get_time.return_value = now
+                self.assertEqual(channel.report_sequence(0, deferral=(2, 5)), expected)
 
     def test_timers_wait_for_as_long_as_the_application_was_blocked(self) -> None:
         channel = Channel("rig")

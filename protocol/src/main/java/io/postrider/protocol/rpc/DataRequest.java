@@ -53,6 +53,12 @@ public sealed interface DataRequest extends Request {
     record SequenceAnswer(long queryId, List<Long> sequences) {
         /** Replaces a sequence while timers must wait for messages that have none yet. The owner asks again. */
         public static final long OPEN = (1L << 53) - 1;
+
+        /**
+         * Plus the milliseconds since the application began to wait for a message that a timer defers. It is {@link #OPEN} for
+         * the timers due after that time and 0 for earlier ones, so two such clients do not wait for each other.
+         */
+        public static final long DEFERRED = 1L << 52;
     }
 
     /** The client will send nothing more. Answered with {@code Done}. */

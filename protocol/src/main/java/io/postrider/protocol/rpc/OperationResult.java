@@ -124,16 +124,12 @@ public sealed interface OperationResult
      * @param upstreamMailboxes some mailboxes that send to the answering one
      * @param handledPositions for each of those, the last message that the answer covers; empty if that is unknown
      * @param deliveredPosition the last send that the answer covers, or null if the caller must ask again with a current age
-     * @param isSuspended whether events wait in the mailbox, and all its groups are suspended
-     * @param hasOtherSenders whether the mailbox has a sender that the answer does not list
      */
     @Tag(40)
     record Forwarded(
             List<String> upstreamMailboxes,
             List<ChannelPosition> handledPositions,
-            @Nullable ChannelPosition deliveredPosition,
-            boolean isSuspended,
-            boolean hasOtherSenders)
+            @Nullable ChannelPosition deliveredPosition)
             implements OperationResult {}
 
     /** A message from one mailbox to another. */

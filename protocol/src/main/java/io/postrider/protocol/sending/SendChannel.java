@@ -76,6 +76,11 @@ public final class SendChannel extends MailboxTracker
     private boolean needsRegistration;
 
     private long lastSendMs = Long.MIN_VALUE / 2;
+    /** The time between the last two messages, or 0. */
+    private int sendIntervalMs;
+    /** Whether a timer has deferred this channel since its last message. */
+    private boolean wasDeferred;
+
     private @Nullable PendingSilence lastSilence;
     // The client's stalled time at the last message, and when all messages were last acknowledged.
     private long stalledAtSendMs;
@@ -197,6 +202,8 @@ public final class SendChannel extends MailboxTracker
             markSilence((int) Math.min(silenceMs, Integer.MAX_VALUE), nowMs - delayMs);
         }
         stalledAtSendMs = stalledMs;
+        sendIntervalMs = nowMs - lastSendMs > Integer.MAX_VALUE ? 0 : (int) (nowMs - lastSendMs);
+        wasDeferred = false;
         lastSendMs = nowMs;
 
         context.stalls.recordSend(nowMs);
@@ -245,7 +252,9 @@ public final class SendChannel extends MailboxTracker
             coveredBlockedMs = blockedMs == MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
         }
         timerWaitStartMs = NOT_WAITING;
-        return getLastSentSequence();
+        long deferralMs =
+                buffer.isEmpty() && !wasDeferred ? context.stalls.measureDeferralMs(lastSendMs, sendIntervalMs) : 0;
+        return deferralMs > 0 ? DataRequest.SequenceAnswer.DEFERRED + deferralMs : getLastSentSequence();
     }
 
     private long getLastSentSequence() {
@@ -453,6 +462,7 @@ public final class SendChannel extends MailboxTracker
                 if (session != null) {
                     // Two clients whose messages wait for timers would otherwise wait for each other.
                     context.stalls.ignoreStall();
+                    wasDeferred = true;
                 }
                 listener.onDeferred(retryCount);
             }

@@ -10,6 +10,10 @@ import io.postrider.protocol.runtime.EventLoop;
 final class StallDetector {
     private static final int CHECK_INTERVAL_MS = 50;
     private static final int MIN_STALL_MS = 100;
+    /** From the last refusal of a deferred message until the application continues. */
+    private static final int RESUME_DELAY_MS = 250;
+    /** Bounds the wait for a deferred message whose mailbox no longer answers. */
+    private static final int MAX_RETRY_MS = 30_000;
 
     private final EventLoop loop;
     private final CoalescedTask check;
@@ -25,6 +29,8 @@ final class StallDetector {
     private long currentStallMs;
 
     private boolean isStallIgnored;
+    private long deferralStartMs = Long.MIN_VALUE / 2;
+    private long deferralEndMs = deferralStartMs;
 
     StallDetector(EventLoop loop) {
         this.loop = loop;
@@ -47,8 +53,23 @@ final class StallDetector {
         currentStallMs = 0;
     }
 
-    /** Counts no blocked time until all messages are acknowledged. */
+    /**
+     * Returns the time since the application began to wait for a deferred message, or 0 unless that may still delay the next
+     * message of a channel that last sent at {@code channelSendMs}, after an interval of {@code intervalMs}.
+     */
+    long measureDeferralMs(long channelSendMs, long intervalMs) {
+        long nowMs = loop.getMonotonicMs();
+        boolean isDelayed = (isStallIgnored && lastSendMs == deferralStartMs && nowMs - deferralEndMs < MAX_RETRY_MS)
+                || nowMs < deferralEndMs + RESUME_DELAY_MS + Math.min(intervalMs, deferralEndMs - deferralStartMs);
+        return isDelayed && channelSendMs <= deferralStartMs ? nowMs - deferralStartMs : 0;
+    }
+
+    /** Counts the wait as a deferral, and not as blocked time, until all messages are acknowledged. */
     void ignoreStall() {
+        if (loop.getMonotonicMs() - lastSendMs >= MIN_STALL_MS) {
+            deferralStartMs = lastSendMs;
+            deferralEndMs = loop.getMonotonicMs();
+        }
         currentStallMs = 0;
         isStallIgnored = waitingChannelCount > 0;
     }

@@ -2,7 +2,6 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -79,17 +78,12 @@ class WatchdogLimitsTest {
         assertAlarmCount(device, 1);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"relay rig", "relay near rig"})
-    void suspendedRelayRaisesNoAlarm(String path) {
-        WatchdogOracle.Device device = startDevice(path.split(" "));
+    @Test
+    @ExpectedToFail(value = "K8", withExceptions = AssertionError.class)
+    void suspendedRelayRaisesNoAlarm() {
+        WatchdogOracle.Device device = startDevice("relay", "rig");
         sendOtherMessages("relay", 1, run -> run.throwError("malformed"));
-        scheduler.runFor(40_000);
-        assertThat(device.countAlarms()).isZero();
-        scenario.cluster.await(scenario.operator.resumeGroup(Selector.of("relay"), "group", true));
         assertAlarmCount(device, 0);
-        device.startSilence(2000);
-        assertAlarmCount(device, 1);
     }
 
     @Test
@@ -102,10 +96,50 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K8", withExceptions = AssertionError.class)
-    void suspendedRelayBesideAnotherSourceRaisesNoAlarm() {
-        startDevice("near", "rig");
-        suspendedRelayRaisesNoAlarm("relay rig");
+    void deadlineOfARequestToASuspendedMailboxExpires() {
+        WatchdogOracle.Device device = startDevice("relay", "rig");
+        device.isSending = false;
+        sendOtherMessages("relay", 1, run -> run.throwError("malformed"));
+        assertAlarmCount(device, 1);
+    }
+
+    @Test
+    void timerAfterTheFirstSendOfABacklogCountsFromItsRun() {
+        WatchdogOracle.Device device = startDevice("rig");
+        sendOtherMessages("rig", 350, run -> {
+            run.setDurationMs(15);
+            if (run.getInvocation().message().sequence() == 350) {
+                scenario.history.emitMessage(run, "near", 0);
+            }
+        });
+        scheduler.runFor(200);
+        device.startSilence(4000);
+        assertAlarmCount(device, 0);
+    }
+
+    @Test
+    void laterMessagesInABacklogDoNotHideASilence() {
+        WatchdogOracle.Device device = startDevice("rig");
+        SenderHistory other = sendOtherMessages("rig", 350, run -> run.setDurationMs(15));
+        scheduler.runFor(200);
+        device.startSilence(4000);
+        scenario.sendMessages(other.getStream("rig"), 1);
+        scenario.sendMessages(device.sender.getStream("rig"), 1);
+        assertAlarmCount(device, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"relay", "near"})
+    void clientWhoseMessageWaitsForADeadClientRaisesNoAlarm(String sharedMailbox) {
+        WatchdogOracle.Device device = startDevice("rig");
+        WatchdogOracle.Device other = startDevice("relay", "near");
+        other.isSending = false;
+        other.sender.client.kill();
+        scheduler.runFor(1500);
+        device.isSending = false;
+        scenario.sendMessages(device.sender.getStream(sharedMailbox), 1);
+        device.isSending = true;
+        assertAlarmCount(device, 0);
     }
 
     @Test

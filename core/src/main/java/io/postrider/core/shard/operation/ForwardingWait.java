@@ -11,7 +11,6 @@ import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.shard.timer.UpstreamWatermarks;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -85,13 +84,7 @@ final class ForwardingWait {
         Map<String, OperationResult.ChannelPosition> sources =
                 handled == null ? UpstreamWatermarks.readSourcePositions(relay, operation) : handled;
         return new OperationResult.Forwarded(
-                List.copyOf(sources.keySet()),
-                handled == null ? List.of() : List.copyOf(handled.values()),
-                delivered,
-                relay.hasGroups()
-                        && Arrays.stream(relay.groups)
-                                .allMatch(group -> group.error != null && group.cursor < relay.inbox.getNextOffset()),
-                UpstreamWatermarks.hasMoreSenders(relay, sources.size()));
+                List.copyOf(sources.keySet()), handled == null ? List.of() : List.copyOf(handled.values()), delivered);
     }
 
     private boolean awaitHandlers(Mailbox relay, long targetOffset) {

@@ -9,6 +9,7 @@ import io.postrider.core.mailbox.RunTime;
 import io.postrider.core.state.ClockMapping;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.Handler;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,6 +21,7 @@ public final class TimerStarts {
     private static final int MAX_TASK_SPAN_MS = 50;
 
     private static final int MAX_REPETITION_MS = 30_000;
+    private static final int MAX_BACKDATED_RANGES = 64;
     private static final int MAX_SCANNED_EVENTS = 4096;
     private static final int RUN_TIME_BYTES = 3 * Long.BYTES;
 
@@ -71,8 +73,10 @@ public final class TimerStarts {
         }
         RunTime range = group.findNextRunTime();
         long endOffset = group.executedOffset + messageCount;
-        boolean isKnown =
-                range != null && range.firstOffset() <= group.executedOffset && endOffset <= range.endOffset();
+        boolean isKnown = range != null
+                && range.firstOffset() <= group.executedOffset
+                && endOffset <= range.endOffset()
+                && !(range.isAcceptance() && maySendReplies(group.mailbox));
         if (!(isKnown || (mayHaveRun(group) && endOffset <= group.inheritedOffset))
                 || !effects.stream().allMatch(TimerStarts::isTimerEffect)) {
             return nowMs;
@@ -99,27 +103,31 @@ public final class TimerStarts {
     public void backdateLastMessages(Group group, String sender) {
         Inbox inbox = group.mailbox.inbox;
         long minOffset = Math.max(group.executedOffset, inbox.getNextOffset() - MAX_SCANNED_EVENTS);
-        long endOffset = inbox.getNextOffset();
-        while (endOffset > minOffset && !isMessageOf(inbox.readEvent(endOffset - 1), sender)) {
-            endOffset--;
+        List<RunTime> ranges = new ArrayList<>();
+        for (long offset = inbox.getNextOffset();
+                offset > minOffset && ranges.size() < MAX_BACKDATED_RANGES;
+                offset--) {
+            long endOffset = offset;
+            while (offset > minOffset && isMessageOf(inbox.readEvent(offset - 1), sender)) {
+                offset--;
+            }
+            if (offset < endOffset) {
+                ClockMapping mapping =
+                        endOffset <= group.inheritedOffset ? previousTermClock : leadership.state.clockMapping;
+                long timeMs = Math.min(
+                        leadership.clock.getNowMs(), estimateAcceptanceMs(group.mailbox, endOffset - 1, mapping, 0));
+                ranges.add(new RunTime(offset, endOffset, timeMs + group.mailbox.clockOffsetMs, true));
+            }
         }
-        long firstOffset = endOffset;
-        while (firstOffset > minOffset && isMessageOf(inbox.readEvent(firstOffset - 1), sender)) {
-            firstOffset--;
+        if (!ranges.isEmpty()) {
+            group.rememberRunTimes(ranges);
+            proposeRunTimes(group, ranges);
         }
-        if (firstOffset < endOffset) {
-            ClockMapping mapping =
-                    endOffset <= group.inheritedOffset ? previousTermClock : leadership.state.clockMapping;
-            RunTime range = new RunTime(
-                    firstOffset,
-                    endOffset,
-                    Math.min(
-                                    leadership.clock.getNowMs(),
-                                    estimateAcceptanceMs(group.mailbox, endOffset - 1, mapping, 0))
-                            + group.mailbox.clockOffsetMs);
-            group.rememberRunTimes(List.of(range));
-            proposeRunTimes(group, List.of(range));
-        }
+    }
+
+    /** Without replies, a sender that resumes before its last message has run was not waiting for the backlog. */
+    public static boolean maySendReplies(Mailbox mailbox) {
+        return !mailbox.getRoutes().isEmpty() || mailbox.proposedEffectBytes > 0;
     }
 
     private static boolean isMessageOf(Event event, String sender) {

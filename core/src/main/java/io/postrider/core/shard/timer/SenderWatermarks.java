@@ -3,6 +3,7 @@ package io.postrider.core.shard.timer;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
@@ -90,7 +91,18 @@ final class SenderWatermarks extends WatermarkSource {
                 if (channel != null && sequence == ClientQueryBatcher.CLIENT_GONE && client.equals(channel.client)) {
                     channel.ignoreClient();
                 }
-                targetSequence = Math.min(targetSequence, sequence);
+                if (sequence >= DataRequest.SequenceAnswer.DEFERRED && sequence < DataRequest.SequenceAnswer.OPEN) {
+                    long blockedSinceMs =
+                            leadership.clock.getNowMs() - (sequence - DataRequest.SequenceAnswer.DEFERRED);
+                    // An earlier answer with a sequence already covers this round.
+                    if (targetSequence >= DataRequest.SequenceAnswer.OPEN) {
+                        targetSequence = round.tryLimitWatermark(blockedSinceMs + ShardClock.TOLERATED_DELAY_MS)
+                                ? 0
+                                : DataRequest.SequenceAnswer.OPEN;
+                    }
+                } else {
+                    targetSequence = Math.min(targetSequence, sequence);
+                }
                 if (isFirst) {
                     checkSequence(MIN_CHECK_INTERVAL_MS);
                 }

@@ -13,6 +13,7 @@ import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.shard.term.TimerStarts;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ChannelKey;
@@ -182,7 +183,7 @@ public final class SilenceGate {
                 new Silence(reported.sequence(), reported.durationMs(), Math.max(previousEndMs, reported.endMs()));
         if (previousEndMs == 0 && silence.sequence() > 1 && mayResetWatchdog(mailbox, silence)) {
             for (Group group : mailbox.groups) {
-                if (!maySendReplies(mailbox) && isLagging(group)) {
+                if (!TimerStarts.maySendReplies(mailbox) && isLagging(group)) {
                     leadership.timerStarts.backdateLastMessages(group, sender);
                 }
             }
@@ -247,13 +248,12 @@ public final class SilenceGate {
         return mailbox.mayHaveWatchdog() && reachesTimeout(silence, mailbox.shortestTimeoutMs);
     }
 
-    /** Without replies, a sender that resumes before its last message has run was not waiting for the backlog. */
-    private static boolean maySendReplies(Mailbox mailbox) {
-        return !mailbox.getRoutes().isEmpty();
-    }
-
     private static boolean hasOneSender(Mailbox mailbox) {
-        return !UpstreamWatermarks.hasMoreSenders(mailbox, 1);
+        return mailbox.channels.asList().stream()
+                        .filter(channel -> !channel.closed)
+                        .limit(2)
+                        .count()
+                < 2;
     }
 
     /** Returns the earliest due time for whose tick the message must wait, or {@link Long#MAX_VALUE}. */
@@ -311,7 +311,7 @@ public final class SilenceGate {
         long toMs = Math.min(silence.endMs(), overdueMs) + mailbox.clockOffsetMs;
         long dueMs = Long.MAX_VALUE;
         for (Group group : mailbox.groups) {
-            boolean mayBackdate = !maySendReplies(mailbox)
+            boolean mayBackdate = !TimerStarts.maySendReplies(mailbox)
                     || group.executedOffset < group.inheritedOffset
                     || group.findNextRunTime() != null;
             if (mayBackdate && isLagging(group) && group.getLiveTimers().proposedTickMs <= otherToMs) {

@@ -6,10 +6,8 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.OperationResult.ChannelPosition;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,9 +47,6 @@ final class UpstreamTraversal {
         final List<Link> outgoingLinks = new ArrayList<>(1);
         /** Fixed by the first query, so that a hub remains one. */
         int maxHubSourceCount = -1;
-
-        boolean isSuspended;
-        boolean hasOtherSenders = true;
 
         Node(String name) {
             this.name = name;
@@ -123,36 +118,11 @@ final class UpstreamTraversal {
             nodes.forEach(node -> sendQuery(node, null, nodes.size()));
         } else if (!pendingLinks.isEmpty() && mayStartPass()) {
             startPass();
-        } else if (round.mailbox.mayHaveWatchdog() && areAllPathsSuspended()) {
-            // No message can overtake the timers, so the wait for a repair hides no other silence.
-            nodesByName.values().forEach(node -> pendingLinks.addAll(node.outgoingLinks));
-            passCount = 0;
-            round.steps.add(leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::startPass));
+
         } else {
             round.intervalMs = (root.sourceNames.size() + 2 * indirectLinkCount) / QueryBudget.QUERIES_PER_MS;
             round.finishRound();
         }
-    }
-
-    private boolean areAllPathsSuspended() {
-        root.hasOtherSenders = UpstreamWatermarks.hasMoreSenders(round.mailbox, root.sourceNames.size());
-        Set<Node> visited = new HashSet<>(List.of(root));
-        ArrayDeque<Node> queue = new ArrayDeque<>(visited);
-        boolean hasSuspendedRelay = false;
-        while (!queue.isEmpty()) {
-            Node node = queue.removeFirst();
-            if (node != root && node.isSuspended) {
-                hasSuspendedRelay = true;
-            } else if (node.hasOtherSenders) {
-                return false;
-            } else {
-                node.sourceNames.stream()
-                        .map(nodesByName::get)
-                        .filter(visited::add)
-                        .forEach(queue::add);
-            }
-        }
-        return hasSuspendedRelay;
     }
 
     private boolean mayStartPass() {
@@ -218,9 +188,6 @@ final class UpstreamTraversal {
                         && answer.upstreamMailboxes().size() == maxSourceCount) {
                     unlistedNodes.add(node);
                 }
-                node.isSuspended = answer.isSuspended();
-                node.hasOtherSenders =
-                        answer.hasOtherSenders() || !node.sourceNames.containsAll(answer.upstreamMailboxes());
             }
             if (--round.openQueryCount == 0) {
                 round.steps.add(leadership.schedule(0, this::startNextStage));

@@ -47,14 +47,6 @@ public final class UpstreamWatermarks extends WatermarkSource {
         return positions;
     }
 
-    public static boolean hasMoreSenders(Mailbox mailbox, int senderCount) {
-        return mailbox.channels.asList().stream()
-                        .filter(channel -> !channel.closed)
-                        .limit(senderCount + 1L)
-                        .count()
-                > senderCount;
-    }
-
     static boolean isLink(Channel channel) {
         return channel.sender.identity().kind() == SenderIdentity.Kind.OUTBOX && !channel.closed;
     }

@@ -64,6 +64,7 @@ abstract class WatermarkSource {
     private boolean needsNewRound(Mailbox mailbox, long dueMs) {
         Round round = openRounds.get(mailbox.id);
         return round == null
+                || dueMs < round.blockedFromMs
                 || gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs)
                         <= Math.max(round.dueMs, round.getSentMs()) - toleranceMs;
     }
@@ -119,6 +120,9 @@ abstract class WatermarkSource {
         private final long dueMs;
         private long startMs;
         private long watermarkMs;
+        /** The round waits for a client that only timers due from this time need. */
+        private long blockedFromMs;
+
         private @Nullable LongConsumer receiver;
 
         private Round(Mailbox mailbox, long dueMs) {
@@ -142,6 +146,16 @@ abstract class WatermarkSource {
 
         boolean precedesDeferredMessage() {
             return getSentMs() < startMs;
+        }
+
+        /** Returns false if the round must pass {@code limitMs}, and therefore wait. */
+        boolean tryLimitWatermark(long limitMs) {
+            if (limitMs > dueMs) {
+                watermarkMs = Math.min(watermarkMs, limitMs);
+            } else {
+                blockedFromMs = Math.max(blockedFromMs, limitMs);
+            }
+            return limitMs > dueMs;
         }
 
         boolean isOpen() {
