@@ -65,6 +65,7 @@ final class ChannelApplier {
                 || channel.id != claim.channelId()
                 || channel.isExpired()
                 || channel.sender.identity().generation() != sender.generation()
+                || baseSequence < 0
                 || baseSequence > channel.getLastSequence()) {
             return new Failure(
                     ErrorCode.SENDER_EXPIRED,

@@ -88,9 +88,9 @@ final class SubscriptionEndpoints {
         locations.adoptLocation(key.mailbox(), key.mailboxId(), key.location());
         Consumer<OperationResult.Messages> complete = page ->
                 call.complete(new Polled(page, locations.formatUpdate(key.mailbox(), key.mailboxId(), key.location())));
-        Operation poll = DeviceAccess.bindOwner(new Operation.Poll(key.name(), fromOffset, PAGE_BYTES), principal);
+        Operation.Poll poll = new Operation.Poll(key.name(), fromOffset, PAGE_BYTES, 0, principal.getName());
         new PollCall(gateway.getRouter(), call, key.mailbox(), key.mailboxId(), poll, lease, complete)
-                .startPoll(fromOffset, waitMs);
+                .startPoll(waitMs);
     }
 
     private CompletableFuture<Object> runOperation(Parameters parameters, Function<String, Operation> factory) {

@@ -7,9 +7,13 @@ import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
@@ -21,6 +25,7 @@ import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -33,12 +38,12 @@ class UnreachableDirectoryTest {
     private final TestCluster cluster;
     private final Transport transport;
     private final Gateway gateway;
+    private volatile boolean dropsWaitingPolls;
 
-    private record PartialNetwork(Network network, Peer silentPeer) implements Network {
+    private record PartialNetwork(Network network, Predicate<RequestFrame> isDropped) implements Network {
         @Override
         public Peer getPeer(NodeInfo node, int shardId) {
-            boolean isDirectory = shardId > ShardIds.CATALOG && shardId < ShardIds.FIRST_DATA_SHARD;
-            return isDirectory ? silentPeer : network.getPeer(node, shardId);
+            return new FilteringPeer(network.getPeer(node, shardId), isDropped);
         }
 
         @Override
@@ -52,23 +57,31 @@ class UnreachableDirectoryTest {
         }
     }
 
-    private static final class SilentPeer implements Peer {
+    private record FilteringPeer(Peer peer, Predicate<RequestFrame> isDropped) implements Peer {
         @Override
-        public void send(FrameType type, Slice... parts) {}
+        public void send(FrameType type, Slice... parts) {
+            ByteWriter frame = new ByteWriter();
+            for (Slice part : parts) {
+                frame.writeRaw(part.array(), part.offset(), part.length());
+            }
+            if (!isDropped.test(RequestFrame.CODEC.decode(frame.toSlice()))) {
+                peer.send(type, parts);
+            }
+        }
 
         @Override
         public boolean isWritable() {
-            return true;
+            return peer.isWritable();
         }
 
         @Override
         public Role getRole() {
-            return Role.NODE;
+            return peer.getRole();
         }
 
         @Override
         public long getNodeId() {
-            return 0;
+            return peer.getNodeId();
         }
     }
 
@@ -76,7 +89,7 @@ class UnreachableDirectoryTest {
         this.cluster = cluster;
         transport = Transport.openClient(cluster.file, 1);
         TransportLoop loop = transport.getLoop(0);
-        Network network = new PartialNetwork(loop, new SilentPeer());
+        Network network = new PartialNetwork(loop, this::isDropped);
         gateway = CompletableFuture.supplyAsync(
                         () -> new Gateway(
                                 Router.createForClient(loop, network, cluster.file.listSeedNodes()),
@@ -115,9 +128,27 @@ class UnreachableDirectoryTest {
 
     @Test
     void subscriptionContinuesAtItsLocation() throws Exception {
-        cluster.client.createMailbox("cut/read").join();
-        cluster.client.sendMessage("cut/read", 1).join();
-        String query = "?name=reader&mailbox=cut/read&waitMs=20000";
+        assertPollReturnsSavedMessage("cut/read");
+    }
+
+    @Test
+    void delayedPollDoesNotGiveAnEmptyPage() throws Exception {
+        dropsWaitingPolls = true;
+        assertPollReturnsSavedMessage("cut/delayed");
+    }
+
+    private boolean isDropped(RequestFrame frame) {
+        boolean isWaitingPoll = frame.request() instanceof DataRequest.Execute execute
+                && execute.groups().getFirst().operation() instanceof Operation.Poll poll
+                && poll.longHoldMs() == 0;
+        return (frame.shardId() > ShardIds.CATALOG && frame.shardId() < ShardIds.FIRST_DATA_SHARD)
+                || (dropsWaitingPolls && isWaitingPoll);
+    }
+
+    private void assertPollReturnsSavedMessage(String mailbox) throws Exception {
+        cluster.client.createMailbox(mailbox).join();
+        cluster.client.sendMessage(mailbox, 1).join();
+        String query = "?name=reader&mailbox=" + mailbox;
         Result opened = sendRequest("POST /v1/subscriptions" + query);
         Parameters parameters = createParameters(
                 query + "&mailboxId=" + opened.readField("/mailboxId").asText() + "&location="
