@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated timers of a group. They change in place, so that commits promote nothing to the old generation. */
 final class CommittedTimers {
+    private static final long OVERHEAD_BYTES = 32;
+
     private final Map<String, Entry> entriesByName = new HashMap<>(2);
+    private long byteCount;
 
     private static final class Entry {
         long dueMs;
@@ -36,7 +39,9 @@ final class CommittedTimers {
     }
 
     void putTimer(Timer timer) {
+        int previousCount = entriesByName.size();
         Entry entry = entriesByName.computeIfAbsent(timer.name(), _ -> new Entry());
+        byteCount += entriesByName.size() > previousCount ? measureTimer(timer.name()) : 0;
         entry.dueMs = timer.dueMs();
         entry.repeatMs = timer.repeatMs();
         entry.generation = timer.generation();
@@ -45,6 +50,15 @@ final class CommittedTimers {
     }
 
     void removeTimer(String name) {
-        entriesByName.remove(name);
+        byteCount -= entriesByName.remove(name) == null ? 0 : measureTimer(name);
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the approximate encoded size. */
+    static long measureTimer(String name) {
+        return OVERHEAD_BYTES + name.length();
     }
 }

@@ -354,6 +354,10 @@ public final class Group extends GroupExecution {
         return failureCount + (briefcase == null ? 0L : 1L);
     }
 
+    long getTimerBytes() {
+        return timers == null ? 0 : timers.getByteCount();
+    }
+
     void setTimers(List<Timer> value) {
         timers = null;
         value.forEach(this::putTimer);

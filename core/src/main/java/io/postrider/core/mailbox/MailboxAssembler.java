@@ -31,6 +31,8 @@ public final class MailboxAssembler {
             case MailboxPart.Header header -> applyHeader(mailbox, header);
             case MailboxPart.BriefcaseUpdate update ->
                 Objects.requireNonNull(mailbox.findGroup(update.groupId())).changeBriefcase(update.change());
+            case MailboxPart.Timers timers ->
+                timers.timers().forEach(Objects.requireNonNull(mailbox.findGroup(timers.groupId()))::putTimer);
             case MailboxPart.Channels channels ->
                 channels.channels().forEach(image -> mailbox.putChannel(new Channel(image, interner)));
             case MailboxPart.RemovedChannels removed -> removed.channelIds().forEach(mailbox::removeChannel);

@@ -91,6 +91,10 @@ public sealed interface MailboxPart {
     @Tag(48)
     record SharedResult(RequestId requestId, int ageMinutes, long sourceSessionId) implements MailboxPart {}
 
+    /** Follows a header that omits the timers of this group. */
+    @Tag(49)
+    record Timers(int groupId, List<Timer> timers) implements MailboxPart {}
+
     record GroupImage(
             int id,
             DefinitionReference definition,

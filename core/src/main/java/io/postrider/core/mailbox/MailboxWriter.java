@@ -51,9 +51,13 @@ public final class MailboxWriter {
         return byteCount;
     }
 
-    /** Returns the approximate size of the parts of {@link #writeRemainder}. */
+    /** Returns the approximate size of the timers and of the parts of {@link #writeRemainder}. */
     public static long estimateRemainderBytes(Mailbox mailbox) {
-        return mailbox.getUndeliveredBytes() + mailbox.requests.measureBriefcases();
+        long byteCount = mailbox.getUndeliveredBytes() + mailbox.requests.measureBriefcases();
+        for (Group group : mailbox.groups) {
+            byteCount += group.getTimerBytes();
+        }
+        return byteCount;
     }
 
     /** Returns the approximate heap use of another copy of the mailbox, which shares only its code. */
@@ -195,7 +199,7 @@ public final class MailboxWriter {
                     group.getDetachOffset(),
                     group.detachRequests,
                     replacements,
-                    List.copyOf(group.getTimers()),
+                    hasSeparateTimers(group) ? List.of() : group.getTimers(),
                     group.getLoggedRunTimes(),
                     group.hasDetachEffect,
                     group.detachFailure));
@@ -235,6 +239,18 @@ public final class MailboxWriter {
                 mailbox.ownControlCount,
                 mailbox.lastSweepPeriod,
                 controllerNumber));
+        for (Group group : mailbox.groups) {
+            if (hasSeparateTimers(group)) {
+                writeList(
+                        group.getTimers(),
+                        timer -> CommittedTimers.measureTimer(timer.name()),
+                        timers -> new MailboxPart.Timers(group.id, timers));
+            }
+        }
+    }
+
+    private boolean hasSeparateTimers(Group group) {
+        return group.getTimerBytes() > partBytes;
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Timer;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
@@ -126,6 +127,18 @@ class LargeStateTest {
 
         assertThat(group.mailbox.groups).isEmpty();
         assertThat(shard.encodeSnapshot().length).isLessThan(VALUE_BYTES);
+    }
+
+    @Test
+    void manyTimersAreStoredInSmallChunks() {
+        Group group = shard.createMailbox(1, createSpec(null, 0)).groups[0];
+        IntStream.range(0, 1000)
+                .forEach(index -> group.putTimer(new Timer("x".repeat(100) + index, index, 0, index, false, 0)));
+
+        Group restored = restoreSnapshot().findMailbox(1).groups[0];
+
+        assertThat(chunks).map(Slice::length).allMatch(length -> length < VALUE_BYTES);
+        assertThat(restored.getTimers()).isEqualTo(group.getTimers());
     }
 
     private Mailbox commitControlEffects() {

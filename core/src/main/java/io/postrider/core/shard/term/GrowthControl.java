@@ -26,7 +26,7 @@ public final class GrowthControl {
     /** Every commit and acknowledgement visits all subscriptions of its mailbox. */
     private static final int MAX_SUBSCRIPTION_COUNT = 10_000;
 
-    /** A move or snapshot encodes the timers of a mailbox in one step. */
+    /** A move or snapshot captures the timers of a mailbox in one step. */
     private static final int MAX_TIMER_COUNT = 1_000_000;
 
     // Acknowledged messages are kept for a first group only while the mailbox and all inboxes of the shard are this
