@@ -1,10 +1,12 @@
 package io.postrider.simulator.check;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.RunTime;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Property;
@@ -12,6 +14,7 @@ import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -31,24 +34,34 @@ final class TimerChecker extends Checker {
 
     private final Map<MessageKey, Acceptance> acceptances = new HashMap<>();
     private final Map<RunKey, Long> firstRunTimesMs = new HashMap<>();
-    /** The messages whose start is in the log. */
+    private final Map<SendStream, Long> lastSendTimesMs = new HashMap<>();
+    private long lastSilenceEndMs;
+
+    /** The runs that the log dates by their acceptance, and that a silence really followed. */
     private final Set<LoggedRun> loggedRuns = new HashSet<>();
 
     private int shardId;
     private long term;
 
-    private record MessageKey(MailboxHistory mailbox, long offset) {}
+    private record MessageKey(long mailboxId, long offset) {}
 
-    private record RunKey(String group, ByteBuffer body, long offset) {
+    private record RunKey(String mailbox, String group, ByteBuffer body, long offset) {
         static RunKey of(Run run, ReceivedMessage message) {
             return new RunKey(
-                    run.getInvocation().definition().name(), ByteBuffer.wrap(message.body()), message.offset());
+                    run.getInvocation().mailbox(),
+                    run.getInvocation().definition().name(),
+                    ByteBuffer.wrap(message.body()),
+                    message.offset());
         }
     }
 
-    private record LoggedRun(long mailboxId, long offset) {}
+    private record LoggedRun(long mailboxId, int groupId, long offset) {}
 
-    private record Acceptance(int shardId, long term, long sendTimeMs) {}
+    private record Acceptance(
+            int shardId,
+            long term,
+            long sendTimeMs,
+            @Nullable SendStream stream) {}
 
     private record TimerKey(GroupHistory group, String name) {}
 
@@ -63,18 +76,28 @@ final class TimerChecker extends Checker {
         shardId = commandShardId;
         term = commandTerm;
         if (command instanceof Command.RecordRunTimes times) {
-            times.ranges()
-                    .forEach(range -> LongStream.range(range.firstOffset(), range.endOffset())
-                            .forEach(offset ->
-                                    loggedRuns.add(new LoggedRun(times.run().mailboxId(), offset))));
+            times.ranges().stream()
+                    .filter(RunTime::isAcceptance)
+                    .flatMapToLong(range -> LongStream.range(range.firstOffset(), range.endOffset()))
+                    .filter(offset -> precedesSilence(
+                            acceptances.get(new MessageKey(times.run().mailboxId(), offset))))
+                    .forEach(offset -> loggedRuns.add(
+                            new LoggedRun(times.run().mailboxId(), times.run().groupId(), offset)));
         }
     }
 
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
         acceptances.put(
-                new MessageKey(acceptance.mailbox(), acceptance.record().offset()),
-                new Acceptance(shardId, term, history.getSendTimeMs(message)));
+                new MessageKey(acceptance.mailbox().id, acceptance.record().offset()),
+                new Acceptance(shardId, term, history.getSendTimeMs(message), message.stream));
+        if (message.stream != null) {
+            long sendTimeMs = history.getSendTimeMs(message);
+            Long previousMs = lastSendTimesMs.put(message.stream, sendTimeMs);
+            if (previousMs == null || sendTimeMs - previousMs >= DataRequest.EndedSilence.MIN_DURATION_MS) {
+                lastSilenceEndMs = Math.max(lastSilenceEndMs, history.getNowMs());
+            }
+        }
     }
 
     @Override
@@ -87,7 +110,7 @@ final class TimerChecker extends Checker {
 
     /**
      * A run that only changes timers counts from the first run of its message, or from that message's proposal if it preceded a
-     * change of leader, or waited in a backlog and has a logged start.
+     * change of leader, or a silence in a backlog.
      */
     private long findStartMs(GroupHistory group, Run run) {
         ReceivedMessage message = run.getInvocation().message();
@@ -97,11 +120,11 @@ final class TimerChecker extends Checker {
                                 effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer)) {
             return run.getStartMs();
         }
-        Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox, message.offset()));
+        Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox.id, message.offset()));
         long firstRunMs = firstRunTimesMs.getOrDefault(RunKey.of(run, message), run.getStartMs());
-        boolean mayPrecedeSilence = acceptance != null
-                && firstRunMs - acceptance.sendTimeMs() > ShardClock.TOLERATED_DELAY_MS
-                && loggedRuns.contains(new LoggedRun(group.mailbox.state.id, message.offset()));
+        Group state = group.mailbox.state.findGroup(group.name);
+        boolean mayPrecedeSilence =
+                state != null && loggedRuns.contains(new LoggedRun(group.mailbox.id, state.id, message.offset()));
         return acceptance != null
                         && (mayPrecedeSilence || (acceptance.shardId() == shardId && acceptance.term() < term))
                 ? acceptance.sendTimeMs()
@@ -134,6 +157,17 @@ final class TimerChecker extends Checker {
                             mailbox.getGroup(letter.group()), letter.subject().substring(SUBJECT_PREFIX.length())),
                     history.getNowMs());
         }
+    }
+
+    /** A relay passes on the silence of any client. */
+    private boolean precedesSilence(@Nullable Acceptance acceptance) {
+        if (acceptance == null) {
+            return false;
+        }
+        Long lastSendMs = lastSendTimesMs.get(acceptance.stream());
+        return lastSendMs == null
+                ? lastSilenceEndMs > acceptance.sendTimeMs()
+                : history.getNowMs() - lastSendMs >= DataRequest.EndedSilence.MIN_DURATION_MS;
     }
 
     private void expireTimer(TimerKey key, long timeMs) {

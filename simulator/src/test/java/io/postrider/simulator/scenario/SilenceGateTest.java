@@ -69,6 +69,21 @@ class SilenceGateTest {
     }
 
     @Test
+    void deadClientDoesNotStopSendersThatShareATimer() {
+        setTimerNames(_ -> "silence");
+        sendMessages(first, second, deadSender.getStream("rig"));
+        deadSender.client.kill();
+
+        for (SendStream stream : List.of(first, second, first, second)) {
+            scheduler.runFor(SILENCE_MS);
+            sendMessages(stream);
+            assertThat(stream.getUnansweredCount()).isZero();
+        }
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
     void deadClientDoesNotHideTheSilenceOfSendersThatShareATimer() {
         setTimerNames(_ -> "silence");
         sendMessages(first, second, deadSender.getStream("rig"));

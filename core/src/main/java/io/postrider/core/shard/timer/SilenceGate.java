@@ -299,7 +299,8 @@ public final class SilenceGate {
 
     /**
      * Returns the earliest due time of an overdue timer that the selected channel's message must follow, or
-     * {@link Long#MAX_VALUE}. Another sender's timer gets the whole tolerance, so that one tick releases several messages.
+     * {@link Long#MAX_VALUE}. Another sender's timer counts only while a delay of the cluster holds it, or for a new sender,
+     * which may be the same device after a restart. One dead client would otherwise stop all senders with pauses.
      */
     private long findWatchdogDueMs(Mailbox mailbox, Silence silence) {
         if (!mayResetWatchdog(mailbox, silence)) {
@@ -307,24 +308,27 @@ public final class SilenceGate {
         }
         long overdueMs = leadership.clock.getNowMs() - ShardClock.TOLERATED_DELAY_MS;
         int senderMask = silence.sequence() == 1 ? SenderMask.EMPTY : mailbox.hashSelectedSender();
-        long otherToMs = Math.min(silence.endMs() - ShardClock.TOLERATED_DELAY_MS, overdueMs) + mailbox.clockOffsetMs;
+        long heldFromMs = TimerDriver.limitWatermark(mailbox, leadership.clock.predictWatermarkMs(overdueMs));
+        long tickDueMs = Math.min(silence.endMs() - ShardClock.TOLERATED_DELAY_MS, overdueMs) + mailbox.clockOffsetMs;
         long toMs = Math.min(silence.endMs(), overdueMs) + mailbox.clockOffsetMs;
         long dueMs = Long.MAX_VALUE;
         for (Group group : mailbox.groups) {
             boolean mayBackdate = !TimerStarts.maySendReplies(mailbox)
                     || group.executedOffset < group.inheritedOffset
                     || group.findNextRunTime() != null;
-            if (mayBackdate && isLagging(group) && group.getLiveTimers().proposedTickMs <= otherToMs) {
+            if (mayBackdate && isLagging(group) && group.getLiveTimers().proposedTickMs <= tickDueMs) {
                 // The unhandled messages may set a timer that is due by then.
-                dueMs = Math.min(dueMs, otherToMs);
+                dueMs = Math.min(dueMs, tickDueMs);
                 if (silence.endMs() != UNKNOWN_TIME) {
-                    group.getLiveTimers().requestTick(otherToMs);
+                    group.getLiveTimers().requestTick(tickDueMs);
                 }
             }
             if (group.hasLiveTimers()) {
                 LiveTimers timers = group.getLiveTimers();
                 dueMs = Math.min(dueMs, timers.findSenderDueMs(timers.proposedTickMs, toMs, senderMask));
-                dueMs = Math.min(dueMs, timers.findSenderDueMs(timers.proposedTickMs, otherToMs, SenderMask.EMPTY));
+                dueMs = Math.min(
+                        dueMs,
+                        timers.findSenderDueMs(Math.max(timers.proposedTickMs, heldFromMs), toMs, SenderMask.EMPTY));
             }
         }
         return dueMs == Long.MAX_VALUE ? dueMs : dueMs - mailbox.clockOffsetMs;
