@@ -11,7 +11,10 @@ library registers its fields (`LibraryConstants`), and reading such a path initi
 
 **Rejected.** Initializing all library classes in advance, which would run initializers that the program never uses.
 
-**Limit.** An object inside an instance of a library class has no path (K18).
+**Failed attempt.** The first fix also gave paths to mutable objects. A second tester (a model) showed that mailboxes which had stored
+a library's map of defaults then shared their counts.
+
+**Limit.** A library's mutable object, or one inside an instance of a library class, has no path (K18).
 
 **Test.** `JavaJarTest.inheritedAndLibraryConstantsKeepTheirIdentity`. It failed without the fix, and passes with it,
 as does the tester's script.

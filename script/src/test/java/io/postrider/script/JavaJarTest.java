@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A jar with several classes, a library and resources gives the results of plain Java. */
 class JavaJarTest {
@@ -46,6 +47,24 @@ class JavaJarTest {
     }
 
     @Test
+    void mutableObjectOfALibraryIsStoredAsACopy() throws IOException {
+        try (TestGroup group = new TestGroup(defineJar("", """
+                if (state.putIfAbsent("counts", common.Library.DEFAULTS) instanceof Map counts) counts.put("count", 1);
+                state.put("librarySize", common.Library.DEFAULTS.size());"""))) {
+            group.commit(1);
+            group.simulateMove();
+            group.commit(2);
+            assertThat(group.getBriefcaseJson()).isEqualTo("{'counts':{'count':1},'librarySize':0}");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N89", withExceptions = AssertionError.class)
+    void referenceThatNeverRunsDoesNotChangeAConstant() throws IOException {
+        assertLimitIsInitialized("if (message == null) state.put(\"limit\", Alarm.LIMIT);");
+    }
+
+    @Test
     void servicesAndResourcesAreVisible() throws IOException {
         try (TestGroup group = new TestGroup(defineJar("", """
                 state.put("ruleCount", ServiceLoader.load(Runnable.class).stream().count());
@@ -58,10 +77,15 @@ class JavaJarTest {
 
     @Test
     void classesAreInitializedInTheOrderOfTheirUse() throws IOException {
-        try (TestGroup group = new TestGroup(defineJar("""
+        assertLimitIsInitialized("Unit.load();");
+    }
+
+    private void assertLimitIsInitialized(String firstStatement) throws IOException {
+        try (TestGroup group =
+                new TestGroup(defineJar("""
                 class Sensor { static final double RANGE = Math.abs(2); static final List<Double> LIMITS = List.of(Alarm.LIMIT); }
                 class Alarm { static final double LIMIT = Sensor.RANGE * 0.75; }
-                class Unit { static { Defaults.INHERITED.add(1); } static void load() {} }""", "Unit.load(); state.put(\"limits\", Sensor.LIMITS);"))) {
+                class Unit { static { Defaults.INHERITED.add(1); } static void load() {} }""", firstStatement + "state.put(\"limits\", Sensor.LIMITS);"))) {
             group.commit(1);
             assertThat(group.getBriefcaseJson()).isEqualTo("{'limits':[1.5]}");
         }
@@ -87,6 +111,7 @@ class JavaJarTest {
                     private static final ThreadLocal<String> BUFFER = new ThreadLocal<>();
                     private static final Map<String, List<Long>> CURVES = Map.of("default", List.of(1L, 2L));
                     public static List<Long> findCurve() { return CURVES.get("default"); }
+                    public static final Map<String, Object> DEFAULTS = new HashMap<>();
                     public void run() {}
                 }""");
         Path content = directory.resolve("content");

@@ -231,7 +231,7 @@ final class Constants {
         }
     }
 
-    private static boolean isImmutable(Object container) {
+    static boolean isImmutable(Object container) {
         return container instanceof ImmutableMap
                 || container instanceof ImmutableSet
                 || JDK_SINGLETONS.values().stream().anyMatch(singleton -> singleton == container)

@@ -6,15 +6,17 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects behind the static final fields of a group's libraries, as they were after each class's initializer. They
+ * The read-only objects behind the static final fields of a group's libraries, as they were after each class's initializer. They
  * keep their identity in a briefcase. Unlike {@link Constants} they are not checked, because libraries have caches.
  */
 public final class LibraryConstants {
@@ -73,10 +75,29 @@ public final class LibraryConstants {
         Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
         for (Map.Entry<String, Object> next = unvisited.poll(); next != null; next = unvisited.poll()) {
             if (visited.add(next.getValue())) {
-                addObject(next.getKey(), next.getValue());
+                if (isReadOnly(next.getValue(), Collections.newSetFromMap(new IdentityHashMap<>()))) {
+                    addObject(next.getKey(), next.getValue());
+                }
                 enqueueContent(unvisited, next.getKey(), next.getValue());
             }
         }
+    }
+
+    /** All groups that stored a mutable object would share their changes to it. */
+    private static boolean isReadOnly(@Nullable Object object, Set<Object> visited) {
+        if (object == null || Scalars.isScalar(object) || object instanceof Comparator || !visited.add(object)) {
+            return true;
+        }
+        if (!Constants.isImmutable(object)
+                && !object.getClass().getName().startsWith("java.util.Collections$Unmodifiable")) {
+            return false;
+        }
+        Stream<?> content = switch (object) {
+            case Collection<?> elements -> elements.stream();
+            case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
+            default -> Stream.empty();
+        };
+        return content.allMatch(element -> isReadOnly(element, visited));
     }
 
     private synchronized void addObject(String path, Object object) {
