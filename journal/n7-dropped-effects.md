@@ -15,7 +15,11 @@ control effects get request ids from the number of the recovery.
 **Rejected.** A new channel for every route would deliver the sends of a repeated backlog twice. Dead letters for all those sends
 would punish a survivor that had lost nothing.
 
-**Limits.** A handler that runs again repeats its control effects. Its sends are matched by count, so those of several groups can
+**Incomplete first fix.** A second tester (a model) showed that a route which was reset kept its first uncertain sequence, and so
+dropped new sends to a destination that the lost history had created again. The reset now clears it.
+
+**Limits.** A timer that expired in the lost history expires again, and its send is delivered twice.
+ A handler that runs again repeats its control effects. Its sends are matched by count, so those of several groups can
 be delivered twice if the groups run in another order.
 
 **Test.** `LostHistoryTest`: `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`

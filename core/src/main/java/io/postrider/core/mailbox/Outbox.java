@@ -198,6 +198,7 @@ public final class Outbox {
         route.destinationId = 0;
         route.channelId = 0;
         route.deliveredSequence = 0;
+        route.firstUncertainSequence = 0;
     }
 
     /** Returns the first control effect once the sends on which it depends are complete. */

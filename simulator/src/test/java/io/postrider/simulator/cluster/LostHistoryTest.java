@@ -85,6 +85,23 @@ class LostHistoryTest extends RecoveryTestBase {
     }
 
     @Test
+    void sendsOfNewMessagesReachADestinationThatWasRecreatedInTheLostHistory() {
+        forwardMessages();
+        sendAndWait(3);
+        loseChanges(
+                () -> {
+                    deleteMailbox(OTHER_NAME);
+                    forwardMessages();
+                    sendAndWait(3);
+                },
+                sourceShardId);
+
+        sendAndWait(2);
+
+        assertThat(fixture.describeMailbox(OTHER_NAME).backlog()).isEqualTo(5);
+    }
+
+    @Test
     void sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt() {
         forwardMessages();
         fixture.cluster.getHandlers().setBehavior(run -> {
