@@ -20,6 +20,7 @@ final class LogWriter {
 
     private final HostEnvironment environment;
     private final DiskQueue logQueue;
+    private final Runnable diskFullListener;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private Segment segment;
     private long position;
@@ -31,7 +32,8 @@ final class LogWriter {
 
     private record Batch(SegmentWrite write, List<Runnable> callbacks) {}
 
-    LogWriter(HostEnvironment environment, DiskQueue logQueue, Segment firstSegment) {
+    LogWriter(HostEnvironment environment, DiskQueue logQueue, Segment firstSegment, Runnable diskFullListener) {
+        this.diskFullListener = diskFullListener;
         this.environment = environment;
         this.logQueue = logQueue;
         segment = firstSegment;
@@ -125,6 +127,7 @@ final class LogWriter {
     }
 
     private void onDiskFull() {
+        diskFullListener.run();
         environment.loop().schedule(environment.settings().heartbeatMs(), TimeUnit.MILLISECONDS, this::writeFirstBatch);
     }
 }

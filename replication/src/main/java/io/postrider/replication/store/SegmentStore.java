@@ -23,6 +23,7 @@ public final class SegmentStore {
     private final SegmentPool pool;
     private final SnapshotFilePool snapshotFiles;
     private final LogWriter writer;
+    private final ReserveFile reserveFile;
     private final EntryCache.Budget cacheBudget;
     private final Map<Integer, ShardLog> logs = new TreeMap<>();
     private final long reserveBytes;
@@ -53,7 +54,7 @@ public final class SegmentStore {
             // Otherwise each further crash could add a batch after the watermark.
             environment.disk().writeWatermark(replay.getLastBatchWatermark());
         }
-        writer = new LogWriter(environment, logQueue, pool.startSegment());
+        writer = new LogWriter(environment, logQueue, pool.startSegment(), this::onLogWriteRefused);
         replay.getStates()
                 .forEach((shardId, state) ->
                         logs.put(shardId, new ShardLog(this, state, replay.getIndex(shardId), replay.isDiskCurrent())));
@@ -62,6 +63,7 @@ public final class SegmentStore {
         reserveBytes = Math.min(
                 environment.settings().reserveBytes(), environment.disk().getTotalBytes() / 3);
         freeBytes = environment.disk().getFreeBytes();
+        reserveFile = new ReserveFile(environment, bulkQueue, isDiskFull());
         copyTimeMs = environment.disk().readCopyTimeMs(environment.loop().getWallClockMs());
     }
 
@@ -163,6 +165,7 @@ public final class SegmentStore {
         writer.close();
         logQueue.close();
         bulkQueue.close();
+        reserveFile.close();
         pool.listFiles().forEach(file -> logQueue.submitCleanup(file::close));
     }
 
@@ -201,6 +204,13 @@ public final class SegmentStore {
     private void onSpaceChecked(long byteCount) {
         isCheckingSpace = false;
         freeBytes = byteCount;
+        if (!isDiskFull()) {
+            reserveFile.allocateSpace();
+        }
+    }
+
+    private void onLogWriteRefused() {
+        reserveFile.releaseSpace();
     }
 
     private void writeCheckpoint() {

@@ -94,7 +94,7 @@ class LeadershipTest {
 
     @Test
     void transferToFollowerWithStalledDiskIsRefused() {
-        cluster.nodes.get(2).disk.limitFreeBytes(0);
+        cluster.nodes.get(2).disk.refuseAllWrites();
         cluster.proposeEntry(0, 15_000, null);
         cluster.scheduler.runFor(2000);
 

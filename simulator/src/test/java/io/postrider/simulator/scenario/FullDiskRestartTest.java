@@ -16,12 +16,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FullDiskRestartTest {
     @Test
     @ExpectedToFail(value = "K30", withExceptions = AssertionError.class)
-    void shardElectsALeaderAfterThreeRestartsWithNoFreeByte() {
-        shardElectsALeaderAfterRestartsWithNoFreeByte(3);
+    void shardElectsALeaderAfterFourRestartsWithNoFreeByte() {
+        shardElectsALeaderAfterRestartsWithNoFreeByte(4);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void shardElectsALeaderAfterRestartsWithNoFreeByte(int restartCount) {
         Scenario scenario = new Scenario(1, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1 << 14));
         int shardId = scenario.createMailbox("rig", scenario.getMachine(0), "check").shardId;
