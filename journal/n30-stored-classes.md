@@ -17,3 +17,7 @@ The stored format is unchanged. An instance that 0.5.0 has already given another
 
 **A missed path.** `resumeGroup` with `skip` installed the new code without a worker's task, so the first fix still changed classes there (`ClusterModulesTest.skippedMigrationKeepsStoredClasses`).
 In format 3 it now skips only `migrateBriefcase`, and accepts the loss of a class. If the conversion itself then fails and is skipped too, the ids stay unconverted.
+
+**Shifted elements.** A tester (a model) inserted a rule before a stored one in an array, and the briefcase got the inserted rule, because elements were paired by index and functions compared by name.
+Elements with code are now paired by content and source text, then by function name, and by index only if the length and all other positions are unchanged. An ambiguous one counts as missing.
+Two closures of one factory that swap positions still look unchanged. `definitions/replacement.js` has the cases.

@@ -4,14 +4,27 @@ Found by two testers (models). `normalize` returned its input, `localeCompare` a
 
 **Cause.** Javet's V8 is built without ICU. Maven could not resolve its `i18n` build, `javet-v8-linux-x86_64-i18n:6.0.5`.
 
-**Fix.** The binding replaces these functions by calls of the JDK and of the ICU4J that scripts use, and throws for an option that it does not implement. `\p{...}` is expanded to ranges
+**Fix.** The binding replaces these functions by calls of the JDK and of the ICU4J that scripts use. `\p{...}` is expanded to ranges
 in literals and in the `RegExp` constructor. A group from storage format 1 gets the results of that release's engine, which ignored the arguments.
 A controller does not record its format, so it gets the standard results. The first call for each locale is not timed, because it loads classes.
 
 **Still different.** With the flags `iu`, letters above U+FFFF and the signs U+212A, U+2126 and U+1E9E do not match their other case. Expanding those needs a parser of
 patterns, which was not built. `Date.parse` accepts more nonstandard text than in 0.4.0.
 
-**Cost.** Sorting 5,000 strings with `localeCompare` took 272 ms instead of 3, and a million calls of `toUpperCase` 55 ms instead of 41 (one run on a busy host).
+**Cost.** A million calls of `toUpperCase` took 55 ms instead of 41 (one run on a busy host).
 The `source` of a pattern shows the expanded ranges.
 
 **Test.** `definitions/unicode.js` in `HandlerModulesTest` compares handlers with the script. `UnicodeTest` has format 1, and the expected failure for `iu`.
+
+**Regressions.** A tester (a model) found that the first fix suspended groups of 0.5.0. It threw for most options, such as `useGrouping`, and it called the host for each comparison,
+so a sort of 30,000 names timed out. The standard options are now translated to ICU skeletons, which `definitions/unicode.js` checks. English ASCII text is compared in JavaScript, other text by cached
+sort keys, and V8 converts the case of the characters that it maps correctly. An attach and two runs on a busy host, measured once:
+
+| Each run | 0.5.0 | Now |
+|---|---|---|
+| Sorts 30,000 ASCII names | 743 ms | 662 ms |
+| Sorts 30,000 German names with `numeric` | 202 ms, in the wrong order | 1,464 ms |
+| Formats 30,000 numbers | 156 ms | 1,225 ms |
+| Converts 400,000 strings with a Greek letter to lower case | 779 ms | 730 ms |
+
+So a run with very many such calls may still need a higher `timeoutMs` after the upgrade. Groups of format 1 still call the host for each comparison.

@@ -8,3 +8,6 @@ Found by a tester (a model). After `settings.isViolation = ...`, or a new regula
 Two functions of one module with the same name and line, such as two results of a factory, still count as equal.
 
 **Test.** `definitions/module-settings.js` in `HandlerModulesTest`. The check accepts 13 npm packages that were tried.
+
+**Missed cases.** A tester (a model) found that the check ignored symbols, accessors, the bytes of a `DataView`, the entries of a subclass of `Map`, and two functions of one line that swap positions.
+It now compares them, the last only if the bundle has not edited both. The same test covers them. Of 16 npm packages that a script had used, only zod is now refused, whose run failed in 0.5.0.

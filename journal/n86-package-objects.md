@@ -10,3 +10,9 @@ Refusing all such objects was not built, because packages put shared empty value
 **Cost.** One shallow copy of the packages' mutable data per worker. Code with such data is always encoded after each run. Not measured.
 
 **Test.** `definitions/package-objects.js` in `HandlerModulesTest`.
+
+**A regression.** A tester (a model) found that storing `moment.utc('05 Jan 2027', 'DD MMM YYYY')` now failed. Parsing caches regular expressions in moment's shared locale, and a copy cannot hold them.
+Additions to the `_` members of an instance that holds code now count as a cache, so the instance stays a constant. The same test covers it.
+
+**Still open.** That rule is a heuristic. Data that a package adds in the same way is dropped as in 0.5.0 (expected failure `HandlerModulesTest.addedPrivatePropertyOfAPackageInstanceIsStored`),
+and a stored cache of another shape that gains a function or regular expression fails the run.

@@ -8,4 +8,4 @@ Found by a tester (a model). A handler got the built-in `parseFloat` instead of 
 
 **Cost.** A handler in an input that is not valid in strict mode can no longer use console variables.
 
-**Test.** `ClusterModulesTest.consoleShipsTheVariablesThatAHandlerSeesOrRefusesIt`.
+**Test.** `ClusterModulesTest.consoleShipsTheVariablesThatAHandlerSeesOrRefusesIt`, which fails without the fix.

@@ -18,3 +18,28 @@ for (const length of [0, 5000]) {
   mailbox.replaceGroup(await compileVersion(85));
   assertEqual(readResult(mailbox), [6, 3, false, 250, false]);
 }
+
+// Like moment, each instance refers to a shared locale that caches patterns and formats.
+const timeGroup = await compileGroup(
+  `import { Time } from 'times'; import { EPOCH } from './epoch.js'`,
+  `createBriefcase: ({ length }) => ({ time: new Time().parse('Feb'), epoch: EPOCH, text: 'x'.repeat(length) }),
+  ${formatHandler(`[b.time.parse('Mar')._locale === new Time()._locale, b.epoch === EPOCH]`)}`,
+  {
+    'epoch.js': `import { Time } from 'times'; export const EPOCH = new Time();`,
+    'node_modules/times/index.js': `class Locale { _ordinal = /th/; _formats = {}; _patterns = []; }
+      const locale = new Locale();
+      export class Time {
+        _locale = locale;
+        parse(text) {
+          this._locale._patterns.push((this._locale._lastPattern = new RegExp(text)));
+          this._locale._formats[text] = text;
+          return this;
+        }
+      }`,
+  },
+);
+for (const length of [0, 5000]) {
+  const mailbox = createTestMailbox('m', { groups: timeGroup, params: { length } });
+  assertEqual([...readResult(mailbox), ...readResult(mailbox)], [true, true, true, true]);
+  assertEqual(mailbox.getBriefcase('g').epoch, { _locale: { _ordinal: '/th/', _formats: {}, _patterns: [] } });
+}

@@ -1,4 +1,4 @@
-import { assertEqual, assertThrows, compileGroup, formatHandler, readResult } from './support.js';
+import { assertEqual, assertMatches, assertThrows, compileGroup, formatHandler, readResult } from './support.js';
 
 const classes = 'class Lower { get kind() { return "lower"; } } class Upper { get kind() { return "upper"; } }';
 const files = {
@@ -41,3 +41,31 @@ assertThrows(() => mailbox.replaceGroup(withoutClass), 'GROUP_SUSPENDED', /holds
 assertEqual(readResult(mailbox), 'upper');
 mailbox.replaceGroup(await compileGroup(classes, `migrateBriefcase() {}, ${members}`));
 assertEqual(readResult(mailbox), 'Object');
+
+/** @param {string} expression @param {string} previousItems @param {string} items */
+async function replaceItems(expression, previousItems, items) {
+  const compileItems = (/** @type {string} */ text) =>
+    compileGroup(`import { ITEMS } from './items.js'`, formatHandler(expression), {
+      'items.js': `const createRule = (max) => (value) => value > max; export const ITEMS = ${text};`,
+    });
+  const mailbox = createTestMailbox('m', { groups: await compileItems(previousItems), timeoutMs: 60_000 });
+  readResult(mailbox);
+  mailbox.replaceGroup(await compileItems(items));
+  return readResult(mailbox);
+}
+
+const callRule = '(b.rule ??= [...ITEMS][0])(90)';
+for (const [expression, template] of [
+  [callRule, '(value) => value > MAX'],
+  ['(b.rule ??= [...ITEMS][0]).check(90)', '{ check: (value) => value > MAX }'],
+  ['(b.rule ??= new ([...ITEMS][0])()).check(90)', 'class { check(value) { return value > MAX; } }'],
+  ['(b.rule ??= [...ITEMS][0].check)(90)', '{ max: MAX, check: createRule(MAX) }'],
+]) {
+  const [stored, inserted] = ['85', '250'].map((max) => template.replaceAll('MAX', max));
+  for (const type of ['Array.from', 'new Set']) {
+    assertEqual([template, await replaceItems(expression, `${type}([${stored}])`, `${type}([${inserted}, ${stored}])`)], [template, true]);
+  }
+}
+assertEqual(await replaceItems(callRule, '[(value) => value > 85]', '[(value) => value > 95]'), false);
+assertEqual(await replaceItems(callRule, '[function isHot() { return 1; }]', '[() => 2, function isHot() { return 3; }]'), 3);
+assertMatches(await replaceItems(callRule, '[createRule(85)]', '[createRule(250), createRule(85)]').then(String, String), /which the new code lacks/);

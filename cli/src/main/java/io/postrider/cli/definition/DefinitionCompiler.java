@@ -124,12 +124,21 @@ public final class DefinitionCompiler {
             }
             SourceSection live = arguments[0].getSourceLocation();
             LoadedModule module = loader.findModule(live.getSource());
-            return (arguments[2].asBoolean() && module != null && !modules.contains(module))
+            return (arguments[2].asBoolean()
+                            && module != null
+                            && (!modules.contains(module) || isDeclaredElsewhere(arguments[1], live)))
                     || !sourceMap
                             .formatLocation(arguments[1].getSourceLocation().getStartLine())
                             .endsWith(":" + live.getStartLine());
         };
         return evaluateResource("comparison.js").execute(inspector.functions(), hasOtherLocation, isLiteral);
+    }
+
+    /** Distinguishes two functions on one line: the source of {@code live} has the text of {@code shipped} outside that section. */
+    private boolean isDeclaredElsewhere(Value shipped, SourceSection live) {
+        String text = inspector.getText("getSourceText", shipped);
+        return !live.getCharacters().toString().contains(text)
+                && live.getSource().getCharacters().toString().contains(text);
     }
 
     private Value evaluateResource(String name) {

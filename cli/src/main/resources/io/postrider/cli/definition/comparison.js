@@ -1,10 +1,10 @@
 // Compares the objects of a script with those that the printed text of its definition creates.
 /** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral */
-({ getType, listMembers, nestExpression, getSourceText }, hasOtherLocation, isLiteral) => {
+({ getType, listMembers, nestExpression, getSourceText, formatKey }, hasOtherLocation, isLiteral) => {
   /** The names that the printed text gives to default exports, handlers and hooks. */
   const INFERRED_NAME = /^((bound )?__default|__shared|on[A-Z]|allow[A-Z]|\w+Briefcase$)/;
   const isObject = (value) => Object(value) === value;
-  /** @type {Map<object, object>} */
+  /** @type {Map<object | symbol, object | symbol>} */
   const shippedByLive = new Map();
   const shippedObjects = new Set();
 
@@ -23,6 +23,24 @@
     else if (object instanceof RegExp) omitted.push('lastIndex');
     return Reflect.ownKeys(object).filter((key) => !omitted.includes(key));
   }
+
+  /** Adds the accessors, and the entries of a subclass of Map or Set. @param {any} object @returns {[string, unknown][]} */
+  function listComparableMembers(object) {
+    const members = listMembers(object, listComparableKeys);
+    for (const key of ArrayBuffer.isView(object) ? [] : listComparableKeys(object)) {
+      const { get, set } = Object.getOwnPropertyDescriptor(object, key);
+      if (get) members.push([`$.__lookupGetter__(${formatKey(key)})`, get]);
+      if (set) members.push([`$.__lookupSetter__(${formatKey(key)})`, set]);
+    }
+    const type = [Map, Set].find((candidate) => object instanceof candidate);
+    try {
+      if (type !== undefined && getType(object) === 'instance') members.push(['[...$.entries()]', [...type.prototype.entries.call(object)]]);
+    } catch {} // The prototype of a subclass has no entries.
+    return members;
+  }
+
+  /** @param {any} object */
+  const formatBytes = (object) => (getType(object) === 'ArrayBuffer' && object.byteLength > 0 ? new Uint8Array(object).join() : '');
 
   /** Returns whether the script has replaced a method that the text of a class declares. @param {any} live @param {any} shipped */
   function hasReplacedMethod(live, shipped) {
@@ -44,17 +62,19 @@
 
   /** @param {any} live @param {any} shipped @param {boolean} isInModule @returns {string | null} An expression for a member that differs. */
   function findDifference(live, shipped, isInModule) {
-    if (Object.is(live, shipped) || live === globalThis || typeof live === 'symbol') return null;
-    if (!isObject(live) || !isObject(shipped) || typeof live !== typeof shipped) return '$';
+    if (Object.is(live, shipped) || live === globalThis) return null;
+    if (typeof live !== typeof shipped || (typeof live !== 'symbol' && !(isObject(live) && isObject(shipped)))) return '$';
     const type = getType(live);
     if (type === 'namespace' || shippedByLive.get(live) === shipped) return null;
     // A literal repeats a function for each handler that it is.
     if (shippedByLive.has(live) || shippedObjects.has(shipped)) return isLiteral ? null : '$';
     shippedByLive.set(live, shipped);
     shippedObjects.add(shipped);
+    if (type === 'symbol') return formatKey(live) === formatKey(shipped) ? null : '$';
+    if (formatBytes(live) !== formatBytes(shipped)) return '$';
     if (['Date', 'TypedArray', 'RegExp'].includes(type) && String(live.valueOf()) !== String(shipped.valueOf())) return '$';
     if (type === 'function' && isOtherFunction(live, shipped, isInModule)) return '$';
-    const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listMembers(object, listComparableKeys)));
+    const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listComparableMembers(object)));
     for (const expression of new Set([...liveMembers.keys(), ...shippedMembers.keys()])) {
       const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule);
       if (difference !== null) return nestExpression(difference, expression);

@@ -52,6 +52,12 @@ class HandlerModulesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N86", withExceptions = AssertionError.class)
+    void addedPrivatePropertyOfAPackageInstanceIsStored(@TempDir Path directory) {
+        scriptPassesItsAssertions("private-package-state", directory);
+    }
+
+    @Test
     @ExpectedToFail(value = "N95", withExceptions = AssertionError.class)
     void paramsWithAnotherSetOrderConflict(@TempDir Path directory) {
         scriptPassesItsAssertions("params-order", directory);

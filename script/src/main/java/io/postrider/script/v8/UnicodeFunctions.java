@@ -2,16 +2,20 @@ package io.postrider.script.v8;
 
 import io.postrider.script.worker.RecentCache;
 import java.math.BigInteger;
-import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IllformedLocaleException;
 import java.util.List;
 import java.util.Locale;
+import org.graalvm.shadowed.com.ibm.icu.number.LocalizedNumberFormatter;
 import org.graalvm.shadowed.com.ibm.icu.number.NumberFormatter;
-import org.graalvm.shadowed.com.ibm.icu.number.Precision;
 import org.graalvm.shadowed.com.ibm.icu.text.Collator;
 import org.graalvm.shadowed.com.ibm.icu.text.DateFormat;
+import org.graalvm.shadowed.com.ibm.icu.text.DateTimePatternGenerator;
+import org.graalvm.shadowed.com.ibm.icu.text.SimpleDateFormat;
+import org.graalvm.shadowed.com.ibm.icu.util.Currency;
 import org.graalvm.shadowed.com.ibm.icu.util.GregorianCalendar;
 import org.graalvm.shadowed.com.ibm.icu.util.TimeZone;
 
@@ -19,6 +23,7 @@ import org.graalvm.shadowed.com.ibm.icu.util.TimeZone;
 final class UnicodeFunctions {
     private final RecentCache<String, Comparator<Object>> collators = new RecentCache<>(16);
     private final RecentCache<List<String>, DateFormat> dateFormats = new RecentCache<>(16);
+    private final RecentCache<List<String>, LocalizedNumberFormatter> numberFormats = new RecentCache<>(16);
 
     /** Returns {@code +} and the result, or {@code -} and the reason why an argument is invalid. */
     String callFunction(String name, List<String> arguments) {
@@ -36,10 +41,15 @@ final class UnicodeFunctions {
             case "normalize" -> Normalizer.normalize(text, Normalizer.Form.valueOf(arguments.getFirst()));
             case "toUpperCase" -> text.toUpperCase(parseLocale(arguments.getFirst()));
             case "toLowerCase" -> text.toLowerCase(parseLocale(arguments.getFirst()));
-            case "compare" ->
-                Integer.toString(collators
-                        .get(arguments.get(1), () -> createCollator(arguments.get(1)))
-                        .compare(text, arguments.getFirst()));
+            case "compare" -> Integer.toString(getCollator(arguments.get(1)).compare(text, arguments.getFirst()));
+            case "getSortKey" ->
+                new String(
+                        ((Collator) getCollator(arguments.getFirst()))
+                                .getCollationKey(text)
+                                .toByteArray(),
+                        StandardCharsets.ISO_8859_1);
+            case "getCurrencyDigits" ->
+                Integer.toString(Currency.getInstance(text).getDefaultFractionDigits());
             case "formatDate" ->
                 dateFormats
                         .get(arguments, () -> createDateFormat(arguments.get(0), arguments.get(1), arguments.get(2)))
@@ -51,6 +61,10 @@ final class UnicodeFunctions {
 
     private static Locale parseLocale(String tag) {
         return new Locale.Builder().setLanguageTag(tag).build();
+    }
+
+    private Comparator<Object> getCollator(String tag) {
+        return collators.get(tag, () -> createCollator(tag));
     }
 
     /** An empty {@code tag} selects the order of storage format 1. */
@@ -65,25 +79,42 @@ final class UnicodeFunctions {
         return collator;
     }
 
-    @SuppressWarnings("JavaUtilDate")
-    private static DateFormat createDateFormat(String tag, String skeleton, String zoneId) {
-        if (TimeZone.getCanonicalID(zoneId) == null) {
-            throw new IllegalArgumentException("timeZone is '" + zoneId + "'; expected an IANA time zone");
+    private static TimeZone parseTimeZone(String zoneId) {
+        String id = zoneId.startsWith("+") || zoneId.startsWith("-") ? "GMT" + zoneId : zoneId;
+        if (TimeZone.getCanonicalID(id) != null) {
+            return TimeZone.getTimeZone(id);
         }
-        DateFormat format = DateFormat.getInstanceForSkeleton(skeleton, parseLocale(tag));
-        format.setTimeZone(TimeZone.getTimeZone(zoneId));
+        return TimeZone.getTimeZone(Arrays.stream(TimeZone.getAvailableIDs())
+                .filter(id::equalsIgnoreCase)
+                .findFirst()
+                .orElseThrow(() ->
+                        new IllegalArgumentException("timeZone is '" + zoneId + "'; expected an IANA time zone")));
+    }
+
+    /** {@code fields} is a skeleton, or a date style and a time style with a comma between them. */
+    @SuppressWarnings("JavaUtilDate")
+    private static DateFormat createDateFormat(String tag, String fields, String zoneId) {
+        Locale locale = parseLocale(tag);
+        String[] styles = fields.split(",", -1);
+        DateFormat format = styles.length == 2
+                ? DateFormat.getDateTimeInstance(Integer.parseInt(styles[0]), Integer.parseInt(styles[1]), locale)
+                : new SimpleDateFormat(
+                        DateTimePatternGenerator.getInstance(locale)
+                                .getBestPattern(fields, DateTimePatternGenerator.MATCH_HOUR_FIELD_LENGTH),
+                        locale);
+        format.setTimeZone(parseTimeZone(zoneId));
         if (format.getCalendar() instanceof GregorianCalendar calendar) {
             calendar.setGregorianChange(new java.util.Date(Long.MIN_VALUE));
         }
         return format;
     }
 
-    /** The arguments are a language tag, and the minimum and maximum count of fraction digits. */
-    private static String formatNumber(Number number, List<String> arguments) {
-        return NumberFormatter.withLocale(parseLocale(arguments.getFirst()))
-                .precision(Precision.minMaxFraction(
-                        Integer.parseInt(arguments.get(1)), Integer.parseInt(arguments.get(2))))
-                .roundingMode(RoundingMode.HALF_UP)
+    /** {@code arguments} has a language tag and a skeleton. */
+    private String formatNumber(Number number, List<String> arguments) {
+        return numberFormats
+                .get(
+                        arguments,
+                        () -> NumberFormatter.forSkeleton(arguments.get(1)).locale(parseLocale(arguments.getFirst())))
                 .format(number)
                 .toString();
     }

@@ -5,6 +5,8 @@ import { Encoder } from './encoder.js';
 import { BINARY_TYPES, describeValue, isObject, MAX_DEPTH } from './format.js';
 import { opaqueObjects } from './intrinsics.js';
 
+/** @import { PackageSnapshot } from './package-snapshot.js' */
+
 /** The key under which a definition with modules lists its objects, each with whether it must be read-only. */
 export const MODULE_OBJECTS = Symbol.for('postrider.constants');
 
@@ -78,8 +80,12 @@ function listMembers(object, key) {
 
 /** Encodes the data of a constant, for readers without its code and for comparison with a later version of the code. */
 class ContentEncoder extends Encoder {
-  /** @param {object} object */
-  encodeContent(object) {
+  /** @type {PackageSnapshot | null} */
+  packageSnapshot = null;
+
+  /** @param {object} object @param {PackageSnapshot | null} packageSnapshot Keeps the result independent of filled caches. */
+  encodeContent(object, packageSnapshot = null) {
+    this.packageSnapshot = packageSnapshot;
     this.output.reset();
     this.writeRoot('constant', object, new Map());
     return this.output.bytes.slice(0, this.output.position);
@@ -90,7 +96,10 @@ class ContentEncoder extends Encoder {
     if (typeof object === 'function' || object instanceof RegExp) {
       this.positions?.delete(object);
       this.output.writeString(object instanceof RegExp ? String(object) : `[Function ${object.name}]`);
-    } else super.writeContent(object, DATA_PROTOTYPES.has(prototype) ? prototype : Object.prototype, depth);
+    } else {
+      const loaded = this.packageSnapshot?.caches.get(object)?.loaded ?? object;
+      super.writeContent(loaded, DATA_PROTOTYPES.has(prototype) ? prototype : Object.prototype, depth);
+    }
   }
 
   /** @param {any} object @param {string[]} keys @param {number} depth */
@@ -153,6 +162,8 @@ export class ConstantTable {
   contents = new Map();
   /** @type {Map<string, number>} */
   duplicateCounts = new Map();
+  /** @type {PackageSnapshot | null} */
+  packageSnapshot = null;
 
   /** @param {string} rootName @param {any} root @param {Iterable<any>} otherObjects @param {string} otherPrefix */
   constructor(rootName, root, otherObjects = [], otherPrefix = '') {
@@ -196,7 +207,7 @@ export class ConstantTable {
   getContent(object) {
     let content = this.contents.get(object);
     if (content === undefined) {
-      content = contentEncoder.encodeContent(object);
+      content = contentEncoder.encodeContent(object, this.packageSnapshot);
       this.contents.set(object, content);
     }
     return content;

@@ -1,4 +1,5 @@
 // Finds the objects of a replacement that have the same variable name and path as those of the definition that it replaces.
+import { getStableText, matchElements } from './element-pairs.js';
 import { isObject } from './format.js';
 import { builtInObjects, opaqueObjects } from './intrinsics.js';
 import { parseIndex } from './traps.js';
@@ -12,8 +13,7 @@ const MAX_CANDIDATE_COUNT = 8;
 
 /** @type {((variable: Variable) => string)[]} The most specific key is first. The last finds a declaration in another file. */
 const VARIABLE_KEYS = [
-  ({ fileName, name, value }) =>
-    `${fileName}/${name}/${typeof value === 'function' ? Function.prototype.toString.call(value).replace(/__m\d+/g, '') : ''}`,
+  ({ fileName, name, value }) => `${fileName}/${name}/${typeof value === 'function' ? getStableText(value) : ''}`,
   ({ fileName, name }) => `${fileName}/${name}`,
   ({ fileName, name, isPackage }) => (isPackage || /^(__)?default$/.test(name) ? `${fileName}/${name}` : name),
 ];
@@ -54,6 +54,8 @@ export class Counterparts {
   namedPairs = [];
   /** @type {Pair[]} An insertion shifts these, so they are followed last. */
   indexedPairs = [];
+  /** @type {Map<object, unknown[]>} */
+  signatureValues = new Map();
 
   /** @param {Code} previous @param {Code} replacement */
   addCode(previous, replacement) {
@@ -101,11 +103,19 @@ export class Counterparts {
       return;
     }
     if (isCollection(previous) && isCollection(replacement)) this.addEntries(previous, replacement);
+    if (Array.isArray(previous) && Array.isArray(replacement)) {
+      for (const [previousIndex, index] of matchElements(
+        Array.from(previous),
+        Array.from(replacement),
+        this.signatureValues,
+      ))
+        this.indexedPairs.push([previous[previousIndex], replacement[index]]);
+    }
     for (const key of Reflect.ownKeys(previous)) {
+      if (Array.isArray(previous) && parseIndex(key) >= 0) continue;
       const [first, second] = [previous, replacement].map((owner) => Object.getOwnPropertyDescriptor(owner, key) ?? {});
-      const pairs = Array.isArray(previous) && parseIndex(key) >= 0 ? this.indexedPairs : this.namedPairs;
       for (const part of /** @type {const} */ (['value', 'get', 'set'])) {
-        if (isObject(first[part])) pairs.push([first[part], second[part]]);
+        if (isObject(first[part])) this.namedPairs.push([first[part], second[part]]);
       }
     }
   }
@@ -116,12 +126,12 @@ export class Counterparts {
       .../** @type {any} */ (collection instanceof Map ? Map : Set).prototype.entries.call(collection),
     ]);
     const valuesByKey = new Map(entries);
-    const objectEntries = entries.values().filter(([key]) => isObject(key));
-    for (const [key, value] of previousEntries) {
-      if (isObject(key)) {
-        const entry = objectEntries.next().value ?? [];
-        this.indexedPairs.push([key, entry[0]], [value, entry[1]]);
-      } else this.namedPairs.push([value, valuesByKey.get(key)]);
+    for (const [key, value] of previousEntries) if (!isObject(key)) this.namedPairs.push([value, valuesByKey.get(key)]);
+    const previousValuesByKey = new Map(previousEntries);
+    const [previousKeys, keys] = [previousValuesByKey, valuesByKey].map((map) => [...map.keys()].filter(isObject));
+    for (const [previousIndex, index] of matchElements(previousKeys, keys, this.signatureValues)) {
+      const [previousKey, key] = [previousKeys[previousIndex], keys[index]];
+      this.indexedPairs.push([previousKey, key], [previousValuesByKey.get(previousKey), valuesByKey.get(key)]);
     }
   }
 }

@@ -256,6 +256,7 @@ export class Definition {
         ? new ConstantTable('params', this.params)
         : new ConstantTable('this', this.code.object, this.code.moduleObjects?.keys()),
     );
+    if (!isParam) owner.constants.packageSnapshot = this.code.packageSnapshot;
     return owner.constants;
   }
 }

@@ -1,8 +1,8 @@
 import { isObject } from './format.js';
-import { opaqueObjects } from './intrinsics.js';
+import { builtInObjects, opaqueObjects } from './intrinsics.js';
 
 /** @type {(object: any) => unknown[]} Returns the keys and values that a briefcase would store, without calling a getter. */
-function listContent(object) {
+export function listContent(object) {
   if (typeof object === 'function' || opaqueObjects.has(object) || Object.hasOwn(object, 'constructor')) return [];
   if (object instanceof RegExp) return [];
   if (ArrayBuffer.isView(object)) return [object.buffer];
@@ -15,20 +15,77 @@ function listContent(object) {
   return content;
 }
 
+/** @type {(object: object) => [string, unknown][]} */
+const listProperties = (object) =>
+  Object.keys(object).map((key) => [key, Object.getOwnPropertyDescriptor(object, key)?.value]);
+
+/** @type {(object: object) => any} */
+const copyShallowly = (object) =>
+  Array.isArray(object)
+    ? object.slice()
+    : Object.create(Object.getPrototypeOf(object), Object.getOwnPropertyDescriptors(object));
+
+/** @type {(object: object) => boolean} Whether it is an instance that is configured with code, such as a locale of moment. */
+function isCacheOwner(object) {
+  const prototype = Object.getPrototypeOf(object);
+  if (
+    prototype === null ||
+    builtInObjects.has(prototype) ||
+    Symbol.iterator in object ||
+    object instanceof Date ||
+    object instanceof Error
+  )
+    return false;
+  return listContent(object).some((value) => typeof value === 'function' || value instanceof RegExp);
+}
+
 /** The content that the mutable objects of a bundle have between runs. */
 export class PackageSnapshot {
   /** @type {Map<object, object[]>} The mutable objects that are part of each constant. */
   mutablePartsByConstant = new Map();
+  /** @type {Map<object, {loaded: object, isCacheEntry: (key: string, value: unknown) => boolean}>} Filling these is not a change. */
+  caches = new Map();
 
   /** @param {object[]} mutableObjects */
   constructor(mutableObjects) {
     this.contents = new Map(mutableObjects.map((object) => [object, listContent(object)]));
+    for (const owner of mutableObjects.filter(isCacheOwner)) {
+      this.addCache(owner, (key) => key.startsWith('_'));
+      for (const [key, member] of listProperties(owner)) {
+        if (!key.startsWith('_') || !isObject(member) || !this.contents.has(member)) continue;
+        if (Array.isArray(member)) this.addCache(member, (_, value) => value instanceof RegExp);
+        else if (Object.getPrototypeOf(member) === Object.prototype)
+          this.addCache(
+            member,
+            (_, value) => typeof value === 'string' || typeof value === 'function' || value instanceof RegExp,
+          );
+      }
+    }
+  }
+
+  /** @param {object} object @param {(key: string, value: unknown) => boolean} isCacheEntry */
+  addCache(object, isCacheEntry) {
+    this.caches.set(object, { loaded: copyShallowly(object), isCacheEntry });
+  }
+
+  /** Returns `object`, or a copy without the cache entries that the run has added. @param {object} object */
+  omitCacheEntries(object) {
+    const cache = this.caches.get(object);
+    if (cache === undefined) return object;
+    const copy = copyShallowly(object);
+    for (const [key, value] of listProperties(object)) {
+      if (!Object.hasOwn(cache.loaded, key) && cache.isCacheEntry(key, value)) Reflect.deleteProperty(copy, key);
+    }
+    if (Array.isArray(cache.loaded))
+      while (copy.length > cache.loaded.length && !(copy.length - 1 in copy)) copy.length--;
+    return copy;
   }
 
   /** @param {Iterable<object>} objects */
-  hasChangedObject(objects = this.contents.keys()) {
+  hasChangedObject(objects = this.contents.keys(), omitsCacheEntries = false) {
     for (const object of objects) {
-      const [expected, actual] = [this.contents.get(object) ?? [], listContent(object)];
+      const expected = this.contents.get(object) ?? [];
+      const actual = listContent(omitsCacheEntries ? this.omitCacheEntries(object) : object);
       if (actual.length !== expected.length || actual.some((value, index) => !Object.is(value, expected[index])))
         return true;
     }
@@ -47,6 +104,6 @@ export class PackageSnapshot {
       parts = [...objects].filter((object) => this.contents.has(object));
       this.mutablePartsByConstant.set(constant, parts);
     }
-    return this.hasChangedObject(parts);
+    return this.hasChangedObject(parts, true);
   }
 }

@@ -4,8 +4,15 @@ import { callUntimed, host } from './control.js';
 
 const MAX_UNTIMED_CALL_COUNT = 256;
 const MAX_CACHED_PATTERN_COUNT = 32;
+const MAX_CACHED_CODE_POINT_COUNT = 8192;
 const PROPERTY_ESCAPE = /\\[pP]\{/;
 const NOT_LATIN1 = /[\u0100-\uffff]/;
+const NOT_ASCII = /[\u0080-\uffff]/;
+/** The only letter whose case mapping depends on its neighbors. */
+const CAPITAL_SIGMA = 0x3a3;
+
+/** @type {(tag: string) => boolean} */
+export const isDefaultLocale = (tag) => tag === 'en-US' || tag === 'en';
 
 /** @type {Set<string>} */
 const loadedDataKeys = new Set();
@@ -54,21 +61,46 @@ function replaceRegExpConstructor() {
   replaceMembers(globalThis, { RegExp: createRegExp });
 }
 
+/** The host is slow, so it only converts text with a character that V8 maps incorrectly. @param {'toUpperCase' | 'toLowerCase'} name */
+function replaceCaseMethod(name) {
+  const convertInEngine = String.prototype[name];
+  const convertInHost = (/** @type {string} */ text) => callUnicodeFunction(name, '', [text, 'und']);
+  /** @type {Map<number, boolean>} */
+  const supportByCodePoint = new Map();
+  /** @param {number} codePoint */
+  function isSupported(codePoint) {
+    if (!supportByCodePoint.has(codePoint) && supportByCodePoint.size < MAX_CACHED_CODE_POINT_COUNT) {
+      const text = String.fromCodePoint(codePoint);
+      supportByCodePoint.set(
+        codePoint,
+        codePoint !== CAPITAL_SIGMA && convertInEngine.call(text) === convertInHost(text),
+      );
+    }
+    return supportByCodePoint.get(codePoint);
+  }
+  replaceMembers(String.prototype, {
+    [name]() {
+      if (!NOT_LATIN1.test(this)) return convertInEngine.call(this);
+      const text = `${this}`;
+      for (let index = 0; index < text.length; index++) {
+        const codePoint = text.codePointAt(index) ?? 0;
+        if (codePoint > 0x7f && !isSupported(codePoint)) return convertInHost(text);
+      }
+      return convertInEngine.call(text);
+    },
+  });
+}
+
 export function replaceUnicodeFunctions() {
   replaceRegExpConstructor();
   const { normalize } = String.prototype;
   replaceMembers(String.prototype, {
     normalize(form = 'NFC') {
       // The built-in function only checks its receiver and `form`.
-      return callUnicodeFunction('normalize', '', [normalize.call(this, form), `${form}`]);
+      const text = normalize.call(this, form);
+      return NOT_ASCII.test(text) ? callUnicodeFunction('normalize', '', [text, `${form}`]) : text;
     },
   });
-  for (const name of /** @type {const} */ (['toUpperCase', 'toLowerCase'])) {
-    const convertCase = String.prototype[name];
-    replaceMembers(String.prototype, {
-      [name]() {
-        return NOT_LATIN1.test(this) ? callUnicodeFunction(name, '', [`${this}`, 'und']) : convertCase.call(this);
-      },
-    });
-  }
+  replaceCaseMethod('toUpperCase');
+  replaceCaseMethod('toLowerCase');
 }

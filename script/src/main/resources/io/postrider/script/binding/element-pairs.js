@@ -1,0 +1,79 @@
+// Matches the elements of a list with those of its replacement. Code is matched by its text, because an insertion shifts indexes.
+import { isObject } from './format.js';
+import { builtInObjects, opaqueObjects } from './intrinsics.js';
+import { listContent } from './package-snapshot.js';
+
+/** Keeps the search linear if each element can reach all others. */
+const MAX_SIGNATURE_VALUE_COUNT = 256;
+
+/** @typedef {{value: any, index: number, signature: string, name: string, mayHaveCode: boolean}} ListElement */
+
+/** @type {(value: Function) => string} Omits the numbers that depend on the rest of the bundle. */
+export const getStableText = (value) => Function.prototype.toString.call(value).replace(/__(m|shared)\d+/g, '');
+
+/** @type {(object: any) => unknown[]} */
+function listSignatureValues(object) {
+  if (typeof object === 'function') return [object.name, getStableText(object)];
+  if (builtInObjects.has(object) || opaqueObjects.has(object)) return [];
+  if (Object.hasOwn(object, 'constructor')) return [object.constructor?.name || object.constructor];
+  if (object instanceof RegExp) return [String(object)];
+  const prototype = Object.getPrototypeOf(object);
+  const getters =
+    prototype === Object.prototype
+      ? Object.values(Object.getOwnPropertyDescriptors(object)).flatMap(({ get }) => get ?? [])
+      : [];
+  return [prototype, ...getters, ...listContent(object)];
+}
+
+/** @type {(values: unknown[], valuesByObject: Map<object, unknown[]>) => ListElement[]} */
+const describeElements = (values, valuesByObject) =>
+  values.map((value, index) => {
+    const parts = [value];
+    const visited = new Set();
+    for (const part of parts) {
+      if (!isObject(part) || visited.has(part)) continue;
+      visited.add(part);
+      const members = valuesByObject.get(part) ?? listSignatureValues(part);
+      valuesByObject.set(part, members);
+      parts.push(...members.slice(0, MAX_SIGNATURE_VALUE_COUNT - parts.length));
+    }
+    return {
+      value,
+      index,
+      signature: parts.map((part) => (isObject(part) ? '' : String(part))).join('\0'),
+      name: typeof value === 'function' ? value.name : '',
+      mayHaveCode: parts.length === MAX_SIGNATURE_VALUE_COUNT || parts.some((part) => typeof part === 'function'),
+    };
+  });
+
+/**
+ * Omits an element with code whose counterpart is ambiguous.
+ * @param {unknown[]} previousValues @param {unknown[]} values @param {Map<object, unknown[]>} valuesByObject A cache.
+ * @returns {Map<number, number>} The index in `values` for an index in `previousValues`.
+ */
+export function matchElements(previousValues, values, valuesByObject) {
+  const indexes = new Map();
+  if (!previousValues.some(isObject)) return indexes;
+  let [previous, elements] = [previousValues, values].map((list) => describeElements(list, valuesByObject));
+  for (const { index, mayHaveCode } of previous) if (!mayHaveCode) indexes.set(index, index);
+  let isShifted = previous.length !== elements.length;
+  previous = previous.filter(({ mayHaveCode }) => mayHaveCode);
+  const usedIndexes = new Set();
+  for (const property of /** @type {const} */ (['signature', 'name'])) {
+    const elementsByKey = Map.groupBy(elements, (element) => element[property]);
+    for (const [key, group] of Map.groupBy(previous, (element) => element[property])) {
+      const matches = elementsByKey.get(key);
+      if (!key || matches?.length !== group.length || (property === 'name' && group.length > 1)) continue;
+      for (const [rank, { index }] of matches.entries()) {
+        indexes.set(group[rank].index, index);
+        usedIndexes.add(index);
+        isShifted ||= group[rank].index !== index;
+      }
+    }
+    previous = previous.filter(({ index }) => !indexes.has(index));
+    elements = elements.filter(({ index }) => !usedIndexes.has(index));
+  }
+  // The remaining elements were edited in place.
+  if (!isShifted) for (const { index } of previous) indexes.set(index, index);
+  return indexes;
+}
