@@ -11,3 +11,4 @@ Two functions of one module with the same name and line, such as two results of 
 
 **Missed cases.** A tester (a model) found that the check ignored symbols, accessors, the bytes of a `DataView`, the entries of a subclass of `Map`, and two functions of one line that swap positions.
 It now compares them, the last only if the bundle has not edited both. The same test covers them. Of 16 npm packages that a script had used, only zod is now refused, whose run failed in 0.5.0.
+Scripts get a `bind` that records its target and arguments, so those are compared too. The bound `this` is not, because it may be a package's internal state (K16).

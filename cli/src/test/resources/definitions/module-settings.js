@@ -7,6 +7,8 @@ const source = `export class Lower {}
   class Limits extends Map {}
   Object.assign(settings, { unit: CELSIUS, limits: new Limits([['max', 250]]), view: new DataView(new ArrayBuffer(2)) });
   settings.range = { get max() { return 250; } };
+  export const isAbove = (max, value) => value > max;
+  settings.isHot = isAbove.bind(null, 250);
   settings.rules = [(value) => value > 85, (value) => value < 5];
   let convert = (value) => value;
   export function setConverter(converter) { convert = converter; }
@@ -14,7 +16,7 @@ const source = `export class Lower {}
   export const check = (value) => settings.isViolation(convert(value));`;
 const createFiles = (/** @type {string} */ statement) => ({
   'settings.js': source,
-  'main.js': formatScript(`import { check, FAHRENHEIT, invertValues, setConverter, settings, Upper } from './settings.js'; ${statement}`, 'check(90)'),
+  'main.js': formatScript(`import { check, FAHRENHEIT, invertValues, isAbove, setConverter, settings, Upper } from './settings.js'; ${statement}`, 'check(90)'),
 });
 
 assertEqual(await runProject(createFiles('')), [false, false]);
@@ -32,6 +34,7 @@ for (const statement of [
   'Object.defineProperty(settings.range, "max", { get: () => 85 })',
   'Object.defineProperty(settings.range, "min", { get: () => 5 })',
   'settings.rules.reverse()',
+  'settings.isHot = isAbove.bind(null, 85)',
 ]) {
   assertMatches(`${statement}: ${await findProjectError(createFiles(statement))}`, /would have another value in handlers/);
 }

@@ -7,6 +7,7 @@
   /** @type {Map<object | symbol, object | symbol>} */
   const shippedByLive = new Map();
   const shippedObjects = new Set();
+  const bindings = Function.prototype.bind[Symbol.for('postrider.bindings')];
 
   /** StateTracker.java adds the method. @param {any} object @returns {unknown} */
   function readPrivateFields(object) {
@@ -57,6 +58,7 @@
   /** A bundle edits the text of its functions, so their names and locations are compared. @type {typeof hasOtherLocation} */
   function isOtherFunction(live, shipped, isInModule) {
     if (typeof live.name === 'string' && live.name !== shipped.name && !INFERRED_NAME.test(shipped.name)) return true;
+    if (findDifference(bindings?.get(live), bindings?.get(shipped), isInModule) !== null) return true;
     return hasReplacedMethod(live, shipped) || (getSourceText(live) !== getSourceText(shipped) && hasOtherLocation(live, shipped, isInModule));
   }
 
