@@ -10,7 +10,11 @@
 | Cost | Without `immediate`, a repair takes one timeout per looping group of a shard: 10 minutes for 600 at the default, instead of 3 s. |
 
 No cheaper evidence exists: a run that would end just before its timeout looks like a loop until then. Four tests required the fast
-repair, and thus the guess. Two now require it of `immediate`, and two allow one timeout per group.
+repair, and thus the guess. The three in `FaultyGroupTest` keep their bounds of 3 s and 5 s as expected failures, so the slow repair is an
+open bug. Further tests allow one timeout per group. `looping-groups.js` passes `immediate`.
 
 The first attempt repaired only 12 of 90 groups in 95 s, because the fault lane paused for 8 s after each. It no longer pauses for a
 group that has a replacement.
+
+An attempt to meet the old bounds ran the timeouts in parallel, in several fault lanes. In the simulator, all three tests failed with 8 and
+with 32 lanes, and two failed with 256. Each lane is a process that occupies a core, so the attempt was discarded.

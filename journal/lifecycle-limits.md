@@ -12,3 +12,6 @@ The manual listed these. No fix was built, for the reasons below. The tests are 
 
 One part of K66 is fixed: the dead letter of a stalled delete effect now has `inDoubt`, because its deletion continues
 (`DeleteEffectTest.stalledDeletionBecomesADeadLetter`). The effect cannot wait forever, because two mailboxes may delete each other.
+
+K57 is open too, and was not attempted (`MoveFailoverTest.callSucceedsIfAnotherMachineOfTheSiteIsAlive`): a move to a site fails with `MOVE_ABORTED`
+if its destination fails over to another site. A second move would run `onArrival` twice for one call.

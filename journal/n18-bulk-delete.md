@@ -11,3 +11,7 @@
 
 The order alone is not enough: a group that fails at its first message has no route yet. Another tester found that a destination with `onDetach`
 went before its suspended source (N93). The same wait prevents that.
+
+The first fix missed unread messages: the call deleted the earlier stages, and then threw `UNREAD_MESSAGES`. One more round now checks all
+mailboxes before the first stage (`StagedDeletionTest.unreadMessageFailsABulkDeleteBeforeItsFirstStage`). It waits for a subscriber whose offset
+changes within 2 s. A message that arrives after that round, such as one from an `onDetach`, can still fail a later stage.

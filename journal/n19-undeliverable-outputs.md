@@ -11,7 +11,20 @@
 
 Deleting the rigs first was rejected: a coordinator also sends to its workers, and must outlast them to get the reports of their `onDetach`.
 
-A pause lasts 10 s from the start of each stage, and only on the current leader, so a dead caller leaves nothing behind. After a longer stage, a move or a
-failover, a send can still become a dead letter, and the call throws.
-
 An endless loop of own sends must not keep a mailbox forever. The deletion accepts 1,024 of them, and 16 per waiting event. Replaying the refused one renews that limit.
+
+## Faults of the first fix
+
+A second tester (a model) found the first four, three of which were regressions. The tests are in `StagedDeletionTest`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A delete threw `MAILBOX_NOT_FOUND` if the backlog deleted the mailbox. | The wait did not record that the mailbox had existed. | It does, and later steps address that mailbox id. |
+| The delete of an overloaded mailbox that had once sent to itself did not begin in 80 s. | The wait repeated up to 256 times, over a growing backlog. | The last mailbox gets one round. Others are paused from the third round on. |
+| The delete of a mailbox that keeps moving itself timed out. | A redirect lost the target offset of the wait. | The first attempt returns that offset at once. |
+| Rigs that report on a timer to a hub that replies left dead letters. | The members of a stage were not paused. | Those of a cycle are. That alone failed the test: timers that were due before the pause still expired. They now wait too. |
+| The pause ended after 10 s, a move or a failover. | Only the leader knew it, and nothing renewed it. | It is replicated, and the caller renews it every 2.5 s. |
+
+A pause costs two log entries and its renewals. It must expire, so that a dead caller leaves nothing behind. If the caller cannot reach
+a paused mailbox for 10 s, a send can therefore still become a dead letter. Mailboxes outside the selection are not paused, so one that
+overloads a selected cycle can still cause 256 rounds.

@@ -90,10 +90,10 @@ final class Evaluator {
     private static List<Interpretation> listInterpretations(String input) {
         String expression = input.strip().replaceFirst(";$", "");
         List<Interpretation> interpretations = new ArrayList<>();
-        if (expression.startsWith("{")) {
+        if (expression.startsWith("{") && !hasAwaitOperator("0, " + expression)) {
             interpretations.add(new Interpretation("0, " + expression, false));
         }
-        if (!expression.startsWith("await ")) {
+        if (!expression.startsWith("await ") && !hasAwaitOperator(input)) {
             interpretations.add(new Interpretation(input, false));
         }
         if (AWAIT.matcher(input).find()) {
@@ -105,6 +105,10 @@ final class Evaluator {
             }
         }
         return interpretations;
+    }
+
+    private static boolean hasAwaitOperator(String code) {
+        return AWAIT.matcher(code).find() && TopLevelAwait.hasAwaitOperator(code);
     }
 
     private @Nullable PolyglotException findSyntaxError(String code) {

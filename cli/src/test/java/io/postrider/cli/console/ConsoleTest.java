@@ -69,6 +69,23 @@ class ConsoleTest {
     }
 
     @Test
+    void awaitIsAnOperatorBeforeAnyOperand() {
+        String input = """
+                const sum = await (1 + 2)
+                const list = await [4, 5]
+                const negative = await -1
+                await(6)
+                let stale = await 1; var kept = 2
+                let stale; var kept; await 0
+                let count = 7; count + [async () => await 0].length
+                console.log(sum, list.length, negative, stale, kept)
+                """;
+
+        assertThat(Commands.runWithInput(input, "console", cluster.getOption()).requireSuccess())
+                .isEqualTo("6\n8\n3 2 -1 undefined 2\n");
+    }
+
+    @Test
     void terminalHasCompletionHistoryAndInterrupts() throws Exception {
         assumeTrue(new ProcessBuilder("sh", "-c", "command -v tmux").start().waitFor() == 0, "tmux is not installed");
         cluster.getClient().createMailbox("ovens/north").join();

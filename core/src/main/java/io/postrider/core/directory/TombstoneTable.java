@@ -8,23 +8,36 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The tombstones of the mailboxes that were deleted last, and a summary of all earlier ones. */
 final class TombstoneTable {
     private static final int MAX_DESTINATION_COUNT = 8192;
+    private static final int MAX_EMPTY_COUNT = 4096;
 
     final TombstoneSummary evicted = new TombstoneSummary();
 
     private final LinkedHashMap<String, Tombstone> tombstonesByName = new LinkedHashMap<>();
+    /** Those without destinations are separate, so that they evict none that a transitive wait needs. */
+    private final LinkedHashMap<String, Tombstone> emptyTombstonesByName = new LinkedHashMap<>();
+
     private int destinationCount;
 
-    /** Returns the tombstones, oldest first. */
+    /** Returns the tombstones of each kind, oldest first. */
     Collection<Tombstone> getAll() {
-        return tombstonesByName.values();
+        return Stream.concat(tombstonesByName.values().stream(), emptyTombstonesByName.values().stream())
+                .toList();
     }
 
     /** Also keeps the destinations of earlier mailboxes of that name. */
     void addTombstone(Tombstone tombstone) {
+        if (tombstone.destinations().isEmpty()) {
+            emptyTombstonesByName.putLast(tombstone.name(), tombstone);
+            if (emptyTombstonesByName.size() > MAX_EMPTY_COUNT) {
+                emptyTombstonesByName.pollFirstEntry();
+            }
+            return;
+        }
         Set<String> destinations = new LinkedHashSet<>(tombstone.destinations());
         Tombstone previous = tombstonesByName.remove(tombstone.name());
         if (previous != null) {
@@ -56,7 +69,7 @@ final class TombstoneTable {
             }
         }
         return names.stream()
-                .map(tombstonesByName::get)
+                .map(name -> tombstonesByName.getOrDefault(name, emptyTombstonesByName.get(name)))
                 .filter(Objects::nonNull)
                 .toList();
     }

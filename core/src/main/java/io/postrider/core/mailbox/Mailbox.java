@@ -68,6 +68,8 @@ public final class Mailbox extends MailboxLeaderFields {
     public long drainEndOffset;
     /** The number of its control effects on itself that have succeeded. */
     public long ownControlCount;
+    /** The number of requests for the current pause of its timers and clients, or 0 if there is none. */
+    public int inputPauseCount;
 
     public long lastSweepPeriod;
 

@@ -96,6 +96,7 @@ public final class MailboxAssembler {
         mailbox.deleting = header.deleting();
         mailbox.drainEndOffset = header.drainEndOffset();
         mailbox.ownControlCount = header.ownControlCount();
+        mailbox.inputPauseCount = header.inputPauseCount();
         mailbox.lastSweepPeriod = header.lastSweepPeriod();
         mailbox.controller = resolveController(header);
         mailbox.specHash = header.specHash();

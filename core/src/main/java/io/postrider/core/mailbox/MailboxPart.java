@@ -53,7 +53,8 @@ public sealed interface MailboxPart {
             long drainEndOffset,
             long ownControlCount,
             long lastSweepPeriod,
-            int controllerNumber)
+            int controllerNumber,
+            int inputPauseCount)
             implements MailboxPart {}
 
     @Tag(2)

@@ -238,7 +238,8 @@ public final class MailboxWriter {
                 mailbox.drainEndOffset,
                 mailbox.ownControlCount,
                 mailbox.lastSweepPeriod,
-                controllerNumber));
+                controllerNumber,
+                mailbox.inputPauseCount));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

@@ -74,8 +74,7 @@ final class ShardLeader implements ShardListener {
         arrivals = new ArrivalServer(leadership, moves);
         reporter = new ShardReporter(leadership, moves, scheduler);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
-        operations =
-                new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves, appends.pauses));
+        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
 
         ShardState state = leadership.state;
         for (Mailbox mailbox : state.getMailboxes()) {
@@ -194,6 +193,7 @@ final class ShardLeader implements ShardListener {
 
     @Override
     public void onMailboxChanged(Mailbox mailbox) {
+        appends.pauses.onMailboxChanged(mailbox);
         if (mailbox.isDraining()) {
             for (Group group : mailbox.groups) {
                 scheduler.requestCommit(group, Long.MAX_VALUE);

@@ -13,11 +13,16 @@ public final class DeletionRules {
 
     /** Returns null unless the deletion of {@code mailbox} needs an action of the operator or of a subscriber. */
     public static @Nullable Failure findObstacle(Mailbox mailbox) {
+        return findObstacle(mailbox, Long.MAX_VALUE);
+    }
+
+    /** Ignores the unread messages from {@code endOffset} on. */
+    public static @Nullable Failure findObstacle(Mailbox mailbox, long endOffset) {
         Group suspended = mailbox.findSuspendedGroup();
         Failure failure = suspended != null
                 ? Failures.describeSuspension(suspended)
                 : mailbox.getDeadLetters().isEmpty()
-                        ? findUnreadMessages(mailbox)
+                        ? findUnreadMessages(mailbox, endOffset)
                         : Failures.describeDeadLetters(mailbox, "that a delete without force does not discard");
         // A deletion cannot be cancelled once it has begun, because groups may have run onDetach.
         return failure == null || !mailbox.deleting
@@ -28,26 +33,26 @@ public final class DeletionRules {
                         true);
     }
 
-    private static @Nullable Failure findUnreadMessages(Mailbox mailbox) {
+    private static @Nullable Failure findUnreadMessages(Mailbox mailbox, long endOffset) {
         for (Subscription subscription : mailbox.subscriptions) {
-            if (!subscription.temporary() && hasMessageFrom(mailbox, subscription.cursor())) {
+            if (!subscription.temporary() && hasMessageFrom(mailbox, subscription.cursor(), endOffset)) {
                 return describeUnreadMessages(
                         mailbox,
                         subscription.cursor(),
                         "subscription '" + subscription.name() + "' has not acknowledged");
             }
         }
-        return hasRetainedMessage(mailbox)
+        return hasMessageFrom(mailbox, mailbox.getStartOffset(), endOffset)
                 ? describeUnreadMessages(mailbox, mailbox.getStartOffset(), "no group or subscription has received")
                 : null;
     }
 
     static boolean hasRetainedMessage(Mailbox mailbox) {
-        return hasMessageFrom(mailbox, mailbox.getStartOffset());
+        return hasMessageFrom(mailbox, mailbox.getStartOffset(), Long.MAX_VALUE);
     }
 
-    private static boolean hasMessageFrom(Mailbox mailbox, long offset) {
-        return mailbox.inbox.findMessage(offset) < mailbox.inbox.getNextOffset();
+    private static boolean hasMessageFrom(Mailbox mailbox, long offset, long endOffset) {
+        return mailbox.inbox.findMessage(offset) < Math.min(endOffset, mailbox.inbox.getNextOffset());
     }
 
     private static Failure describeUnreadMessages(Mailbox mailbox, long offset, String detail) {

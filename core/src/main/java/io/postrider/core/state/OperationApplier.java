@@ -95,6 +95,10 @@ final class OperationApplier {
             case Operation.DeleteDeadLetters delete -> DeadLetterApplier.deleteLetters(mailbox, delete.selection());
             case Operation.ReplayDeadLetters replay -> DeadLetterApplier.replayLetters(state, mailbox, replay);
             case Operation.SetParams set -> updateGroup(mailbox, set.group(), group -> groups.setParams(group, set));
+            case Operation.PauseInputs pause -> {
+                mailbox.inputPauseCount = pause.isPaused() ? mailbox.inputPauseCount + 1 : 0;
+                yield OperationResult.COMPLETED;
+            }
             case Operation.Refuse refusal -> refusal.failure();
             case Operation.Read _ -> null;
         };

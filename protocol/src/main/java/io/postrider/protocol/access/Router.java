@@ -167,14 +167,16 @@ public final class Router implements ClusterAccess {
     }
 
     @Override
-    public Cancellable moveMailbox(String mailbox, Target target, RequestId requestId, OperationCallback callback) {
+    public Cancellable moveMailbox(
+            String mailbox, long mailboxId, Target target, RequestId requestId, OperationCallback callback) {
         CancellableSlot slot = new CancellableSlot();
         slot.setStep(targets.resolveTarget(
                 target,
                 TargetResolver.MIN_MOVE_PROBE_COUNT,
-                placement -> slot.setStep(execute(mailbox, 0, requestId, placement.assignMove(), callback)),
+                placement -> slot.setStep(execute(mailbox, mailboxId, requestId, placement.assignMove(), callback)),
                 // An earlier owner of the outbox may have sent the move, so the mailbox must log the refusal.
-                failure -> slot.setStep(execute(mailbox, 0, requestId, new Operation.Refuse(failure), callback))));
+                failure ->
+                        slot.setStep(execute(mailbox, mailboxId, requestId, new Operation.Refuse(failure), callback))));
         return slot;
     }
 

@@ -30,6 +30,9 @@ final class BulkRun<R> implements Cancellable {
 
     private static final long PROGRESS_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A mailbox keeps the result of a request for 15 minutes, and would take a later retry for a new request. */
+    private static final long MAX_UNANSWERED_MINUTES = 12;
+
     /** Changes nothing, since no subscription has this name, and supersedes the earlier requests of its session. */
     private static final Operation FENCE = new Operation.DeleteSubscription("");
 
@@ -40,6 +43,7 @@ final class BulkRun<R> implements Cancellable {
     private final Consumer<Map<String, R>> onSucceeded;
     private Function<BulkException, BulkException> exceptionMapper = Function.identity();
     private @Nullable RequestId firstRequestId;
+    private Cancellable expiryTimer = Cancellable.NONE;
     private long lastSequence;
     private int doneCount;
     private long lastReportAtNs;
@@ -99,6 +103,7 @@ final class BulkRun<R> implements Cancellable {
     @Override
     public void cancel() {
         cancelled = true;
+        expiryTimer.cancel();
         if (doneCount < items.size()) {
             items.forEach(Item::cancelStep);
         }
@@ -125,7 +130,15 @@ final class BulkRun<R> implements Cancellable {
         }
     }
 
+    private void scheduleExpiry() {
+        expiryTimer = call.getLoop().schedule(1, TimeUnit.MINUTES, () -> {
+            scheduleExpiry();
+            items.forEach(Item::expireRequest);
+        });
+    }
+
     private void finishRun() {
+        expiryTimer.cancel();
         if (firstRequestId != null) {
             sessions.releaseRequestId(new RequestId(firstRequestId.sessionId(), lastSequence));
         }
@@ -182,6 +195,7 @@ final class BulkRun<R> implements Cancellable {
         private @Nullable R result;
         private @Nullable PostriderException error;
         private RequestId unansweredRequestId = RequestId.NONE;
+        private long lastAnswerAtNs;
         private int requestCount;
         private boolean changed;
         private boolean finished;
@@ -231,6 +245,7 @@ final class BulkRun<R> implements Cancellable {
 
                 @Override
                 public void onPending(boolean advanced) {
+                    lastAnswerAtNs = call.getLoop().getNanoTime();
                     if (advanced) {
                         call.recordProgress();
                     }
@@ -238,6 +253,7 @@ final class BulkRun<R> implements Cancellable {
             };
             RequestId id = operation instanceof Operation.Deduplicated ? allocateRequestId() : RequestId.NONE;
             unansweredRequestId = id;
+            lastAnswerAtNs = call.getLoop().getNanoTime();
             step = startOperation(id, operation, callback);
         }
 
@@ -262,10 +278,25 @@ final class BulkRun<R> implements Cancellable {
             });
         }
 
-        private void cancelStep() {
-            if (!unansweredRequestId.equals(RequestId.NONE)
+        private boolean hasRequestInDoubt() {
+            return !unansweredRequestId.equals(RequestId.NONE)
                     && step instanceof PendingItem pending
-                    && pending.isInDoubt()) {
+                    && pending.isInDoubt();
+        }
+
+        private void expireRequest() {
+            long elapsedMinutes = TimeUnit.NANOSECONDS.toMinutes(call.getLoop().getNanoTime() - lastAnswerAtNs);
+            if (elapsedMinutes >= MAX_UNANSWERED_MINUTES && hasRequestInDoubt()) {
+                cancelStep();
+                fail(new Failure(
+                        ErrorCode.TIMEOUT,
+                        "mailbox '" + getName() + "' has not answered for " + elapsedMinutes
+                                + " minutes, and a further retry could apply twice"));
+            }
+        }
+
+        private void cancelStep() {
+            if (hasRequestInDoubt()) {
                 sessions.addAbandonedRequest(getName(), unansweredRequestId);
                 unansweredRequestId = RequestId.NONE;
             }
@@ -298,6 +329,7 @@ final class BulkRun<R> implements Cancellable {
         private RequestId allocateRequestId() {
             if (firstRequestId == null) {
                 firstRequestId = sessions.acquireRequestId();
+                scheduleExpiry();
             }
             long sequence = firstRequestId.sequence() + requestCount++;
             lastSequence = Math.max(lastSequence, sequence);

@@ -49,7 +49,7 @@ final class DeletionOrder {
                 .getValue();
     }
 
-    /** Returns the other remaining mailboxes that have reached {@code names} by earlier effects. */
+    /** Returns the mailboxes that have reached one of {@code names} by earlier effects, other than a send to itself. */
     Set<String> findSenders(Collection<String> names) {
         Map<String, List<String>> sendersByName = new HashMap<>();
         states.forEach((name, state) -> state.destinations()
@@ -57,8 +57,10 @@ final class DeletionOrder {
                         .computeIfAbsent(destination, _ -> new ArrayList<>())
                         .add(name)));
         Set<String> senders = new LinkedHashSet<>();
-        names.forEach(name -> addReachableNames(name, other -> sendersByName.getOrDefault(other, List.of()), senders));
-        names.forEach(senders::remove);
+        Function<String, List<String>> edges = name -> sendersByName.getOrDefault(name, List.of());
+        names.forEach(name -> edges.apply(name).stream()
+                .filter(sender -> !sender.equals(name))
+                .forEach(sender -> addReachableNames(sender, edges, senders)));
         return senders;
     }
 
@@ -71,6 +73,11 @@ final class DeletionOrder {
                         .filter(remaining::contains)
                         .distinct()
                         .toList();
+    }
+
+    /** Returns the offset up to which the last wait for {@code name} extended. */
+    long getNextOffset(String name) {
+        return states.containsKey(name) ? getState(name).nextOffset() : 0;
     }
 
     /** A mailbox that only onDetach handlers send to has no event until the first of them has run. */

@@ -84,7 +84,7 @@ final class HandledWaiter {
     }
 
     private void runRound(List<SelectedMailbox> mailboxes, Consumer<Map<String, OperationResult.Handled>> onHandled) {
-        Operation operation = new Operation.WaitUntilHandled();
+        Operation operation = new Operation.WaitUntilHandled(options.reportUndelivered());
         new BulkRun<>(router, sessions, call, mailboxes, onHandled)
                 .startItems(item -> item.executeOperation(operation, result -> {
                     OperationResult.Handled handled = (OperationResult.Handled) result;

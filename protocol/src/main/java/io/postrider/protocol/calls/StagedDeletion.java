@@ -3,6 +3,7 @@ package io.postrider.protocol.calls;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Deletes mailboxes without force in stages, so that each still accepts what the others send before they end. The first
@@ -22,61 +25,138 @@ final class StagedDeletion {
     /** Ends the wait for a cycle that never becomes idle. Its last sends then become dead letters. */
     private static final int MAX_WAIT_ROUNDS = 256;
 
+    /** An idle selection needs this many rounds. Inputs that cause a further one could make each longer than the last. */
+    private static final int MAX_UNPAUSED_ROUNDS = 2;
+
+    private static final Operation PREPARATION = new Operation.PrepareDeletion();
+    private static final int SUBSCRIBER_POLL_INTERVAL_MS = 100;
+    private static final int MAX_UNCHANGED_POLL_COUNT = 20;
+
     private final Router router;
     private final SessionPool sessions;
     private final Call<Void> call;
     private final DeletionOrder order = new DeletionOrder();
     private final Map<String, SelectedMailbox> remaining = new LinkedHashMap<>();
     private final Map<String, Object> deleted = new LinkedHashMap<>();
-    private final Set<String> pausedNames = new LinkedHashSet<>();
+    private final InputPauser pauser;
     private int totalCount;
 
     StagedDeletion(Router router, SessionPool sessions, Call<Void> call) {
         this.router = router;
         this.sessions = sessions;
         this.call = call;
+        pauser = new InputPauser(router, call, remaining);
     }
 
     void deleteMailboxes(List<SelectedMailbox> mailboxes) {
         mailboxes.forEach(mailbox -> remaining.put(mailbox.name(), mailbox));
         totalCount = mailboxes.size();
-        startStage(remaining.keySet());
+        waitUntilIdle(remaining.keySet(), 1, totalCount > 1 ? this::checkMailboxes : this::prepareStage);
     }
 
-    private void startStage(Collection<String> changedNames) {
-        if (remaining.isEmpty()) {
-            call.complete(null);
+    /** Finds the unread messages of all stages before the first is deleted. */
+    private void checkMailboxes() {
+        Operation operation = new Operation.CheckDeletion(Long.MAX_VALUE);
+        runStep(
+                remaining.keySet(),
+                item -> item.attemptOperation(operation, result -> awaitSubscribers(item, result, 0)),
+                _ -> prepareStage());
+    }
+
+    /** The failure names the subscriber's offset, so it changes while that catches up. */
+    private void awaitSubscribers(BulkRun<OperationResult>.Item item, OperationResult result, int unchangedCount) {
+        if (!(result instanceof Failure failure)) {
+            item.succeed(result);
+        } else if (failure.code() != ErrorCode.UNREAD_MESSAGES || unchangedCount == MAX_UNCHANGED_POLL_COUNT) {
+            item.fail(failure);
         } else {
-            waitUntilIdle(changedNames, false, 1, this::prepareStage);
+            call.recordProgress();
+            Operation operation = new Operation.CheckDeletion(order.getNextOffset(item.getName()));
+            Runnable poll = () -> item.attemptOperation(
+                    operation, next -> awaitSubscribers(item, next, next.equals(result) ? unchangedCount + 1 : 0));
+            item.setStep(call.getLoop().schedule(SUBSCRIBER_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, poll));
         }
     }
 
-    /** A sender that outlasts its destination, because an onDetach may address it, must start nothing new. */
+    /** A sender that is not deleted before its destination, because of an onDetach or a cycle, must start nothing new. */
     private void prepareStage() {
+        if (remaining.isEmpty()) {
+            call.complete(null);
+            return;
+        }
         List<String> stage = order.selectStage(remaining.keySet());
-        pausedNames.addAll(order.findSenders(stage));
-        pausedNames.retainAll(remaining.keySet());
-        waitUntilIdle(pausedNames, true, 1, () -> deleteStage(stage));
+        Set<String> senders = order.findSenders(stage);
+        pauseInputs(senders, () -> waitUntilIdle(senders, 1, () -> deleteStage(filterRemaining(stage))));
     }
 
-    private void waitUntilIdle(Collection<String> names, boolean pausesInputs, int roundNumber, Runnable onIdle) {
-        Operation operation = new Operation.PrepareDeletion(pausesInputs);
-        List<SelectedMailbox> mailboxes = names.stream()
-                .map(name -> new SelectedMailbox(name, getMailbox(name).location(), true))
-                .toList();
-        BulkRun<OperationResult.Handled> run = new BulkRun<>(router, sessions, call, mailboxes, results -> {
-            Set<String> destinations = new LinkedHashSet<>();
-            results.forEach((name, state) -> destinations.addAll(order.recordState(name, state)));
-            destinations.retainAll(remaining.keySet());
-            if (destinations.isEmpty() || roundNumber == MAX_WAIT_ROUNDS) {
+    private void pauseInputs(Collection<String> names, Runnable onPaused) {
+        // The second request follows, in the log, the messages that were admitted before the first was applied.
+        runStep(
+                pauser.addNames(names),
+                item -> item.executeOperation(
+                        InputPauser.PAUSE, _ -> item.executeOperation(InputPauser.PAUSE, item::succeed)),
+                _ -> onPaused.run());
+    }
+
+    private void waitUntilIdle(Collection<String> names, int roundNumber, Runnable onIdle) {
+        runStep(names, this::awaitMailbox, results -> {
+            Set<String> destinations = recordResults(results);
+            Runnable nextRound = () -> waitUntilIdle(destinations, roundNumber + 1, onIdle);
+            // The deletion of the last mailbox itself delivers what that sends to itself.
+            if (destinations.isEmpty() || remaining.size() == 1 || roundNumber == MAX_WAIT_ROUNDS) {
                 onIdle.run();
+            } else if (roundNumber < MAX_UNPAUSED_ROUNDS) {
+                nextRound.run();
             } else {
-                waitUntilIdle(destinations, false, roundNumber + 1, onIdle);
+                Set<String> activeNames = order.findSenders(destinations);
+                activeNames.addAll(destinations);
+                pauseInputs(activeNames, nextRound);
             }
         });
+    }
+
+    private void awaitMailbox(BulkRun<OperationResult>.Item item) {
+        item.executeOperation(PREPARATION, result -> {
+            if (result instanceof OperationResult.Handled) {
+                // The location keeps later steps from acting on a new mailbox of this name.
+                remaining.put(item.getName(), new SelectedMailbox(item.getName(), item.getLocation(), true));
+            }
+            item.succeed(result);
+        });
+    }
+
+    /** Returns the remaining mailboxes that may have received something during the round. */
+    private Set<String> recordResults(Map<String, OperationResult> results) {
+        Set<String> destinations = new LinkedHashSet<>();
+        int previousCount = remaining.size();
+        results.forEach((name, result) -> {
+            if (result instanceof OperationResult.Handled state) {
+                destinations.addAll(order.recordState(name, state));
+            } else {
+                remaining.remove(name);
+                deleted.put(name, result);
+            }
+        });
+        // The last destinations of a mailbox that another party has deleted are unknown.
+        return new LinkedHashSet<>(
+                filterRemaining(remaining.size() < previousCount ? remaining.keySet() : destinations));
+    }
+
+    /** Runs {@code action} for those of {@code names} that remain, and skips the mailboxes that do not exist. */
+    private void runStep(
+            Collection<String> names,
+            Consumer<BulkRun<OperationResult>.Item> action,
+            Consumer<Map<String, OperationResult>> onSucceeded) {
+        List<SelectedMailbox> mailboxes = filterRemaining(names).stream()
+                .map(name -> new SelectedMailbox(name, getMailbox(name).location(), true))
+                .toList();
+        BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, onSucceeded);
         run.setExceptionMapper(this::extendException);
-        run.startItems(
-                item -> item.executeOperation(operation, result -> item.succeed((OperationResult.Handled) result)));
+        run.startItems(action);
+    }
+
+    private List<String> filterRemaining(Collection<String> names) {
+        return names.stream().filter(remaining::containsKey).toList();
     }
 
     private void deleteStage(List<String> names) {
@@ -85,7 +165,7 @@ final class StagedDeletion {
         names.forEach(remaining::remove);
         BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, results -> {
             deleted.putAll(results);
-            startStage(order.findReceivers(names, remaining.keySet()));
+            waitUntilIdle(order.findReceivers(names, remaining.keySet()), 1, this::prepareStage);
         });
         run.setExceptionMapper(exception -> {
             deleted.putAll(exception.getPartialResults());

@@ -34,7 +34,8 @@ public interface ClusterAccess {
             String mailbox, long mailboxId, RequestId requestId, Operation operation, OperationCallback callback);
 
     /** Chooses a shard for {@code target} and runs a {@code Move} operation. */
-    Cancellable moveMailbox(String mailbox, Target target, RequestId requestId, OperationCallback callback);
+    Cancellable moveMailbox(
+            String mailbox, long mailboxId, Target target, RequestId requestId, OperationCallback callback);
 
     /** Chooses a shard for the target and creates the mailbox. Reports null on success. */
     Cancellable createMailbox(MailboxSpec spec, RequestId requestId, Consumer<@Nullable Failure> callback);

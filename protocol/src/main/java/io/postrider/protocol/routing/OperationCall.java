@@ -58,7 +58,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     private boolean mayUseCache(boolean anyId) {
         return switch (operation) {
             // These succeed once their mailbox id is gone.
-            case Operation.Delete _, Operation.ReleaseRoute _ -> false;
+            case Operation.Delete _, Operation.PrepareDeletion _, Operation.ReleaseRoute _ -> false;
             // Moves are frequent and must not wait for the directory, so they accept an unknown outcome instead.
             case Operation.Move _ -> true;
             case Operation.Deduplicated _ -> !anyId;
@@ -126,7 +126,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
         cancel();
         if (provisionalId && replacement != null) {
             continueAtSuccessor(failure, replacement);
-        } else if (operation instanceof Operation.Delete
+        } else if ((operation instanceof Operation.Delete || operation instanceof Operation.PrepareDeletion)
                 && dispatched
                 && failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
             callback.onResult(getMailboxId(), OperationResult.COMPLETED);

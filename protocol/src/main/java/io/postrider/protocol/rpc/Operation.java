@@ -144,17 +144,35 @@ public sealed interface Operation {
     @Tag(13)
     record GetBriefcase(String group) implements Read {}
 
-    /** Returns {@code Handled} once every group is suspended or has committed what was accepted, and its effects are done. */
+    /**
+     * Returns {@code Handled} once every group is suspended or has committed what was accepted, and its effects are done.
+     *
+     * @param reportsPausedGroups whether a group that its dead letters pause is treated like a suspended one, instead of failing the wait
+     */
     @Tag(14)
-    record WaitUntilHandled() implements Read {}
+    record WaitUntilHandled(boolean reportsPausedGroups) implements Read {}
 
     /**
      * Like {@link WaitUntilHandled}, but fails like a delete on a suspended group or a dead letter, whose repair can cause sends.
-     *
-     * @param pausesInputs whether to delay the mailbox's timers and clients for some seconds, while its destinations are deleted
+     * The call yields {@code Completed} if another party deletes the mailbox meanwhile.
      */
     @Tag(150)
-    record PrepareDeletion(boolean pausesInputs) implements Read {}
+    record PrepareDeletion() implements Read {}
+
+    /** Fails as a delete without force would, but ignores the unread messages from {@code endOffset} on. */
+    @Tag(151)
+    record CheckDeletion(long endOffset) implements Read {}
+
+    /** Starts, renews or ends a delay of the mailbox's timers and clients, during which its destinations can be deleted. */
+    @Tag(152)
+    record PauseInputs(boolean isPaused) implements Operation {
+        /** A leader ends a pause that was not renewed for this long. */
+        public static final long DURATION_MS = 10_000;
+    }
+
+    /** Returns once {@code group} is not being detached and, with {@code awaitsEffects}, has no undelivered effect. */
+    @Tag(153)
+    record AwaitDetach(String group, boolean awaitsEffects) implements Read {}
 
     /**
      * Returns {@code Messages} without records, whose {@code nextOffset} is the durable cursor.

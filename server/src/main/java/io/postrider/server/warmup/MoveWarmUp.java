@@ -102,7 +102,11 @@ public final class MoveWarmUp implements ClusterAccess.ChannelListener {
                 new RequestId(1, startedHopCount),
                 new Operation.Move(shardId, List.of(shardId)),
                 (_, result) -> cluster.router.execute(
-                        MAILBOX, 0, RequestId.NONE, new Operation.WaitUntilHandled(), (_, _) -> finishHop(result)));
+                        MAILBOX,
+                        0,
+                        RequestId.NONE,
+                        new Operation.WaitUntilHandled(false),
+                        (_, _) -> finishHop(result)));
     }
 
     private void finishHop(OperationResult result) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
@@ -11,10 +13,13 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -31,6 +36,31 @@ class AbandonedCallTest {
     @ExpectedToFail(value = "N103", withExceptions = AssertionError.class)
     void lateRequestCannotFollowTheCallsOfAnotherClient() {
         assertLateDeleteIsIgnored(scenario.cluster.addClient(Role.OPERATOR).operations());
+    }
+
+    @Test
+    void callEndsBeforeTheMailboxForgetsItsResult() {
+        scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        ClusterClient client = scenario.cluster
+                .addClient(Role.OPERATOR)
+                .operations()
+                .withOptions(CallOptions.DEFAULT.withTimeoutMs(3_600_000));
+        Host clientHost = scenario.cluster.getNetwork().getHosts().getLast();
+        CompletableFuture<Void> isolation = scenario.runAtStep(
+                "DetachGroup", () -> scenario.cluster.getNetwork().isolateHost(clientHost));
+        CompletableFuture<?> detach = client.detachGroup(Selector.of("rig"), "check", true);
+        scenario.cluster.await(isolation);
+        scenario.cluster.await(
+                scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", "version 2")));
+
+        scenario.scheduler.runFor(TimeUnit.MINUTES.toMillis(18));
+        scenario.cluster.getNetwork().healPartitions();
+        scenario.scheduler.runFor(30_000);
+
+        assertThat(scenario.history.findMailbox("rig").state.groups).hasSize(1);
+        assertThat(scenario.assertFailure(detach, ErrorCode.TIMEOUT, "apply twice")
+                        .getOutcome())
+                .isEqualTo(PostriderException.Outcome.UNKNOWN);
     }
 
     private void assertLateDeleteIsIgnored(ClusterClient successor) {

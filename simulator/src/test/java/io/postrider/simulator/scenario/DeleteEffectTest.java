@@ -13,6 +13,7 @@ import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,27 @@ class DeleteEffectTest {
         assertThat(parent.state.getDeadLetters().getFirst().error().message()).contains("made no progress");
         assertThat(parent.state.getDeadLetters().getFirst().inDoubt()).isTrue();
         assertThat(child.state.deleting).isTrue();
+    }
+
+    @Test
+    void repeatedMoveEffectDoesNotMoveALaterMailboxOfTheName() {
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.MESSAGE) {
+                run.emitEffect(new Effect.MoveMailbox("child", Target.ofMachine("machine-2")));
+            }
+        });
+        CompletableFuture<Void> failure = scenario.runAtStep("Move", scenario.getMachine(0)::pause);
+        scenario.openStream("parent");
+        scenario.cluster.await(failure);
+        scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("child"), true));
+        MailboxHistory successor = scenario.createMailbox("child", scenario.getMachine(1));
+        long epoch = successor.state.epoch;
+        assertThat(parent.state.outbox.hasControls()).isTrue();
+
+        scenario.waitUntilHandled("parent");
+
+        assertThat(successor.state.epoch).isEqualTo(epoch);
+        scenario.finishAndCheck();
     }
 
     private void recreateChild(Consumer<Run> onChildDetach) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cost and the reach of dead letters, and the repair of groups with new code. */
 class FaultyGroupTest {
@@ -179,6 +180,18 @@ class FaultyGroupTest {
         repairLoopingGroups(policy, true, 3000);
     }
 
+    @Test
+    @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
+    void replacementRepairsLoopingGroupsWithoutWaitingForEachTimeout() {
+        repairLoopingGroups(GroupSpec.ErrorPolicy.SUSPEND, false, 3000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
+    void replacementRepairsSkippingGroupsWithoutWaitingForEachTimeout() {
+        repairLoopingGroups(GroupSpec.ErrorPolicy.DEAD_LETTER, false, 3000);
+    }
+
     @ParameterizedTest
     @EnumSource(GroupSpec.ErrorPolicy.class)
     void replacementRepairsEachLoopingGroupAfterOneTimeout(GroupSpec.ErrorPolicy policy) {
@@ -223,7 +236,17 @@ class FaultyGroupTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
     void healthyGroupsOfLoopingCodeHandleTheirBacklogBeforeTheReplacement() {
+        repairGroupsAmongHealthyOnes(5000);
+    }
+
+    @Test
+    void healthyGroupsKeepTheirBacklogDuringTheTimeoutsOfTheOthers() {
+        repairGroupsAmongHealthyOnes(90 * TIMEOUT_MS + 5000);
+    }
+
+    private void repairGroupsAmongHealthyOnes(long maxDurationMs) {
         List<MailboxHistory> mailboxes =
                 startLoopingGroups(100, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.endsWith("0"));
         String oldCodeHash = mailboxes.getFirst().state.groups[0].definition.codeHash();
@@ -239,21 +262,31 @@ class FaultyGroupTest {
 
         cluster.await(
                 scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
-        scenario.scheduler.runFor(90 * TIMEOUT_MS + 5000);
+        scenario.scheduler.runFor(maxDurationMs);
 
         assertThat(repairedNames).hasSize(90).noneMatch(name -> name.endsWith("0"));
         scenario.finishAndCheck();
     }
 
     @Test
+    @ExpectedToFail(value = "K20", withExceptions = AssertionError.class)
     void onlyHealthyGroupBehindHundredsOfLoopsKeepsItsBacklog() {
+        repairGroupsBeforeAHealthyOne(5000);
+    }
+
+    @Test
+    void onlyHealthyGroupKeepsItsBacklogDuringHundredsOfTimeouts() {
+        repairGroupsBeforeAHealthyOne(599 * TIMEOUT_MS + 5000);
+    }
+
+    private void repairGroupsBeforeAHealthyOne(long maxDurationMs) {
         List<MailboxHistory> mailboxes =
                 startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.equals("loop/599"));
         String oldCodeHash = mailboxes.getLast().state.groups[0].definition.codeHash();
 
         cluster.await(
                 scenario.operator.replaceGroup(Selector.of("loop/*"), HandlerRuntime.defineGroup("loop", "version 2")));
-        scenario.scheduler.runFor(599 * TIMEOUT_MS + 5000);
+        scenario.scheduler.runFor(maxDurationMs);
 
         assertThat(mailboxes)
                 .allMatch(mailbox -> mailbox.state.groups[0].getReplacements().isEmpty());

@@ -17,6 +17,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move whose destination shard fails over to outside the target causes one arrival, whatever the call returns. */
 class MoveFailoverTest {
@@ -46,6 +47,19 @@ class MoveFailoverTest {
                     assertThat(exception.getCode()).isEqualTo(ErrorCode.MOVE_ABORTED);
                     assertThat(exception.getOutcome()).isEqualTo(PostriderException.Outcome.UNKNOWN);
                 });
+    }
+
+    @Test
+    @ExpectedToFail(value = "K57", withExceptions = AssertionError.class)
+    void callSucceedsIfAnotherMachineOfTheSiteIsAlive() {
+        var _ = scenario.runAtStep(
+                "Depart", () -> scenario.getLeaderMachine(findReservingShard()).kill());
+        Target site = splitSite(scenario.getMachine(1).getSite());
+
+        var move = scenario.operator.moveMailbox(Selector.of(MAILBOX), site);
+        scenario.cluster.waitUntil("the call ends", move::isDone);
+
+        assertThat(move).isCompleted();
     }
 
     @Test

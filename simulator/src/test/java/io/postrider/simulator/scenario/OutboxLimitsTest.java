@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.WaitOptions;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.simulator.engine.HandlerRuntime;
@@ -106,6 +108,23 @@ class OutboxLimitsTest {
         cluster.waitUntil("the outbox is empty", () -> source.state.getOutboxBytes() == 0);
         assertThat(cluster.await(scenario.operator.getStatus()).reasons())
                 .noneMatch(reason -> reason.contains("cycle"));
+    }
+
+    @Test
+    void waitCanReportAGroupThatItsDeadLettersPause() {
+        handleOneMessage(run -> scenario.history.emitMessage(run, "unknown", 2 * LIMIT_BYTES));
+        scenario.waitUntilHandled("rig");
+        scenario.sendMessages(scenario.openStream("rig"), 1);
+
+        scenario.assertFailure(
+                scenario.operator.waitUntilHandled(Selector.of("rig"), WaitOptions.DEFAULT),
+                ErrorCode.DEAD_LETTERS,
+                "pause group 'check'");
+        assertThat(cluster.await(
+                        scenario.operator.waitUntilHandled(Selector.of("rig"), new WaitOptions(true, false, true))))
+                .singleElement()
+                .extracting("group.backlog", "deadLetterCount")
+                .containsExactly(2L, 1);
     }
 
     private void handleOneMessage(Consumer<Run> handler) {

@@ -62,9 +62,7 @@ public final class CleanupDriver {
                     deletion.name(),
                     () -> leadership.propose(new Command.ForgetDeletion(mailboxId), 0, _ -> onRemoved.run()));
             batch.deleted().add(deletion);
-            if (!notice.destinations().isEmpty()) {
-                batch.tombstones().add(new DirectoryRequest.Tombstone(deletion.name(), notice.destinations()));
-            }
+            batch.tombstones().add(new DirectoryRequest.Tombstone(deletion.name(), notice.destinations()));
             if (notice.destinations().size() > MAX_BATCHED_DESTINATION_COUNT) {
                 sendBatches();
             }

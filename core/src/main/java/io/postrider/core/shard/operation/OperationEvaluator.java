@@ -6,7 +6,6 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Subscription;
-import io.postrider.core.shard.append.InputPauses;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.operation.HeldRequest.Item;
@@ -23,6 +22,7 @@ import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.Arrays;
@@ -37,12 +37,10 @@ public final class OperationEvaluator {
     private final ShardState state;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
-    private final InputPauses pauses;
     private final CreationVerifier creations;
     private final ForwardingWait forwarding;
 
-    public OperationEvaluator(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, InputPauses pauses) {
-        this.pauses = pauses;
+    public OperationEvaluator(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves) {
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.moves = moves;
@@ -89,9 +87,13 @@ public final class OperationEvaluator {
         }
         String groupName = switch (item.operation) {
             case Operation.DetachGroup detach -> detach.group();
+            case Operation.AwaitDetach await -> await.group();
             case Operation.GetBriefcase get -> get.group();
             default -> null;
         };
+        if (groupName != null && mailbox.findGroup(groupName) == null) {
+            return countEffectBytes(mailbox, groupName);
+        }
         long endOffset = item.resumeToken == 0 ? Long.MAX_VALUE : item.resumeToken - 1;
         long progress = mailbox.outbox == null || groupName != null ? 0 : mailbox.outbox.getCompletedCount();
         for (Group group : mailbox.groups) {
@@ -139,8 +141,13 @@ public final class OperationEvaluator {
                 new OperationResult.Described(
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));
             case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
-            case Operation.WaitUntilHandled _ -> checkHandled(item, mailbox);
-            case Operation.PrepareDeletion prepare -> prepareDeletion(item, mailbox, prepare);
+            case Operation.WaitUntilHandled wait -> checkHandled(item, mailbox, wait.reportsPausedGroups());
+            case Operation.PrepareDeletion _ -> prepareDeletion(item, mailbox);
+            case Operation.CheckDeletion check -> {
+                Failure obstacle = DeletionRules.findObstacle(mailbox, check.endOffset());
+                yield obstacle == null ? OperationResult.COMPLETED : obstacle;
+            }
+            case Operation.AwaitDetach await -> checkDetached(mailbox, await);
             case Operation.Poll poll -> pollMessages(item, mailbox, poll);
             case Operation.ListDeadLetters list -> listDeadLetters(mailbox.getDeadLetters(), list.afterId());
             case Operation.ListSuspensions list ->
@@ -175,23 +182,45 @@ public final class OperationEvaluator {
         return group.cursor == group.getStartedOffset() && leadership.growth.isPausedByAppliedState(group);
     }
 
-    private @Nullable OperationResult prepareDeletion(Item item, Mailbox mailbox, Operation.PrepareDeletion operation) {
+    private static @Nullable OperationResult checkDetached(Mailbox mailbox, Operation.AwaitDetach await) {
+        Group group = mailbox.findGroup(await.group());
+        if (group == null || !group.isDetaching()) {
+            return await.awaitsEffects() && countEffectBytes(mailbox, await.group()) > 0
+                    ? null
+                    : OperationResult.COMPLETED;
+        }
+        if (group.error == null) {
+            return null;
+        }
+        Failure suspension = Failures.describeSuspension(group);
+        return new Failure(
+                suspension.code(),
+                suspension.message() + "; the detach has begun, and completes when that is resolved",
+                true);
+    }
+
+    private static long countEffectBytes(Mailbox mailbox, String groupName) {
+        return mailbox.outbox == null ? 0 : mailbox.outbox.getByteCount(groupName);
+    }
+
+    private @Nullable OperationResult prepareDeletion(Item item, Mailbox mailbox) {
         if (mailbox.findSuspendedGroup() != null || !mailbox.getDeadLetters().isEmpty()) {
             return DeletionRules.findObstacle(mailbox);
         }
-        if (operation.pausesInputs()) {
-            pauses.pauseMailbox(mailbox);
-        }
-        return checkHandled(item, mailbox);
+        // A redirect has no resume token, so a mailbox that keeps moving itself would get a later target on each shard.
+        boolean mustReturnToken = item.resumeToken == 0 && mailbox.ownControlCount > 0;
+        OperationResult result = checkHandled(item, mailbox, false);
+        return result == null && mustReturnToken ? requestRetry(item, 0) : result;
     }
 
-    private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox) {
+    private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox, boolean reportsPausedGroups) {
         long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
         boolean isHandled = true;
         for (Group group : mailbox.groups) {
             if (!awaitCommit(group, targetOffset)) {
-                isHandled = false;
-                if (isPaused(group) && group.getOutboxBytes() == 0) {
+                if (!isPaused(group) || group.getOutboxBytes() != 0) {
+                    isHandled = false;
+                } else if (!reportsPausedGroups) {
                     return Failures.describeDeadLetters(mailbox, "that pause group '" + group.getName() + "'");
                 }
             }

@@ -5,15 +5,20 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a committed create, move, attach, detach or delete effect into calls that a new leader can repeat. */
@@ -37,34 +42,86 @@ final class ControlEffectRunner {
         ClusterAccess.OperationCallback onResult =
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
         return switch (effect) {
-            case Effect.MoveMailbox move -> attemptMove(move, requestId, new CancellableSlot(), callback);
-            case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
-            case Effect.AttachGroups attach ->
+            case Effect.MoveMailbox move ->
                 executeOnBoundTarget(
                         source,
-                        attach.mailbox(),
-                        requestId,
-                        new Operation.AttachGroups(attach.groups()),
-                        onResult,
+                        move.mailbox(),
+                        targetId -> attemptMove(move, targetId, requestId, new CancellableSlot(), callback),
                         callback);
+            case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
+            case Effect.AttachGroups attach -> {
+                Operation operation = new Operation.AttachGroups(attach.groups());
+                yield executeOnBoundTarget(
+                        source,
+                        attach.mailbox(),
+                        targetId -> executeUntilDecided(attach.mailbox(), targetId, requestId, operation, onResult),
+                        callback);
+            }
             case Effect.DetachGroup detach ->
                 executeOnBoundTarget(
                         source,
                         detach.mailbox(),
-                        requestId,
-                        new Operation.DetachGroup(detach.group(), detach.force(), false),
-                        onResult,
+                        targetId -> detachGroup(source, detach, targetId, requestId, callback),
                         callback);
-            case Effect.DeleteMailbox delete -> {
-                // A mailbox cannot await its own deletion, which waits for its outbox.
-                Operation operation =
-                        new Operation.Delete(delete.force(), !delete.mailbox().equals(source.name));
-                DeletionWait wait = new DeletionWait(leadership.context.loop(), source, callback);
-                wait.call.setStep(executeOnBoundTarget(source, delete.mailbox(), requestId, operation, wait, callback));
-                yield wait.call;
-            }
+            case Effect.DeleteMailbox delete -> deleteMailbox(source, delete, requestId, callback);
             default -> throw new IllegalArgumentException("not a control effect: " + effect);
         };
+    }
+
+    private Cancellable detachGroup(
+            Mailbox source,
+            Effect.DetachGroup detach,
+            long targetId,
+            RequestId requestId,
+            Consumer<@Nullable Failure> callback) {
+        String target = detach.mailbox();
+        DeletionWait wait = new DeletionWait(leadership.context.loop(), source, true, callback);
+        // With awaitResult, a suspension would cancel the detach, and no caller could request it again.
+        Operation operation = new Operation.DetachGroup(detach.group(), detach.force(), false);
+        wait.call.setStep(executeUntilDecided(target, targetId, requestId, operation, (_, result) -> {
+            if (result instanceof Failure || detach.force()) {
+                callback.accept(result instanceof Failure failure ? failure : null);
+                return;
+            }
+            // The group's effects may wait for this one, so they are awaited only if a later one would discard them.
+            boolean awaitsEffects = targetId != source.id
+                    && source.getOrCreateOutbox().hasControl(new Effect.DeleteMailbox(target, true));
+            Operation await = new Operation.AwaitDetach(detach.group(), awaitsEffects);
+            wait.call.setStep(executeUntilDecided(target, targetId, RequestId.NONE, await, wait));
+        }));
+        return wait.call;
+    }
+
+    private Cancellable deleteMailbox(
+            Mailbox source, Effect.DeleteMailbox delete, RequestId requestId, Consumer<@Nullable Failure> callback) {
+        String target = delete.mailbox();
+        // A mailbox cannot await its own deletion, which waits for its outbox.
+        Operation operation = new Operation.Delete(delete.force(), !target.equals(source.name));
+        DeletionWait wait = new DeletionWait(leadership.context.loop(), source, false, callback);
+        wait.call.setStep(executeOnBoundTarget(
+                source,
+                target,
+                targetId -> executeUntilDecided(target, targetId, requestId, operation, wait),
+                failure -> {
+                    // A bulk delete may have removed more mailboxes before the source than the directory remembers.
+                    if (source.deleting || failure.code() != ErrorCode.MAILBOX_NOT_FOUND) {
+                        wait.onResult(0, failure);
+                    } else {
+                        wait.call.setStep(checkTombstone(target, failure, callback));
+                    }
+                }));
+        return wait.call;
+    }
+
+    /** Reports {@code failure} unless {@code name} was deleted recently, which a handler cannot test. */
+    private Cancellable checkTombstone(String name, Failure failure, Consumer<@Nullable Failure> callback) {
+        return leadership.callShard(
+                ShardIds.getDirectoryShard(name), new DirectoryRequest.ListTombstones(List.of(name)), response -> {
+                    boolean isDeleted = response instanceof DirectoryResponse.Tombstones page
+                            && page.tombstones().stream()
+                                    .anyMatch(tombstone -> tombstone.name().equals(name));
+                    callback.accept(isDeleted ? null : failure);
+                });
     }
 
     /**
@@ -72,18 +129,25 @@ final class ControlEffectRunner {
      * which is answered with its recorded result, or with {@code CANCELLED} if a later attempt has superseded it.
      */
     private Cancellable attemptMove(
-            Effect.MoveMailbox move, RequestId requestId, CancellableSlot slot, Consumer<@Nullable Failure> callback) {
+            Effect.MoveMailbox move,
+            long targetId,
+            RequestId requestId,
+            CancellableSlot slot,
+            Consumer<@Nullable Failure> callback) {
         RequestId nextId = new RequestId(requestId.sessionId(), requestId.sequence() + 1);
-        slot.setStep(leadership.context.cluster().moveMailbox(move.mailbox(), move.target(), requestId, (_, result) -> {
-            Failure failure = result instanceof Failure refusal ? refusal : null;
-            if (failure != null
-                    && (failure.code() == ErrorCode.MOVE_ABORTED || failure.code() == ErrorCode.CANCELLED)
-                    && nextId.sequence() % MAX_MOVE_ATTEMPTS != 0) {
-                attemptMove(move, nextId, slot, callback);
-            } else {
-                callback.accept(failure);
-            }
-        }));
+        slot.setStep(leadership
+                .context
+                .cluster()
+                .moveMailbox(move.mailbox(), targetId, move.target(), requestId, (_, result) -> {
+                    Failure failure = result instanceof Failure refusal ? refusal : null;
+                    if (failure != null
+                            && (failure.code() == ErrorCode.MOVE_ABORTED || failure.code() == ErrorCode.CANCELLED)
+                            && nextId.sequence() % MAX_MOVE_ATTEMPTS != 0) {
+                        attemptMove(move, targetId, nextId, slot, callback);
+                    } else {
+                        callback.accept(failure);
+                    }
+                }));
         return slot;
     }
 
@@ -125,15 +189,13 @@ final class ControlEffectRunner {
     private Cancellable executeOnBoundTarget(
             Mailbox source,
             String target,
-            RequestId requestId,
-            Operation operation,
-            ClusterAccess.OperationCallback onResult,
+            LongFunction<Cancellable> action,
             Consumer<@Nullable Failure> onUnknownTarget) {
         ClusterAccess cluster = leadership.context.cluster();
         Outbox outbox = source.getOrCreateOutbox();
         long boundId = target.equals(source.name) ? source.id : outbox.controlTargetId;
         if (boundId != 0) {
-            return executeUntilDecided(target, boundId, requestId, operation, onResult);
+            return action.apply(boundId);
         }
         CancellableSlot slot = new CancellableSlot();
         slot.setStep(cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
@@ -141,8 +203,7 @@ final class ControlEffectRunner {
                 onUnknownTarget.accept(failure);
                 return;
             }
-            Runnable onBound =
-                    () -> slot.setStep(executeUntilDecided(target, targetId, requestId, operation, onResult));
+            Runnable onBound = () -> slot.setStep(action.apply(targetId));
             slot.setStep(leadership.track(complete -> {
                 leadership.propose(
                         new Command.BindControl(source.id, source.epoch, outbox.getControlSequence(), targetId),

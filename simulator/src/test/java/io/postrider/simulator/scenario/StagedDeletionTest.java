@@ -1,0 +1,244 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A delete without force ends although its mailboxes are active, and makes none of their effects undeliverable. */
+class StagedDeletionTest {
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final ClusterClient operator = scenario.operator;
+    private final Map<String, Consumer<Run>> handlers = new HashMap<>();
+
+    @BeforeEach
+    void installHandlers() {
+        cluster.getHandlers()
+                .setBehavior(run -> handlers.getOrDefault(
+                                run.getInvocation().mailbox()
+                                        + run.getInvocation().handler(),
+                                _ -> {})
+                        .accept(run));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 50})
+    void deleteSucceedsIfTheBacklogDeletesTheMailbox(int messageCount) {
+        createMailbox("job", 0, false);
+        setHandler("job", Handler.MESSAGE, run -> {
+            run.setDurationMs(20);
+            if (run.getInvocation().message().offset() == messageCount - 1) {
+                run.emitEffect(new Effect.DeleteMailbox("job", false));
+            }
+        });
+        scenario.sendMessages(scenario.openSender(null).getStream("job"), messageCount);
+
+        assertDeletion(startDeletion("job"));
+        scenario.assertFailure(startDeletion("job"), ErrorCode.MAILBOX_NOT_FOUND, "job");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"busy", "*"})
+    void deleteOfAnOverloadedMailboxWithARouteToItselfEnds(String pattern) {
+        createMailbox("busy", 0, false);
+        createMailbox("sink", 1, false);
+        setHandler("busy", Handler.MESSAGE, run -> {
+            run.setDurationMs(12);
+            scenario.history.emitMessage(run, run.getInvocation().message().offset() == 0 ? "busy" : "sink", 20);
+        });
+        scenario.startTraffic(scenario.openStream("busy"), 8000);
+        scenario.scheduler.runFor(1000);
+
+        assertDeletion(startDeletion(pattern));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"agent", "*"})
+    void deleteOfAMailboxThatKeepsMovingEnds(String pattern) {
+        MailboxHistory agent = createMailbox("agent", 0, false);
+        createMailbox("other", 0, false);
+        setHandler("agent", Handler.ARRIVAL, run -> {
+            run.setDurationMs(20);
+            run.emitEffect(new Effect.MoveMailbox("agent", Target.ofMachine("machine-" + agent.state.epoch % 3)));
+        });
+        scenario.moveMailbox("agent", scenario.getMachine(1));
+        cluster.waitUntil("the agent has moved itself", () -> agent.state.epoch > 4);
+
+        assertDeletion(startDeletion(pattern));
+    }
+
+    @Test
+    void bulkDeletePausesTheTimersOfACycle() {
+        createMailbox("hub", 0, false);
+        setHandler(
+                "hub",
+                Handler.MESSAGE,
+                run -> scenario.history.emitMessage(
+                        run, run.getInvocation().message().sender(), 20));
+        for (int index = 0; index < 10; index++) {
+            startReports("rig/" + index, 3);
+        }
+
+        assertDeletion(startDeletion("*"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "move", "failover"})
+    void pauseOutlastsALongStage(String fault) {
+        MailboxHistory hub = createMailbox("hub", 0, true);
+        MailboxHistory rig = startReports("rig", 300);
+        setHandler("rig", Handler.MESSAGE, run -> scenario.history.emitMessage(run, "hub", 20));
+        scenario.startTraffic(scenario.openStream("rig"), 100_000);
+        for (int index = 0; index < 20; index++) {
+            cluster.await(
+                    operator.attachGroup(Selector.of("hub"), HandlerRuntime.defineGroup("g" + index, "version 1")));
+        }
+        setHandler("hub", Handler.DETACH, run -> run.setDurationMs(900));
+        scenario.scheduler.runFor(1000);
+
+        CompletableFuture<Void> deletion = startDeletion("*");
+        cluster.waitUntil("the first stage has begun", hub::isDeletionStarted);
+        if (fault.equals("move")) {
+            scenario.moveMailbox(rig.name, scenario.getMachine(2));
+        } else if (fault.equals("failover")) {
+            scenario.getMachine(1).kill();
+        }
+        scenario.scheduler.runFor(15_000);
+        assertThat(deletion).isNotDone();
+
+        assertDeletion(deletion);
+    }
+
+    @Test
+    void pauseEndsAfterAFailedDelete() {
+        MailboxHistory hub = createMailbox("hub", 0, true);
+        startReports("rig", 300);
+        SendStream stream = scenario.openStream("rig");
+        cluster.await(operator.setController(ControllerScope.ofMailbox("hub"), "allowDelete"));
+        scenario.assertFailure(startDeletion("*"), ErrorCode.VETOED, "allowDelete");
+        scenario.moveMailbox("rig", scenario.getMachine(2));
+        int reportCount = hub.events.size();
+
+        stream.sendMessage(20);
+        scenario.scheduler.runFor(15_000);
+
+        assertThat(stream.getUnansweredCount()).isZero();
+        // Timers then wait for the client for as long as it was blocked.
+        scenario.scheduler.runFor(10_000);
+        assertThat(hub.events).hasSizeGreaterThan(reportCount);
+    }
+
+    @Test
+    void unreadMessageFailsABulkDeleteBeforeItsFirstStage() {
+        MailboxHistory source = createMailbox("source", 0, false);
+        scenario.createMailbox("sink", scenario.getMachine(1));
+        setHandler("source", Handler.MESSAGE, run -> scenario.history.emitMessage(run, "sink", 20));
+        scenario.openStream("source");
+
+        scenario.assertFailure(startDeletion("*"), ErrorCode.UNREAD_MESSAGES, "sink");
+
+        assertThat(source.isDeletionStarted()).isFalse();
+    }
+
+    @Test
+    void bulkDeleteWaitsForASubscriberThatAdvances() {
+        createMailbox("source", 0, false);
+        scenario.createMailbox("sink", scenario.getMachine(1));
+        var subscription = cluster.await(operator.openSubscription("sink", "reader"));
+        setHandler("source", Handler.MESSAGE, run -> scenario.history.emitMessage(run, "sink", 20));
+        scenario.sendMessages(scenario.openStream("source"), 9);
+
+        CompletableFuture<Void> deletion = startDeletion("*");
+        for (int offset = 0; offset < 10; offset++) {
+            scenario.scheduler.runFor(500);
+            cluster.await(subscription.acknowledge(offset));
+        }
+
+        assertDeletion(deletion);
+    }
+
+    @Test
+    void detachHandlerCanDeleteAChildOfAnEarlierStage() {
+        createMailbox("parent", 0, true);
+        createMailbox("child", 1, true);
+        setHandler("parent", Handler.DETACH, run -> run.emitEffect(new Effect.DeleteMailbox("child", false)));
+        scenario.openStream("child");
+
+        assertDeletion(startDeletion("*"));
+    }
+
+    @Test
+    void deleteEffectCanBeRepeated() {
+        MailboxHistory parent = createMailbox("parent", 0, false);
+        createMailbox("child", 1, false);
+        setHandler("parent", Handler.MESSAGE, run -> run.emitEffect(new Effect.DeleteMailbox("child", false)));
+
+        scenario.sendMessages(scenario.openStream("parent"), 1);
+        scenario.waitUntilHandled("parent");
+
+        assertThat(parent.state.getDeadLetters()).isEmpty();
+    }
+
+    /** Creates a mailbox whose timer sends to {@code hub}. */
+    private MailboxHistory startReports(String name, int periodMs) {
+        MailboxHistory rig = createMailbox(name, 1, false);
+        Consumer<Run> timerSetter = run -> run.emitEffect(new Effect.SetTimer("report", periodMs, false));
+        setHandler(name, Handler.MESSAGE, run -> {
+            if (run.getInvocation().message().offset() == 0) {
+                timerSetter.accept(run);
+            }
+        });
+        setHandler(name, Handler.TIMER, timerSetter.andThen(run -> scenario.history.emitMessage(run, "hub", 20)));
+        scenario.openStream(name);
+        scenario.scheduler.runFor(5L * periodMs);
+        return rig;
+    }
+
+    private MailboxHistory createMailbox(String name, int machineIndex, boolean hasDetachHandler) {
+        int handlerMask = Handler.ALL_MASK & ~(hasDetachHandler ? 0 : 1 << Handler.DETACH.ordinal());
+        GroupSpec group = HandlerRuntime.defineGroup("check", "version 1", handlerMask, GroupSpec.ErrorPolicy.SUSPEND);
+        Target target = Target.ofMachine(scenario.getMachine(machineIndex).getName());
+        cluster.await(operator.createMailbox(new MailboxSpec(name, target, List.of(group), null)));
+        scenario.waitUntilHandled(name);
+        return scenario.history.findMailbox(name);
+    }
+
+    private void setHandler(String mailbox, Handler handler, Consumer<Run> behavior) {
+        handlers.put(mailbox + handler, behavior);
+    }
+
+    private CompletableFuture<Void> startDeletion(String pattern) {
+        return operator.deleteMailbox(Selector.of(pattern), false);
+    }
+
+    private void assertDeletion(CompletableFuture<Void> deletion) {
+        for (int elapsedSeconds = 0; elapsedSeconds < 40 && !deletion.isDone(); elapsedSeconds++) {
+            scenario.scheduler.runFor(1000);
+        }
+        assertThat(deletion).isCompleted();
+        scenario.finishAndCheck();
+    }
+}
