@@ -143,6 +143,7 @@ public final class MessageStore {
 
     /** Returns the record without its body. */
     byte[] copyHeader(long reference) {
+        verifyChecksum(reference);
         ByteBuffer buffer = getBuffer(reference);
         int position = getPosition(reference);
         byte[] header = new byte[EventRecord.HEADER_BYTES + buffer.getChar(position + EventRecord.SENDER_LENGTH)];

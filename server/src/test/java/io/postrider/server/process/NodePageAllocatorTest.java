@@ -79,6 +79,7 @@ class NodePageAllocatorTest {
 
         page.put(EventRecord.HEADER_BYTES, (byte) 1);
 
+        assertThatThrownBy(() -> inbox.readEvent(inbox.getFirstOffset())).hasMessageContaining("checksum");
         assertThatThrownBy(() -> inbox.readRecord(inbox.getFirstOffset())).hasMessageContaining("checksum");
     }
 
