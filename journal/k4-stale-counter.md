@@ -9,3 +9,10 @@
 - **Test:** `RepeatedRequestTest.newBodiesUnderSavedSequencesAreRefusedAsAWhole`. `HttpApiTest` and the black-box HTTP probe had expected
   the old response, and now expect the refusal.
 - **Limit:** A new reading with the same body and sequence as a saved one is the same request as its retry, so no node can tell them apart.
+
+## Regression: `SEQUENCE_CONFLICT` outlasted a reopening
+
+A tester (a model) abandoned a body after `BACKLOG_FULL`, and then could send no other. An open with the same generation returned the same
+channel, which kept the claim. A channel now records a conflict while it has unsaved claims, and the next open replaces it. Replacing it
+without a conflict would let a late copy of an open fence a send in flight, so such a device still gets one 409.
+Test: `SequenceClaimTest.openWithTheSameGenerationReleasesUnsavedSequencesOnlyAfterAConflict`.

@@ -16,3 +16,9 @@
 - **Not built:** A check in each run cannot refuse a request as a whole, because a retransmission splits it differently. One digest per
   request would refuse a retry with a smaller batch, which the Python client sends on a slow link. An id per HTTP attempt would report the
   retry of a proxy as new data.
+
+## Regression: consecutive items got `SEQUENCE_GAP`
+
+A tester (a model) posted three consecutive items of one channel in one array, and only the first was saved. All claims preceded the first
+append, and a mailbox refuses a claim that leaves a gap. `PendingAppends` now delays a claim until the node's preceding item of that channel
+has ended, so such items cost two log round trips each. Test: `RepeatedRequestTest.consecutiveItemsOfOneChannelAreSavedInOrder`.

@@ -13,3 +13,6 @@
 **Test.** `BackupRestoreTest.tokenThatTheBackupLacksCanBeRevoked`.
 
 **Cost.** A mistyped id is no longer refused.
+
+**Regression.** Such an id was also counted in `tokenCount`, so a typo looked successful. Only listed tokens count now
+(`DeviceTokenTest.revocationCountsOnlyListedTokens`).

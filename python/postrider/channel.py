@@ -33,7 +33,7 @@ class Channel:
         self.mailbox = mailbox
         self.handle: str | None = None
         self.id = ""
-        self._location = ""
+        self.location = ""
         self.last_sequence = 0
         self.bodies: list[str] = []
         self.buffered_bytes = 0
@@ -87,7 +87,7 @@ class Channel:
             if index < self.acknowledged_count + len(bodies)
         )
         members = f'"channel":"{self.handle}","firstSequence":{first_sequence},"silences":[{silences}]'
-        return f'{{{members},"location":"{self._location}","bodies":[{",".join(bodies)}]}}'
+        return f'{{{members},"location":"{self.location}","bodies":[{",".join(bodies)}]}}'
 
     def report_sequence(self, total_blocked_seconds: float, deferral: tuple[float, float] | None = None) -> int:
         """Returns the answer to a timer's query.
@@ -138,7 +138,7 @@ class Channel:
         else:
             self.handle, self.id, self.last_sequence = result["channel"], result["channelId"], result["lastSequence"]
             self._in_doubt_sequence = 0
-        self._location = result.get("location", self._location)
+        self.location = result.get("location", self.location)
         del self.bodies[: len(sent_bodies)]
         self.buffered_bytes -= sum(map(len, sent_bodies))
         self.acknowledged_count += len(sent_bodies)

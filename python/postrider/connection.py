@@ -9,8 +9,8 @@ import ssl
 import threading
 import time
 import weakref
-from collections.abc import Callable, Generator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
@@ -193,15 +193,15 @@ class ConnectionPool:
             self._nodes.select_next()
             self._close_idle_connections()
 
-    @contextmanager
-    def _lock_connections(self) -> Generator[None, None, None]:
+    def _lock_connections(self) -> AbstractContextManager[bool]:
         """A forked process shares the sockets of its parent, and inherits locks that no thread will release."""
         process_id = os.getpid()
-        with self._locks_by_process.setdefault(process_id, threading.Lock()):
+        lock = self._locks_by_process.setdefault(process_id, threading.Lock())
+        with lock:
             if process_id != self._process_id:
                 self._close_idle_connections()
                 self._process_id = process_id
-            yield
+        return lock  # A context manager written in Python could be interrupted before it releases the lock.
 
     def _close_idle_connections(self) -> None:
         while self._idle_connections:

@@ -273,6 +273,8 @@ class Sender:
             if opening and opening.channel_id != channel.id:
                 # A node may still hold a request of the failed predecessor, which must not take the new sequences.
                 item["replacedChannelId"] = opening.channel_id
+            elif opening:
+                item.update(channel=opening.handle, location=channel.location)  # The node then needs no directory.
         query = {"clientId": self._reporter.client_id} if self._reporter.client_id else {}
         return pool.call_once("POST", "/v1/channels", query, json.dumps(items))
 

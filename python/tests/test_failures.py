@@ -1,5 +1,6 @@
 """Tests of forks, interrupts, threads and repeated requests. PythonClientTest provides the cluster."""
 
+import itertools
 import multiprocessing
 import os
 import subprocess
@@ -72,6 +73,27 @@ class FailureTest(ClientTestCase):
         with mock.patch("postrider.subscription.decode_value", side_effect=KeyboardInterrupt):
             self.assertRaises(KeyboardInterrupt, subscription.poll, 60)
         self.assertEqual(subscription.poll(60)[0].sequence, 1)
+
+    def test_interrupt_at_any_call_releases_the_connection_lock(self) -> None:
+        def interrupt_call(*_: object) -> None:
+            if next(call_indexes) == interrupted_index:
+                raise KeyboardInterrupt
+
+        pool = self.client._pool.create_copy()  # pyright: ignore[reportPrivateUsage]
+        for interrupted_index in itertools.count():
+            call_indexes = itertools.count()
+            sys.settrace(interrupt_call)
+            try:
+                pool.switch_node()
+                break
+            except KeyboardInterrupt:
+                thread = threading.Thread(target=pool.switch_node, daemon=True)
+                thread.start()
+                thread.join(30)
+                self.assertFalse(thread.is_alive())
+            finally:
+                sys.settrace(None)
+        pool.close()
 
     def test_reading_and_flushing_need_no_new_thread_at_exit(self) -> None:
         self.open_backlog()

@@ -316,6 +316,8 @@ components:
         generation: { type: integer, description: A result of /v1/senders. Without it a new generation is allocated. }
         clientId: { type: string, description: The client that answers queries for this channel. }
         replacedChannelId: { type: string, description: An abandoned channel of this generation to fence. }
+        channel: { type: string, description: The current handle. While it is valid the open needs no directory. }
+        location: { type: string, description: The latest location of that channel. }
     Channel:
       type: object
       required: [channel, lastSequence, generation]

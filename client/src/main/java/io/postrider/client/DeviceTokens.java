@@ -78,7 +78,7 @@ public final class DeviceTokens {
                 }));
     }
 
-    /** Revokes each token with one of the names or ids. If any of these matches no token, it revokes none. */
+    /** Revokes each token with one of the names or ids. If a name matches no token, it revokes none. An unlisted id is revoked but not counted. */
     public CompletableFuture<Revocation> revokeTokens(Collection<String> namesOrIds) {
         Set<String> selection = new LinkedHashSet<>(namesOrIds);
         return runner.runCall(
@@ -101,18 +101,25 @@ public final class DeviceTokens {
                         }
                         tokenIds.add(HexFormat.fromHexDigitsToLong(text));
                     }
+                    int listedCount = (int) tokens.stream()
+                            .filter(token -> tokenIds.contains(token.id()))
+                            .count();
                     call.setAbortHandler(failure -> new PostriderException(failure, true));
                     callCatalog(
                             call,
                             new ClusterRequest.RevokeTokens(List.copyOf(tokenIds)),
                             response -> finishRevocation(
-                                    call, tokenIds, ((ClusterResponse.Revoked) response).unconfirmedNodes()));
+                                    call,
+                                    tokenIds,
+                                    listedCount,
+                                    ((ClusterResponse.Revoked) response).unconfirmedNodes()));
                 }));
     }
 
-    private static void finishRevocation(Call<Revocation> call, Set<Long> tokenIds, List<String> unconfirmedNodes) {
+    private static void finishRevocation(
+            Call<Revocation> call, Set<Long> tokenIds, int listedCount, List<String> unconfirmedNodes) {
         if (unconfirmedNodes.isEmpty() || tokenIds.isEmpty()) {
-            call.complete(new Revocation(tokenIds.size()));
+            call.complete(new Revocation(listedCount));
             return;
         }
         String message = "the revocation is saved, but " + String.join(", ", unconfirmedNodes)

@@ -16,9 +16,15 @@ import java.util.OptionalInt;
  * @param hashes the int32 hash of each body of the latest request
  * @param earlierBases for each earlier request, the low 32 bits of its {@code baseSequence} and its {@code baseDigest}
  * @param unverifiedSequence the last sequence that was saved before format 3, or 0
+ * @param hasConflict whether a request was refused while the latest one was unsaved
  */
 public record SequenceClaims(
-        long baseSequence, int baseDigest, byte[] hashes, byte[] earlierBases, long unverifiedSequence) {
+        long baseSequence,
+        int baseDigest,
+        byte[] hashes,
+        byte[] earlierBases,
+        long unverifiedSequence,
+        boolean hasConflict) {
     private static final int BASE_BYTES = 2 * Integer.BYTES;
     private static final int MAX_EARLIER_REQUEST_COUNT = 31;
     private static final byte[] NO_BYTES = {};
@@ -26,7 +32,7 @@ public record SequenceClaims(
     public static final SequenceClaims NONE = createEmpty(0, 0);
 
     public static SequenceClaims createEmpty(long baseSequence, long unverifiedSequence) {
-        return new SequenceClaims(baseSequence, 0, NO_BYTES, NO_BYTES, unverifiedSequence);
+        return new SequenceClaims(baseSequence, 0, NO_BYTES, NO_BYTES, unverifiedSequence, false);
     }
 
     public long getLastSequence() {
@@ -58,7 +64,17 @@ public record SequenceClaims(
             LittleEndian.putInt(bases, bases.length - BASE_BYTES, (int) baseSequence);
             LittleEndian.putInt(bases, bases.length - Integer.BYTES, baseDigest);
         }
-        return new SequenceClaims(newBase, findDigest(newBase).orElseThrow(), newHashes, bases, unverifiedSequence);
+        return new SequenceClaims(
+                newBase, findDigest(newBase).orElseThrow(), newHashes, bases, unverifiedSequence, false);
+    }
+
+    public SequenceClaims markConflict() {
+        return new SequenceClaims(baseSequence, baseDigest, hashes, earlierBases, unverifiedSequence, true);
+    }
+
+    /** Returns whether a refused sender can continue after {@code savedSequence} only in a new channel. */
+    public boolean blocksSender(long savedSequence) {
+        return hasConflict && getLastSequence() > savedSequence;
     }
 
     /** Drops the claims after {@code savedSequence}, for a channel that fences their requests. */
@@ -67,7 +83,7 @@ public record SequenceClaims(
             return savedSequence == getLastSequence() ? this : NONE;
         }
         byte[] savedHashes = Arrays.copyOf(hashes, (int) (savedSequence - baseSequence) * Integer.BYTES);
-        return new SequenceClaims(baseSequence, baseDigest, savedHashes, earlierBases, unverifiedSequence);
+        return new SequenceClaims(baseSequence, baseDigest, savedHashes, earlierBases, unverifiedSequence, false);
     }
 
     private OptionalInt findDigest(long sequence) {

@@ -30,6 +30,7 @@ final class ChannelApplier {
                 || isTakeover
                 || channel.isExpired()
                 || new ChannelKey(mailbox.id, channel.id).equals(open.replaced())
+                || (channel.claims != null && channel.claims.blocksSender(channel.getLastSequence()))
                 || channel.sender.identity().generation() < sender.generation()) {
             // A new channel id fences the earlier generation, whose numbering continues.
             long lastSequence = channel == null ? 0 : channel.getLastSequence();
@@ -83,6 +84,9 @@ final class ChannelApplier {
         long lastSequence = baseSequence + claim.hashes().length / Integer.BYTES;
         if (verdict == OperationResult.ClaimVerdict.ACCEPTED && lastSequence > savedSequence) {
             channel.claims = claims.addRequest(baseSequence, claim.hashes());
+            mailbox.recordChannelChange(channel.id);
+        } else if (verdict != OperationResult.ClaimVerdict.ACCEPTED && claims.getLastSequence() > savedSequence) {
+            channel.claims = claims.markConflict();
             mailbox.recordChannelChange(channel.id);
         }
         return new OperationResult.Claimed(verdict, savedSequence, claims.unverifiedSequence());

@@ -58,6 +58,20 @@ class SequenceClaimTest {
     }
 
     @Test
+    void openWithTheSameGenerationReleasesUnsavedSequencesOnlyAfterAConflict() {
+        Operation open = new Operation.OpenChannel(createSender());
+        claimSequences(1, 11, 12);
+        shard.append(1, 1, 1);
+        assertThat(shard.execute(1, open)).isEqualTo(new OperationResult.ChannelState(1, 1, 1));
+        assertThat(claimSequences(2, 0).verdict()).isEqualTo(DIFFERENT);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(shard.execute(1, open)).isEqualTo(new OperationResult.ChannelState(2, 1, 1));
+            assertThat(shard.execute(1, new Operation.ClaimSequences(createSender(), 2, 2, new byte[Integer.BYTES])))
+                    .isEqualTo(new Claimed(ACCEPTED, 1, 0));
+        }
+    }
+
+    @Test
     void unclaimedSequencesPassOnlyInAChannelOfAnEarlierFormat() {
         shard.append(1, 1, 3);
         assertThat(claimSequences(3, 13, 14).verdict()).isEqualTo(UNVERIFIABLE);

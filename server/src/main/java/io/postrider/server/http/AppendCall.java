@@ -19,6 +19,7 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.sending.SendChannel;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ final class AppendCall implements ClusterAccess.ChannelListener {
     private long savedSequence;
     private long ignoredCount;
     private boolean partlySaved;
+    private boolean isCancelled;
+    private @Nullable Cancellable claimCall;
 
     /**
      * The response.
@@ -73,7 +76,8 @@ final class AppendCall implements ClusterAccess.ChannelListener {
         this.locationUpdate = locationUpdate;
     }
 
-    void sendBodies() {
+    /** The claim follows the end of {@code predecessor}. Timers wait for the bodies meanwhile. */
+    void sendBodies(CompletableFuture<?> predecessor) {
         SendChannel channel = SendChannel.resumePaused(
                 router.getSendContext(), handle.mailbox(), handle.mailboxId(), handle.channelId(), firstSequence, this);
         channel.registerClient(client);
@@ -89,13 +93,30 @@ final class AppendCall implements ClusterAccess.ChannelListener {
         }
         Operation claim = new Operation.ClaimSequences(
                 handle.createIdentity(principal), handle.channelId(), firstSequence, hashes.toByteArray());
-        Cancellable claimCall = router.execute(
-                handle.mailbox(), handle.mailboxId(), RequestId.NONE, claim, (_, result) -> onClaimed(channel, result));
         call.setAbortHandler(failure -> new PostriderException(failure, true));
         call.setStep(() -> {
-            claimCall.cancel();
+            isCancelled = true;
+            if (claimCall != null) {
+                claimCall.cancel();
+            }
             channel.cancel();
         });
+        if (predecessor.isDone()) {
+            sendClaim(channel, claim);
+        } else {
+            var _ = predecessor.whenComplete((_, _) -> router.getLoop().execute(() -> sendClaim(channel, claim)));
+        }
+    }
+
+    private void sendClaim(SendChannel channel, Operation claim) {
+        if (!isCancelled) {
+            claimCall = router.execute(
+                    handle.mailbox(),
+                    handle.mailboxId(),
+                    RequestId.NONE,
+                    claim,
+                    (_, result) -> onClaimed(channel, result));
+        }
     }
 
     private void onClaimed(SendChannel channel, OperationResult result) {
@@ -173,19 +194,13 @@ final class AppendCall implements ClusterAccess.ChannelListener {
                 (_, result) -> call.fail(explainRefusal(failure, unknown, result))));
     }
 
-    private boolean isCurrentChannel(OperationResult result) {
-        return result instanceof OperationResult.ChannelState state
-                && state.channelId() == handle.channelId()
-                && state.generation() == handle.generation();
-    }
-
     private RuntimeException explainRefusal(Failure failure, boolean unknown, OperationResult result) {
         if (result instanceof OperationResult.ChannelState state) {
             if (state.generation() > handle.generation()) {
                 String message = "sender '" + handle.sender() + "' was fenced by a newer instance";
                 return new PostriderException(new Failure(ErrorCode.SENDER_FENCED, message), unknown);
             }
-            if (isCurrentChannel(state)) {
+            if (handle.matchesChannel(state)) {
                 String message = "firstSequence " + firstSequence + " left a gap; the last saved sequence is "
                         + state.lastSequence();
                 return new HttpError(409, "SEQUENCE_GAP", message, false, unknown)

@@ -6,6 +6,7 @@ import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Principal;
 import java.util.Base64;
 import java.util.zip.CRC32C;
@@ -49,6 +50,13 @@ record ChannelHandle(
 
     Operation createQuery(Principal principal) {
         return new Operation.GetChannel(createIdentity(principal));
+    }
+
+    /** Returns whether {@code result}, the answer to {@link #createQuery}, describes this channel. */
+    boolean matchesChannel(OperationResult result) {
+        return result instanceof OperationResult.ChannelState state
+                && state.channelId() == channelId
+                && state.generation() == generation;
     }
 
     String formatText() {

@@ -13,6 +13,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Operation;
@@ -35,6 +36,7 @@ final class SendingEndpoints {
     private final ClientHandles clients;
     private final LocationHandles locations;
     private final int maxRequestBytes;
+    private final PendingAppends appends = new PendingAppends();
 
     /** The highest generation that each directory shard has given to this node. Only the gateway's loop uses it. */
     private final long[] allocatedGenerations = new long[ShardIds.FIRST_DATA_SHARD];
@@ -74,51 +76,87 @@ final class SendingEndpoints {
         long givenGeneration = parameters.getInteger("generation", 1, Parameters.MAX_INTEGER, 0);
         ClientId client = clients.parseOptionalClientId(parameters);
         ChannelKey replaced = ClientEndpoints.parseOptionalChannelId(parameters, "replacedChannelId");
+        String handleText = parameters.getText("channel", "");
+        ChannelHandle current = handleText.isEmpty() ? null : ChannelHandle.parseText(handleText);
+        if (current != null
+                && (replaced != null
+                        || !current.mailbox().equals(mailbox)
+                        || !current.sender().equals(sender)
+                        || current.generation() != givenGeneration)) {
+            throw Parameters.createInvalidArgument(
+                    "channel must match mailbox, sender and generation, and excludes replacedChannelId");
+        }
+        String location = parameters.getText("location", "");
         return gateway.runCall("openChannel", parameters.getCallOptions(), call -> {
+            ClusterAccess.OperationCallback onOpened = (mailboxId, result) -> {
+                OperationResult.ChannelState state = (OperationResult.ChannelState) result;
+                ChannelHandle handle = new ChannelHandle(
+                        mailbox,
+                        mailboxId,
+                        state.channelId(),
+                        sender,
+                        state.generation(),
+                        "",
+                        locations.formatLocation(mailbox, mailboxId));
+                call.complete(new OpenedChannel(
+                        handle.formatText(),
+                        state.lastSequence(),
+                        state.generation(),
+                        ClientEndpoints.formatChannelId(new ChannelKey(mailboxId, state.channelId())),
+                        createClientId(mailbox, principal),
+                        handle.location()));
+            };
             LongConsumer open = generation -> {
                 Operation operation = new Operation.OpenChannel(
                         new SenderIdentity(SenderIdentity.Kind.NAMED, sender, generation, site, principal.getName()),
                         client,
                         replaced,
                         List.of());
-                gateway.executeOperation(call, mailbox, 0, RequestId.NONE, operation, (mailboxId, result) -> {
-                    OperationResult.ChannelState state = (OperationResult.ChannelState) result;
-                    ChannelHandle handle = new ChannelHandle(
-                            mailbox,
-                            mailboxId,
-                            state.channelId(),
-                            sender,
-                            generation,
-                            "",
-                            locations.formatLocation(mailbox, mailboxId));
-                    call.complete(new OpenedChannel(
-                            handle.formatText(),
-                            state.lastSequence(),
-                            generation,
-                            ClientEndpoints.formatChannelId(new ChannelKey(mailboxId, state.channelId())),
-                            createClientId(mailbox, principal),
-                            handle.location()));
-                });
+                gateway.executeOperation(call, mailbox, 0, RequestId.NONE, operation, onOpened);
             };
-            if (givenGeneration == 0) {
-                allocateGeneration(
-                        call,
-                        sender,
-                        generation -> gateway.runIfConnected(call, parameters, () -> open.accept(generation)));
-            } else if (givenGeneration <= allocatedGenerations[ShardIds.getDirectoryShard(sender)]) {
-                open.accept(givenGeneration);
-            } else {
-                // A generation from the future would fence every later instance of the sender.
-                allocateGeneration(call, sender, nextGeneration -> {
-                    if (givenGeneration < nextGeneration) {
-                        open.accept(givenGeneration);
-                    } else {
-                        call.fail(Parameters.createInvalidArgument(
-                                "generation " + givenGeneration + " was not allocated by POST /v1/senders"));
-                    }
-                });
+            if (current == null) {
+                resolveGeneration(call, parameters, sender, givenGeneration, open);
+                return;
             }
+            // A channel that is still open needs no directory, for its location or for its generation.
+            locations.adoptLocation(mailbox, current.mailboxId(), location.isEmpty() ? current.location() : location);
+            call.setStep(gateway.getRouter()
+                    .execute(
+                            mailbox,
+                            current.mailboxId(),
+                            RequestId.NONE,
+                            current.createQuery(principal),
+                            (mailboxId, result) -> {
+                                if (current.matchesChannel(result)) {
+                                    onOpened.onResult(mailboxId, result);
+                                } else {
+                                    resolveGeneration(call, parameters, sender, givenGeneration, open);
+                                }
+                            }));
         });
+    }
+
+    /** Passes {@code givenGeneration} to {@code open} if it was allocated, or a new generation if it is 0. */
+    private void resolveGeneration(
+            Call<?> call, Parameters parameters, String sender, long givenGeneration, LongConsumer open) {
+        if (givenGeneration == 0) {
+            allocateGeneration(
+                    call,
+                    sender,
+                    generation -> gateway.runIfConnected(call, parameters, () -> open.accept(generation)));
+        } else if (givenGeneration <= allocatedGenerations[ShardIds.getDirectoryShard(sender)]) {
+            open.accept(givenGeneration);
+        } else {
+            // A generation from the future would fence every later instance of the sender.
+            allocateGeneration(call, sender, nextGeneration -> {
+                if (givenGeneration < nextGeneration) {
+                    open.accept(givenGeneration);
+                } else {
+                    call.fail(Parameters.createInvalidArgument(
+                            "generation " + givenGeneration + " was not allocated by POST /v1/senders"));
+                }
+            });
+        }
     }
 
     CompletableFuture<AppendCall.Saved> sendMessages(Parameters parameters) {
@@ -129,22 +167,26 @@ final class SendingEndpoints {
         ClientId client = clients.parseOptionalClientId(parameters);
         Map<Long, AppendCall.Silence> silences = parseSilences(parameters);
         String location = parameters.getText("location", "");
-        return gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
-            locations.adoptLocation(
-                    handle.mailbox(), handle.mailboxId(), location.isEmpty() ? handle.location() : location);
-            Supplier<String> update = () -> locations.formatUpdate(handle.mailbox(), handle.mailboxId(), location);
-            new AppendCall(
-                            gateway.getRouter(),
-                            call,
-                            handle,
-                            parameters.principal(),
-                            firstSequence,
-                            bodies,
-                            client,
-                            silences,
-                            update)
-                    .sendBodies();
-        });
+        return appends.startAppend(
+                handle,
+                firstSequence,
+                predecessor -> gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
+                    locations.adoptLocation(
+                            handle.mailbox(), handle.mailboxId(), location.isEmpty() ? handle.location() : location);
+                    Supplier<String> update =
+                            () -> locations.formatUpdate(handle.mailbox(), handle.mailboxId(), location);
+                    new AppendCall(
+                                    gateway.getRouter(),
+                                    call,
+                                    handle,
+                                    parameters.principal(),
+                                    firstSequence,
+                                    bodies,
+                                    client,
+                                    silences,
+                                    update)
+                            .sendBodies(predecessor);
+                }));
     }
 
     CompletableFuture<Object> closeChannel(Parameters parameters) {

@@ -169,6 +169,20 @@ class DeviceTokenTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K48", withExceptions = AssertionError.class)
+    void deviceCannotUseTheNameOfAnotherTokenAsItsSender() throws Exception {
+        issueToken("impersonated");
+        assertThat(getStatus(issueToken("forger"), "POST /v1/channels?sender=impersonated&mailbox=token/rig/1"))
+                .isEqualTo(403);
+    }
+
+    @Test
+    void revocationCountsOnlyListedTokens() {
+        List<String> ids = List.of(issueToken("counted").token().formatId(), "0123456789abcdef");
+        assertThat(tokens.revokeTokens(ids).join().tokenCount()).isOne();
+    }
+
+    @Test
     void revocationFailsUntilEveryNodeHasSavedIt() throws Exception {
         DeviceTokens.Issued issued = issueToken("unconfirmed");
         String tokenId = issued.token().formatId();

@@ -55,6 +55,23 @@ class RepeatedRequestTest {
     }
 
     @Test
+    void consecutiveItemsOfOneChannelAreSavedInOrder() throws Exception {
+        String channel = openChannel("");
+        List<String> sequences = List.of("1", "2", "3", "4");
+        String items = sequences.stream()
+                .map(sequence -> "{\"channel\": \"%s\", \"firstSequence\": %s, \"bodies\": [%s]}"
+                        .formatted(channel, sequence, sequence))
+                .toList()
+                .toString();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            Result result = cluster.sendRequest(1, cluster.file.deriveToken(Role.DEVICE), "POST /v1/messages", items);
+            assertThat(result.text()).doesNotContain("error");
+        }
+        sendRequest("POST /v1/subscriptions", "");
+        assertThat(pollBodies()).isEqualTo(sequences);
+    }
+
+    @Test
     void replacementFencesAChannelOfTheSameGenerationOnce() throws Exception {
         Result first = sendRequest("POST /v1/channels", "");
         String query = "&generation=" + first.readField("/generation") + "&replacedChannelId="

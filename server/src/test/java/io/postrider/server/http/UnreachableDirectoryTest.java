@@ -113,6 +113,19 @@ class UnreachableDirectoryTest {
     }
 
     @Test
+    void openWithTheCurrentHandleReturnsTheLastSequence() throws Exception {
+        cluster.client.createMailbox("cut/reopened").join();
+        String identity = "?sender=rig&mailbox=cut/reopened";
+        Result opened = sendRequest("POST /v1/channels" + identity);
+        String query = identity + "&generation=" + opened.readField("/generation") + "&channel="
+                + opened.readField("/channel").asText();
+        sendRequest("POST /v1/messages" + query + "&firstSequence=1");
+        SendingEndpoints endpoints = new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0);
+        assertThat(endpoints.openChannel(createParameters(query)).join().lastSequence())
+                .isOne();
+    }
+
+    @Test
     void responseUpdatesTheLocationAfterAMove() throws Exception {
         cluster.client.createMailbox("cut/moved", Target.ofSite("site-0")).join();
         Result opened = sendRequest("POST /v1/channels?sender=rig&mailbox=cut/moved");

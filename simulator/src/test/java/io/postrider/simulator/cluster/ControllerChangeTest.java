@@ -12,7 +12,10 @@ import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.ControllerSet;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.ObservedReplica;
@@ -25,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that starts after {@code setController} has returned never meets an earlier cluster or site controller. */
 class ControllerChangeTest {
@@ -127,6 +131,37 @@ class ControllerChangeTest {
         assertThat(readControllers(spare).controllers())
                 .map(ControllerSet.Controller::source)
                 .containsExactly("allowAttach");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
+    void changeSurvivesAnOldDiskWhileTheCatalogIsUnreachable() {
+        disconnectFromCatalog(voters.subList(0, 1));
+        Runnable restoreDisk = voters.get(1).captureDiskImage();
+        fixture.await(startChange("allowAttach"));
+        disconnectFromCatalog(cluster.getMachines());
+        restoreDisk.run();
+        voters.get(1).start();
+        fixture.runFor(5000);
+        voters.get(2).kill();
+
+        assertAttachVetoed();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K44", withExceptions = AssertionError.class)
+    void nodeWithoutTheCatalogRefusesARevokedToken() {
+        DeviceToken token = new DeviceToken(7, "gateway", List.of("*"), List.of(), 0);
+        disconnectFromCatalog(voters.subList(0, 1));
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        fixture.getClient()
+                .router()
+                .callUntilAvailable(
+                        ShardIds.CATALOG, new ClusterRequest.RevokeTokens(List.of(token.id())), response::complete);
+        fixture.await(response);
+
+        assertThat(cluster.getNodes())
+                .noneMatch(node -> node.getRuntime().checkRevocation(new Principal(Role.DEVICE, token)) == null);
     }
 
     private ControllerSet readControllers(SimulatedMachine machine) {

@@ -1,6 +1,7 @@
 package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -20,6 +21,7 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedNode;
@@ -35,8 +37,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends well-formed requests with arbitrary components. The property {@code requestSeedCount} extends the search. */
 class RandomRequestTest {
@@ -100,6 +104,26 @@ class RandomRequestTest {
         client.router().callShard(ShardIds.CATALOG, new ClusterRequest.ReadTopology(0), response::complete);
         assertThat(fixture.await(response)).isInstanceOf(ClusterResponse.TopologyChanges.class);
         fixture.assertMessagesRetained();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K45, K71", withExceptions = AssertionError.class)
+    void falseListOfVotersLeavesAShardReachable() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
+        createMailbox(fixture, "rig");
+        List<NodeInfo> falseVoters = fixture.cluster.getMachines().stream()
+                .filter(machine ->
+                        !fixture.listReplicaMachines(location.shardId()).contains(machine))
+                .map(ClusterFixture::getInfo)
+                .toList();
+        Request report =
+                new ClusterRequest.ReportMembership(new Membership(location.shardId(), 1000, falseVoters, List.of()));
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        fixture.cluster.addClient(Role.NODE).router().callUntilAvailable(ShardIds.CATALOG, report, response::complete);
+        fixture.await(response);
+        fixture.runFor(30_000);
+
+        assertThatCode(() -> fixture.describeMailbox("rig")).doesNotThrowAnyException();
     }
 
     private void createMailbox(ClusterFixture fixture, String name) {
