@@ -175,7 +175,7 @@ def check_http(history):
     for index, call in enumerate(history.calls["probeHttp"]):
         if call["result"] != [3 * index, "SENDER_FENCED", 3 * index + 2, 3 * index + 3, "SEQUENCE_GAP"]:
             yield f"wrong responses after sequence {3 * index}: {call}"
-        if call.get("conflictResult", "SEQUENCE_CONFLICT") != "SEQUENCE_CONFLICT":
+        if call.get("conflictResult") != "SEQUENCE_CONFLICT":
             yield f"another body under sequence {3 * index + 3} was not refused: {call}"
     for call in history.calls["repeatIdleRequest"]:
         history.coverage["expired channels"] += call["result"] == "SENDER_EXPIRED"

@@ -17,6 +17,10 @@ import rule_checks
 from history import History
 
 SETTINGS, RECORDS = json.loads(lzma.decompress(Path(__file__).with_name("recorded-history.json.xz").read_bytes()))
+# The recording predates the probe's conflicting request, so the expected response is supplied here.
+for record in RECORDS:
+    if record.get("operation") == "probeHttp":
+        record["conflictResult"] = "SEQUENCE_CONFLICT"
 HISTORY = History(SETTINGS, RECORDS)
 
 
@@ -260,6 +264,10 @@ class CheckTest(unittest.TestCase):
                 )
         for expected_text in ("create of", "send of", "move of", "attach of", "delete of", "outcome applied"):
             self.assert_violation(probe_checks.check_outcomes, expected_text)
+
+    def test_rejects_a_missing_conflict_result(self):
+        del self.find_calls("probeHttp")[0]["conflictResult"]
+        self.assert_violation(probe_checks.check_http, "was not refused")
 
     def test_rejects_repeated_http_messages(self):
         self.find_result("probeHttp")[1] = 1
