@@ -80,6 +80,39 @@ class JavaJarTest {
         assertLimitIsInitialized("Unit.load();");
     }
 
+    @Test
+    @ExpectedToFail(value = "N87", withExceptions = AssertionError.class)
+    void fieldOfALibraryEnumKeepsItsIdentity() throws IOException {
+        assertConditionAfterReload("common.Library.Kind.LINEAR.curve", "stored == common.Library.Kind.LINEAR.curve");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N87", withExceptions = AssertionError.class)
+    void fieldOfALibraryRecordKeepsItsIdentity() throws IOException {
+        assertConditionAfterReload("common.Library.PROFILE.curve()", "stored == common.Library.PROFILE.curve()");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N87", withExceptions = AssertionError.class)
+    void stringOfALibraryKeepsItsIdentity() throws IOException {
+        assertConditionAfterReload("common.Library.IDLE", "common.Library.isIdle(stored)");
+    }
+
+    /** Stores {@code value}, and evaluates {@code condition} after another group has loaded it as {@code stored}. */
+    private void assertConditionAfterReload(String value, String condition) throws IOException {
+        GroupDefinition definition = defineJar("", """
+                state.putIfAbsent("stored", %s);
+                Object stored = state.get("stored");
+                state.put("results", state.getOrDefault("results", "") + " " + (%s));""".formatted(value, condition));
+        try (TestGroup source = new TestGroup(definition);
+                TestGroup destination = new TestGroup(definition)) {
+            source.commit(1);
+            destination.replaceBriefcase(source.getCommittedBriefcase());
+            destination.commit(2);
+            assertThat(destination.getBriefcaseJson()).contains("'results':' true true'");
+        }
+    }
+
     private void assertLimitIsInitialized(String firstStatement) throws IOException {
         try (TestGroup group =
                 new TestGroup(defineJar("""
@@ -112,6 +145,11 @@ class JavaJarTest {
                     private static final Map<String, List<Long>> CURVES = Map.of("default", List.of(1L, 2L));
                     public static List<Long> findCurve() { return CURVES.get("default"); }
                     public static final Map<String, Object> DEFAULTS = new HashMap<>();
+                    public record Profile(List<Integer> curve) {}
+                    public static final Profile PROFILE = new Profile(List.of(1, 2, 3));
+                    public enum Kind { LINEAR; public final List<Integer> curve = List.of(4, 5); }
+                    public static final String IDLE = "idle";
+                    public static boolean isIdle(Object phase) { return phase == IDLE; }
                     public void run() {}
                 }""");
         Path content = directory.resolve("content");

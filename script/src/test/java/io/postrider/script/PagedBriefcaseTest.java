@@ -21,6 +21,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PagedBriefcaseTest {
     private static final GroupDefinition RANDOM_OPERATIONS = Fixtures.defineGroup(
@@ -106,6 +107,27 @@ class PagedBriefcaseTest {
             group.commit(0);
             assertThat(Briefcase.measureChange(group.commit(0))).isLessThan(100);
             assertThat(group.getBriefcase()).isEqualTo(Map.of("0", 3, "text", text));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K51", withExceptions = AssertionError.class)
+    void appendToALongStringCommitsOnlyTheChange() {
+        assertSmallChange("'x'.repeat(200000)", "b.value += 'y'");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K51", withExceptions = AssertionError.class)
+    void reassignedCollectionCommitsOnlyTheChange() {
+        assertSmallChange("Array.from({ length: 50000 }, (_, index) => index)", "b.value = [...b.value, 1]");
+    }
+
+    private static void assertSmallChange(String initialValue, String change) {
+        try (TestGroup group = new TestGroup("""
+                { createBriefcase() { return { value: %s }; },
+                  onMessage(message, { briefcase: b }) { %s; } }""".formatted(initialValue, change))) {
+            group.commit(0);
+            assertThat(Briefcase.measureChange(group.commit(0))).isBetween(1L, 8192L);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All durations are in virtual time. */
 class SmallBatchLimiterTest {
@@ -66,6 +67,16 @@ class SmallBatchLimiterTest {
         loop.runUntil(loop::isIdle);
         assertThat(clock.getNextBatchNs(0, 1_000_000, Long.MAX_VALUE)).isEqualTo(1L << 21);
         assertThat(offerBatches(1000)).allMatch(batch -> batch.waitMs == 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K69", withExceptions = AssertionError.class)
+    void waitUnderPressureIsBelow270Ms() {
+        loop.pressureDelayNs = TimeUnit.MILLISECONDS.toNanos(32);
+        List<Batch> batches = offerBatches(1000);
+        loop.runUntil(loop::isIdle);
+        assertThat(batches.stream().mapToLong(batch -> batch.waitMs).max().orElseThrow())
+                .isLessThan(270);
     }
 
     private List<Batch> offerBatches(int shardCount) {

@@ -8,10 +8,12 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A creation depends on the heap of the mailbox's future owner, whichever node keeps its name. */
 class CreationShortageTest {
@@ -75,6 +77,27 @@ class CreationShortageTest {
                     .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
                             || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CheckHeapSpace));
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "K58", withExceptions = AssertionError.class)
+    void ownerWhoseFirstRefusalIsLateGetsNoNewMailbox() {
+        ClusterFixture large = ClusterFixture.startMachines(1, 6);
+        large.getMachine(0).getNodes().forEach(node -> node.setLiveHeapBytes(1L << 50));
+        SimulatedNetwork.FrameFilter probeFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CheckHeapSpace);
+        large.cluster.getNetwork().addFilter(probeFilter);
+        var creations = IntStream.range(0, NAME_COUNT)
+                .mapToObj(index -> large.getOperator().createMailbox("rig/" + index, Target.ofMachine("machine-0")))
+                .toList();
+        large.runFor(3000);
+        large.cluster.getNetwork().removeFilter(probeFilter);
+        large.cluster.waitUntil("the calls end", () -> creations.stream().allMatch(CompletableFuture::isDone));
+        assertThat(creations.stream()
+                        .filter(creation -> !creation.isCompletedExceptionally())
+                        .count())
+                .as("successful creations")
+                .isZero();
     }
 
     private CompletableFuture<?> createMailbox(int index) {

@@ -19,10 +19,12 @@ import io.postrider.protocol.value.Values;
 import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One replica's state differs although the logs are equal. */
 class StateDivergenceTest {
@@ -108,6 +110,17 @@ class StateDivergenceTest {
                 .allSatisfy(
                         replica -> assertThat(replica.getReplica().getStatus().waitReason())
                                 .isNull());
+    }
+
+    @Test
+    @ExpectedToFail(value = "K21", withExceptions = AssertionError.class)
+    void corruptLeaderGivesNoWrongAnswer() {
+        corruptMailbox(0);
+        var answer = fixture.getOperator().describeMailbox(MAILBOX);
+        fixture.runFor(5000);
+        if (answer.state() == Future.State.SUCCESS) {
+            assertThat(answer.join().orElseThrow().description().location()).isEqualTo(location);
+        }
     }
 
     private void corruptMailbox(int machineIndex) {

@@ -10,6 +10,7 @@ import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's wait for one mailbox changes no verdict of a watchdog in another. */
 class ClientStallTest {
@@ -57,6 +58,15 @@ class ClientStallTest {
         scheduler.runFor(350);
         scenario.getMachine(1).resume();
         scheduler.runFor(10_000);
+        assertThat(device.countAlarms()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K52", withExceptions = AssertionError.class)
+    void deadClientDoesNotDelayItsAlarm() {
+        device.isSending = false;
+        device.sender.client.kill();
+        scheduler.runFor(4000);
         assertThat(device.countAlarms()).isOne();
     }
 }

@@ -6,6 +6,9 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.Run;
@@ -14,6 +17,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The group {@code stuck} sends to a full mailbox, and the group {@code healthy} then emits effects. */
 class EffectOrderTest {
@@ -70,6 +74,30 @@ class EffectOrderTest {
         drainFullMailbox();
         assertThat(scenario.history.findMailbox("late").events).hasSize(1);
         assertThat(rig.phase).isEqualTo(MailboxHistory.Phase.DELETED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K52", withExceptions = AssertionError.class)
+    void controlEffectPassesTheRunningCreationOfAnotherGroup() {
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Install));
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            Invocation invocation = run.getInvocation();
+            long sequence =
+                    invocation.message() == null ? 0 : invocation.message().sequence();
+            if (sequence == 1 && invocation.definition().name().equals("stuck")) {
+                run.emitEffect(defineCreation("late"));
+            } else if (sequence == 2 && invocation.definition().name().equals("healthy")) {
+                run.emitEffect(new Effect.DeleteMailbox("alerts", true));
+            }
+        });
+        var stream = scenario.openStream("rig");
+        scenario.scheduler.runFor(1000);
+        scenario.sendMessages(stream, 1);
+        scenario.scheduler.runFor(5000);
+        assertThat(alerts.phase).isEqualTo(MailboxHistory.Phase.DELETED);
     }
 
     private void emitEffects(Consumer<Run> stuckHandler, Consumer<Run> healthyHandler) {

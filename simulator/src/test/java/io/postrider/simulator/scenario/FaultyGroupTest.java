@@ -332,6 +332,50 @@ class FaultyGroupTest {
                 .allMatch(mailbox -> mailbox.getGroup("slow").countRuns(Handler.MESSAGE) == 2);
     }
 
+    @Test
+    @ExpectedToFail(value = "K37", withExceptions = AssertionError.class)
+    void healthyGroupDoesNotWaitForLoopingGroupsOfTheSameCode() {
+        MailboxHistory healthy = startLoopingGroups(
+                        600, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.equals("loop/599"))
+                .getLast();
+        scenario.scheduler.runFor(10_000);
+        assertThat(healthy.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K72", withExceptions = AssertionError.class)
+    void deadLettersApplyWithin200MsOfTheLastAcknowledgement() {
+        // One round trip for each dead letter would take 1,000 ms of simulated time.
+        for (int seed = 1; seed <= 100; seed++) {
+            assertThat(measureDeadLetterDelayMs(seed)).as("seed %d", seed).isLessThan(200);
+        }
+    }
+
+    private static long measureDeadLetterDelayMs(int seed) {
+        Scenario seeded = new Scenario(seed, ClusterSpec.ofMachines(3).withHeapBytes(8 << 20));
+        MailboxHistory mailbox = seeded.createMailbox("rig", seeded.getMachine(0), "check");
+        SendStream input = seeded.openStream("rig");
+        seeded.cluster.await(seeded.operator.attachGroup(
+                Selector.of("rig"),
+                HandlerRuntime.defineGroup(
+                        "strict", "version 1", Handler.ALL_MASK, GroupSpec.ErrorPolicy.DEAD_LETTER)));
+        seeded.cluster.getHandlers().setBehavior(run -> {
+            var message = run.getInvocation().message();
+            if (message != null
+                    && message.sequence() % 100 == 0
+                    && run.getInvocation().definition().name().equals("strict")) {
+                run.throwError("invalid reading");
+            }
+        });
+        seeded.cluster.getNetwork().setLatencyNanos(10 * Scheduler.NANOS_PER_MS);
+        seeded.sendMessages(input, 5000);
+        long startMs = seeded.scheduler.getNowMs();
+        seeded.cluster.waitUntil(
+                "all failing messages are skipped",
+                () -> mailbox.state.getDeadLetters().size() == 50);
+        return seeded.scheduler.getNowMs() - startMs;
+    }
+
     /** Returns mailboxes with a backlog. Their code loops if the mailbox's name satisfies {@code isLooping}. */
     private List<MailboxHistory> startLoopingGroups(
             int count, GroupSpec.ErrorPolicy policy, Predicate<String> isLooping) {

@@ -7,13 +7,18 @@ import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Problems that no single leader's replicas and inboxes show make the cluster unhealthy. */
 class HiddenProblemTest {
@@ -74,6 +79,45 @@ class HiddenProblemTest {
             }
             assertThat(getStatus().sumReports(ShardReport::deadLetterCount)).isEqualTo(1);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N100", withExceptions = AssertionError.class)
+    void movingMailboxIsCountedOnce() {
+        assertThat(getStatusAcrossMove(1).sumReports(ShardReport::mailboxCount)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N100", withExceptions = AssertionError.class)
+    void backlogOfMovingMailboxIsReported() {
+        assertThat(getStatusAcrossMove(0).sumReports(ShardReport::backlogBytes)).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N100", withExceptions = AssertionError.class)
+    void lagOfMovingMailboxIsReported() {
+        assertThat(getStatusAcrossMove(0).listLagging()).hasSize(1);
+    }
+
+    /** Moves a mailbox with a backlog from machine 0 to machine 1. Only {@code lateMachineIndex} reports after the move. */
+    private ClusterStatus getStatusAcrossMove(int lateMachineIndex) {
+        scenario.cluster.getHandlers().setBehavior(run -> run.throwError("invalid reading"));
+        scenario.openStream("rig");
+        scenario.scheduler.runFor(10_000);
+        long lateNodeId = scenario.getMachine(lateMachineIndex)
+                .getNodes()
+                .getFirst()
+                .getInfo()
+                .id();
+        SimulatedNetwork.FrameFilter reportFilter = (_, destination, type, frame, _) -> type != FrameType.REQUEST
+                || destination.getNodeId() != lateNodeId
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.GetNodeReport);
+        scenario.cluster.getNetwork().addFilter(reportFilter);
+        CompletableFuture<ClusterStatus> status = scenario.operator.getStatus();
+        scenario.scheduler.runFor(20);
+        scenario.moveMailbox("rig", scenario.getMachine(1));
+        scenario.cluster.getNetwork().removeFilter(reportFilter);
+        return scenario.cluster.await(status);
     }
 
     private void assertRecovery() {

@@ -3,7 +3,9 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -13,9 +15,11 @@ import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node with a full disk or without workers keeps no mailbox from working. */
 class IneligibleNodeTest {
@@ -45,10 +49,44 @@ class IneligibleNodeTest {
 
     @Test
     void departedMailboxArrivesOnFullDisks() {
+        assertArrivalOnFullDisks(30, () -> {});
+    }
+
+    /** Six replicas of 256 MiB exceed the test's heap, so the test advances the transfer's byte count instead. */
+    @Test
+    @ExpectedToFail(value = "N55", withExceptions = AssertionError.class)
+    void remainderOfOver256MibArrivesOnFullDisks() {
+        Object driver = readField(
+                readField(readField(scenario.cluster.findLeader(mailbox.shardId), "service"), "leader"), "moves");
+        assertArrivalOnFullDisks(200, () -> {
+            Object transfer = readField(((MoveDriver) driver).listMoves().getFirst(), "transfer");
+            try {
+                findField(transfer, "roundBytes").setLong(transfer, 256 << 20);
+            } catch (ReflectiveOperationException exception) {
+                throw new IllegalStateException(exception);
+            }
+        });
+    }
+
+    private static Object readField(Object owner, String name) {
+        try {
+            return findField(owner, name).get(owner);
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    private static Field findField(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    private void assertArrivalOnFullDisks(int deadLetterCount, Runnable onDisksFull) {
         scenario.cluster.getHandlers().setBehavior(run -> run.emitEffect(new Effect.DeleteMailbox("missing", false)));
-        scenario.sendMessages(stream, 30);
+        scenario.sendMessages(stream, deadLetterCount);
         scenario.cluster.waitUntil(
-                "the effects have failed", () -> mailbox.state.getDeadLetters().size() >= 30);
+                "the effects have failed", () -> mailbox.state.getDeadLetters().size() >= deadLetterCount);
         scenario.cluster.getHandlers().setBehavior(HandlerBehavior.NO_EFFECTS);
         SimulatedNetwork.FrameFilter chunkFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
                 || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CopyChunk);
@@ -58,11 +96,46 @@ class IneligibleNodeTest {
         scenario.cluster.await(departure);
         scenario.cluster.getMachines().forEach(IneligibleNodeTest::fillDisk);
         scenario.scheduler.runFor(6000);
+        onDisksFull.run();
 
         scenario.cluster.getNetwork().removeFilter(chunkFilter);
         scenario.scheduler.runFor(20_000);
         assertThat(move).isCompleted();
         scenario.finishAndCheck();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K39", withExceptions = AssertionError.class)
+    void moveToASlowMachineDoesNotDelayLaterEffects() {
+        scenario.createMailbox("mover", scenario.getMachine(1), "move");
+        MailboxHistory alerts = scenario.createMailbox("alerts", scenario.getMachine(2));
+        scenario.startTraffic(stream, 20_000);
+        machine.getHost().setAddedDiskLatencyMs(250);
+        scenario.scheduler.runFor(10_000);
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().mailbox().equals("mover")
+                    && run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.MoveMailbox("mover", Target.ofMachine(machine.getName())));
+                scenario.history.emitMessage(run, "alerts", 20);
+            }
+        });
+        scenario.openStream("mover");
+        long startMs = scenario.scheduler.getNowMs();
+        scenario.cluster.waitUntil("the alert arrives", () -> !alerts.events.isEmpty());
+        assertThat(scenario.scheduler.getNowMs() - startMs).isLessThan(10_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K55", withExceptions = AssertionError.class)
+    void leaderKeepsItsTermDuringAShortStall() {
+        scenario.startTraffic(stream, 20_000);
+        scenario.scheduler.runFor(10_000);
+        long term = scenario.cluster.findLeader(mailbox.shardId).getLeaderTerm();
+        machine.pause();
+        scenario.scheduler.runFor(500);
+        machine.resume();
+        scenario.waitUntilSettled();
+        assertThat(scenario.cluster.findLeader(mailbox.shardId).getLeaderTerm()).isEqualTo(term);
     }
 
     private static void fillDisk(SimulatedMachine target) {

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls take a relay while their direct link is lost. */
 class LostLinkTest {
@@ -225,5 +226,20 @@ class LostLinkTest {
         CompletableFuture<ClusterStatus> status = client.operations().getStatus();
         assertThat(scenario.scheduler.runUntil(status::isDone, TIMEOUT_MS)).isTrue();
         assertThat(status.join().countUpNodes()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K56", withExceptions = AssertionError.class)
+    void followerStaysCurrentWithoutItsLinkToTheLeader() {
+        scenario = new Scenario(1, Scenario.createSpec(3));
+        int shardId = scenario.createMailbox("rig", scenario.getMachine(0), "check").shardId;
+        SendStream stream = scenario.openStream("rig");
+        cutLink(scenario.getMachine(0).getHost(), scenario.getMachine(1).getHost());
+        scenario.sendMessages(stream, 10);
+        long appliedIndex = scenario.cluster.findLeader(shardId).getAppliedIndex();
+        scenario.scheduler.runFor(60_000);
+        assertThat(scenario.cluster.groupReplicasByShard().get(shardId))
+                .filteredOn(replica -> replica.getAppliedIndex() >= appliedIndex)
+                .hasSize(3);
     }
 }

@@ -11,9 +11,17 @@ import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SenderNameTest {
     private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
@@ -28,6 +36,82 @@ class SenderNameTest {
 
         assertThat(openChannel(Role.DEVICE, 1L << 62)).isInstanceOf(OperationResult.ChannelState.class);
         assertThat(openChannel(Role.OPERATOR, allocateGeneration())).isInstanceOf(OperationResult.ChannelState.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K59", withExceptions = AssertionError.class)
+    void handlerDoesNotRunForASendThatIsFenced() {
+        SimulatedMachine leader = scenario.getMachine(0);
+        scenario.createMailbox("rig", leader, "check");
+        SendStream stream = scenario.openSender("probe").getStream("rig");
+        scenario.sendMessages(stream, 1);
+        scenario.waitUntilHandled("rig");
+        leader.getHost().blockFramesTo(scenario.getMachine(1).getHost());
+        leader.getHost().blockFramesTo(scenario.getMachine(2).getHost());
+        SentMessage unsaved = stream.sendMessage(20);
+        scenario.scheduler.runFor(50);
+        scenario.cluster.getNetwork().isolateHost(stream.sender.client.host());
+        leader.cutPower();
+        scenario.sendMessages(scenario.openSender("probe").getStream("rig"), 1);
+        scenario.cluster.getNetwork().healPartitions();
+        scenario.cluster.waitUntil("the send fails", () -> stream.getFailure() != null);
+
+        assertThat(scenario.cluster.getHandlers().getRuns())
+                .filteredOn(run -> run.getInvocation().message() != null
+                        && Arrays.equals(run.getInvocation().message().body(), unsaved.body))
+                .as("runs for the send that failed with %s", stream.getFailure())
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K59", withExceptions = AssertionError.class)
+    void discardedRunOpensNoChannel() {
+        SimulatedMachine leader = scenario.getMachine(0);
+        scenario.createMailbox("rig", leader, "check");
+        MailboxHistory alerts = scenario.createMailbox("alerts", scenario.getMachine(1));
+        SendStream stream = scenario.openStream("rig");
+        scenario.waitUntilHandled("rig");
+        long leaderId = leader.getNodes().getFirst().getInfo().id();
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().node().id() == leaderId) {
+                scenario.history.emitMessage(run, "alerts", 20);
+            }
+        });
+        // A send of another mailbox caches the destination's location on the leader.
+        scenario.createMailbox("other", leader, "check");
+        scenario.openStream("other");
+        scenario.cluster.waitUntil("the first alert arrives", () -> !alerts.events.isEmpty());
+        scenario.scheduler.runFor(1000);
+        // The leader can call other shards, but cannot replicate the run's commit.
+        scenario.cluster
+                .getNetwork()
+                .addFilter((source, _, type, _, _) ->
+                        source.getNodeId() != leaderId || type == FrameType.REQUEST || type == FrameType.RESPONSE);
+        stream.sendMessage(20);
+        scenario.scheduler.runFor(5000);
+        leader.cutPower();
+        scenario.waitUntilAnswered(stream);
+        scenario.waitUntilHandled("rig");
+
+        assertThat(alerts.events).hasSize(1);
+        assertThat(alerts.state.channels.asList()).as("channels").hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K41", withExceptions = AssertionError.class)
+    void namesOfClosedSendersLeaveTheHeapAfterTheIdleLimit() {
+        Scenario expiring = new Scenario(1, Scenario.createSpec(3).withQueueLimits(1 << 20, 1 << 20, 2));
+        MailboxHistory mailbox = expiring.createMailbox("rig", expiring.getMachine(0), "check");
+        for (int index = 0; index < 10; index++) {
+            SenderHistory sender = expiring.openSender("probe-" + index);
+            expiring.sendMessages(sender.getStream("rig"), 1);
+            sender.getSession().close(() -> {});
+        }
+        expiring.scheduler.runFor(360_000);
+        assertThat(mailbox.state.channels.asList().size())
+                .as("retained channels")
+                .isZero();
     }
 
     private long allocateGeneration() {
