@@ -1,5 +1,7 @@
 package io.postrider.core.catalog;
 
+import io.postrider.protocol.rpc.DataRequest;
+import java.util.TreeMap;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.HandlerEngine;
@@ -50,6 +52,7 @@ public final class CatalogShard implements ShardService {
     private final Router router;
     private final ControllerEvaluator evaluator;
     private final Supplier<CatalogCommand.@Nullable Initialize> initialization;
+    private final Map<Integer, Cancellable> reclaimCallsByShardId = new TreeMap<>();
     private CatalogState state = new CatalogState(this::onAssignmentChanged);
     private boolean isRestoring;
     private @Nullable ReplicatedLog log;
@@ -127,9 +130,13 @@ public final class CatalogShard implements ShardService {
                 responder.accept(new Failure(
                         ErrorCode.INVALID_ARGUMENT,
                         "the membership of shard " + report.membership().shardId() + " has no voter"));
+            case ClusterRequest.RestoreShard restore -> enqueueUpdate(restore, () -> {
+                reclaimNames();
+                responder.accept(Response.DONE);
+            });
             case ClusterRequest.ReportMembership _,
                     ClusterRequest.RecreateShard _,
-                    ClusterRequest.RestoreShard _,
+                    ClusterRequest.RecordReconciliation _,
                     ClusterRequest.RestoreRevocations _ ->
                 enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
         }
@@ -338,6 +345,7 @@ public final class CatalogShard implements ShardService {
                 null);
         publisher = new AssignmentPublisher(context.loop(), router, state, command -> proposeCommand(command, null));
         publisher.start();
+        reclaimNames();
         applyRebalancing(state.getRebalancing().policy());
         scheduleBatch(0);
         digestTimer = new DigestTimer(
@@ -351,10 +359,27 @@ public final class CatalogShard implements ShardService {
     public void onLeadershipLost() {
         Objects.requireNonNull(publisher).stop();
         publisher = null;
+        reclaimCallsByShardId.values().forEach(Cancellable::cancel);
+        reclaimCallsByShardId.clear();
         applyRebalancing(null);
         batchTimer.cancel();
         digestTimer.cancel();
         queuedUpdates = new ArrayList<>();
+    }
+
+    /** The other rounds of a reconciliation discard copies that may have accepted messages, so only an operator starts them. */
+    private void reclaimNames() {
+        for (int shardId : state.getReconciliations().pendingShardIds) {
+            reclaimCallsByShardId.computeIfAbsent(shardId, _ -> router.callUntilAvailable(shardId, new DataRequest.ReclaimNames(), _ -> {}));
+        }
+    }
+
+    @Override
+    public List<String> listProblems() {
+        return state.getReconciliations().pendingShardIds.stream()
+                .map(shardId -> "shard " + shardId + " missed the reconciliation of a forced recovery, so stale copies of its mailboxes may"
+                        + " accept messages: repeat 'postrider recover --accept-data-loss', which discards those copies")
+                .toList();
     }
 
     @Override

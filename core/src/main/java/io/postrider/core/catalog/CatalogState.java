@@ -45,6 +45,7 @@ final class CatalogState {
     private final Map<Long, Set<Integer>> shardIdsByNode = new HashMap<>();
     private final Set<Integer> abandonedShardIds = new TreeSet<>();
     private final TokenTable tokens = new TokenTable();
+    private final ReconciliationTable reconciliations = new ReconciliationTable();
     private final LongConsumer assignmentListener;
     private FailureDomain failureDomain = FailureDomain.MACHINE;
     private long term;
@@ -66,7 +67,7 @@ final class CatalogState {
             long topologyVersion,
             int nextShardId,
             List<Integer> abandonedShardIds,
-            int recoveryCount)
+            int recoveryCount, List<Integer> unreconciledShardIds, List<Integer> reconciledUnlistedShardIds)
             implements Part {}
 
     @Tag(2)
@@ -98,6 +99,7 @@ final class CatalogState {
             return;
         }
         recoveryCount = command.recoveryCount();
+        reconciliations.unlistedShardIds.clear();
         nextShardId += command.shardIdGap();
         topologyVersion = nodes.isEmpty() ? 0 : version;
         nodes.replaceAll(
@@ -272,6 +274,10 @@ final class CatalogState {
         return new ControllerSet(controllerVersion, List.copyOf(controllers.values()), tokens.copyRevokedIds());
     }
 
+    ReconciliationTable getReconciliations() {
+        return reconciliations;
+    }
+
     TokenTable getTokens() {
         return tokens;
     }
@@ -334,7 +340,7 @@ final class CatalogState {
                 topologyVersion,
                 nextShardId,
                 List.copyOf(abandonedShardIds),
-                recoveryCount);
+                recoveryCount, List.copyOf(reconciliations.pendingShardIds), List.copyOf(reconciliations.unlistedShardIds));
     }
 
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
@@ -372,6 +378,8 @@ final class CatalogState {
                     topologyVersion = header.topologyVersion();
                     nextShardId = header.nextShardId();
                     recoveryCount = header.recoveryCount();
+reconciliations.pendingShardIds.addAll(header.unreconciledShardIds());
+reconciliations.unlistedShardIds.addAll(header.reconciledUnlistedShardIds());
                     abandonedShardIds.addAll(header.abandonedShardIds());
                 }
             }

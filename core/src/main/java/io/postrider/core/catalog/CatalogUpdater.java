@@ -98,6 +98,7 @@ final class CatalogUpdater {
             case ClusterRequest.RecreateShard recreation ->
                 needsPlacement |= allocator.recreateShard(recreation.shardId(), recreation.followerIds());
             case ClusterRequest.RestoreShard restore -> restoreShard(restore);
+            case ClusterRequest.RecordReconciliation reconciliation -> reconciliation.shardIds().forEach(this::recordReconciliation);
             case ClusterRequest.AddTokens add -> add.tokens().forEach(state.getTokens()::addToken);
             case ClusterRequest.RevokeTokens revoke -> state.revokeTokens(revoke.tokenIds());
             case ClusterRequest.RestoreRevocations restore -> state.revokeTokens(restore.tokenIds());
@@ -200,8 +201,13 @@ final class CatalogUpdater {
                 shardId,
                 ShardRecord.Members.createInitial(voterIds),
                 new ShardRecord.Goal(ownerId, voterIds, List.of()));
+        state.getReconciliations().addRestoredShard(shardId);
         updateMembership(membership);
         needsPlacement = true;
+    }
+
+    private void recordReconciliation(int shardId) {
+        state.getReconciliations().recordReconciliation(shardId, state.findShard(shardId) != null);
     }
 
     private void drainNodes(List<Long> nodeIds) {

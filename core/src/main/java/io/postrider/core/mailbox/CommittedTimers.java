@@ -18,9 +18,10 @@ final class CommittedTimers {
         long generation;
         boolean queued;
         int senderMask;
+        boolean isInDoubt;
 
         Timer toTimer(String name) {
-            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask);
+            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, isInDoubt);
         }
     }
 
@@ -47,6 +48,7 @@ final class CommittedTimers {
         entry.generation = timer.generation();
         entry.queued = timer.queued();
         entry.senderMask = timer.senderMask();
+        entry.isInDoubt = timer.isInDoubt();
     }
 
     void removeTimer(String name) {

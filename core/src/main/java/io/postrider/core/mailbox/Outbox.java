@@ -126,7 +126,7 @@ public final class Outbox {
     public Route getOrCreateRoute(String destination) {
         Route route = findRoute(destination);
         if (route == null) {
-            route = new Route(new Route.Image(destination, ++routeCount, 0, 0, 0, 0, 0, List.of()));
+            route = new Route(new Route.Image(destination, ++routeCount, 0, 0, 0, 0, 0, List.of(), 0));
             routes.put(destination, route);
         }
         return route;

@@ -24,6 +24,9 @@ public final class Route {
     /** If not 0, a history that a forced recovery has lost may have used the sequences from this one for other sends. */
     public long firstUncertainSequence;
 
+    /** The number of sends that a lost history delivered and that no repeated send has been matched with. */
+    public long unmatchedSendCount;
+
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 
@@ -39,7 +42,7 @@ public final class Route {
             long deliveredSequence,
             int idleMinutes,
             long firstUncertainSequence,
-            List<Silence> silences) {}
+            List<Silence> silences, long unmatchedSendCount) {}
 
     Route(Image image) {
         destination = image.destination();
@@ -50,6 +53,7 @@ public final class Route {
         idleMinutes = image.idleMinutes();
         image.silences().forEach(this::addSilence);
         firstUncertainSequence = image.firstUncertainSequence();
+        unmatchedSendCount = image.unmatchedSendCount();
     }
 
     public void addSilence(Silence silence) {
@@ -91,6 +95,6 @@ public final class Route {
                 firstUncertainSequence,
                 silences == null
                         ? List.of()
-                        : List.copyOf(silences.tailMap(deliveredSequence, false).values()));
+                        : List.copyOf(silences.tailMap(deliveredSequence, false).values()), unmatchedSendCount);
     }
 }

@@ -103,9 +103,18 @@ public sealed interface Command {
         }
     }
 
-    /** Precedes all requests after a forced recovery. {@code count} is the number of that recovery. */
+    /**
+     * Precedes all requests after a forced recovery.
+     *
+     * @param count the number of that recovery
+     * @param maxLostDurationMs the wall-clock time since the last entry that survived
+     */
     @Tag(110)
-    record RecordRecovery(int count) implements Command {}
+    record RecordRecovery(int count, long maxLostDurationMs) implements Command {
+        public RecordRecovery(int count) {
+            this(count, 0);
+        }
+    }
 
     /** Precedes all requests after a restore from a backup. {@code channelIdGap} is random, because a backup may be restored twice. */
     @Tag(115)

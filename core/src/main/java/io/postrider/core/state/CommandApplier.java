@@ -32,8 +32,8 @@ public final class CommandApplier {
         this.state = state;
         groups = new GroupLifecycle(state);
         appends = new AppendApplier(state, groups);
-        commits = new CommitApplier(state, groups, appends);
         outboxes = new OutboxApplier(state);
+        commits = new CommitApplier(state, groups, appends, outboxes);
         moves = new MoveApplier(state);
         operations = new OperationApplier(state, groups, moves, outboxes);
     }
@@ -99,7 +99,7 @@ public final class CommandApplier {
             case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
             case Command.Sweep sweep -> sweepListener.accept(sweep, Sweeper.sweep(state, sweep));
-            case Command.RecordRecovery recovery -> RecoveryApplier.recordRecovery(state, recovery.count());
+            case Command.RecordRecovery recovery -> RecoveryApplier.recordRecovery(state, recovery);
             case Command.RecordRestore restore -> RecoveryApplier.recordRestore(state, restore);
             case Command.FinishRecovery _ -> state.recovery.isSuspended = false;
             case Command.RecordUnnamed unnamed -> RecoveryApplier.recordUnnamedMailboxes(state, unnamed);

@@ -21,11 +21,13 @@ final class CommitApplier {
     private final ShardState state;
     private final GroupLifecycle groups;
     private final AppendApplier appends;
+    private final OutboxApplier outboxes;
     private final Prefetcher prefetcher = new Prefetcher();
     private final LongArrayList commitIds = new LongArrayList();
     private final LongArrayList outboxIds = new LongArrayList();
 
-    CommitApplier(ShardState state, GroupLifecycle groups, AppendApplier appends) {
+    CommitApplier(ShardState state, GroupLifecycle groups, AppendApplier appends, OutboxApplier outboxes) {
+        this.outboxes = outboxes;
         this.appends = appends;
         this.state = state;
         this.groups = groups;
@@ -85,6 +87,11 @@ final class CommitApplier {
     private void applyCommit(Group group, Command.Commit commit) {
         // A lifecycle handler runs before the event at the cursor.
         long causeOffset = Math.min(group.cursor, commit.nextOffset() - 1);
+        boolean mayRepeatExpiration = TimerApplier.mayRepeatExpiration(group, commit);
+        if (mayRepeatExpiration) {
+            // The routes then treat these sends like those of a message that runs again.
+            causeOffset = Math.min(causeOffset, group.mailbox.readerOffsets.recoveryOffsets().getLast() - 1);
+        }
         group.cursor = commit.nextOffset();
         group.releaseRunTimes();
         group.failureCount = 0;
@@ -101,7 +108,10 @@ final class CommitApplier {
             groups.completeStep(group, commit.handler());
         }
         for (int index = 0; index < commit.effects().size(); index++) {
-            applyEffect(group, causeOffset, commit.effects().get(index), commit.deliversLocally());
+            Effect effect = commit.effects().get(index);
+            if (!(mayRepeatExpiration && effect instanceof Effect.Send send && outboxes.tryMatchLostSend(group, causeOffset, send))) {
+                applyEffect(group, causeOffset, effect, commit.deliversLocally());
+            }
         }
         if (commit.handler() == Handler.DETACH) {
             groups.completeStep(group, Handler.DETACH);

@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Mailbox;
@@ -122,6 +123,7 @@ final class OutboxApplier {
                     != Long.MAX_VALUE) {
                 addDeadLetter(mailbox, outbox.completeSend(route), POSSIBLE_REPEAT);
             } else {
+                route.unmatchedSendCount += lastSequence - route.deliveredSequence;
                 route.deliveredSequence = lastSequence;
             }
         }
@@ -129,6 +131,17 @@ final class OutboxApplier {
             route.firstUncertainSequence = 0;
         }
         state.listener.onRouteReset(mailbox, route);
+    }
+
+    /** Makes a dead letter of a send that may repeat one which its route has already skipped, and returns whether it did. */
+    boolean tryMatchLostSend(Group group, long causeOffset, Effect.Send send) {
+        Route route = group.mailbox.getOrCreateOutbox().findRoute(send.mailbox());
+        if (route == null || route.unmatchedSendCount == 0) {
+            return false;
+        }
+        route.unmatchedSendCount--;
+        addDeadLetter(group.mailbox, new OutboxEntry(0, causeOffset, group.getName(), send), POSSIBLE_REPEAT);
+        return true;
     }
 
     /** A route without sends leads transitive waits to {@code destination}. */

@@ -1,5 +1,7 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Group;
+import io.postrider.protocol.runtime.CounterFloors;
 import io.postrider.core.mailbox.Mailbox;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -13,7 +15,8 @@ final class RecoveryApplier {
 
     private RecoveryApplier() {}
 
-    static void recordRecovery(ShardState state, int count) {
+    static void recordRecovery(ShardState state, Command.RecordRecovery command) {
+        int count = command.count();
         if (count <= state.recoveryCount) {
             return;
         }
@@ -21,8 +24,10 @@ final class RecoveryApplier {
         for (long mailboxId : state.copyMailboxIds()) {
             skipLostIdentifiers(state, Objects.requireNonNull(state.findForUpdate(mailboxId)));
         }
-        if (state.getFormatVersion() >= 3) {
+        // The command that ran an earlier release's recovery has ended, so nothing would resume the shard.
+        if (count >= CounterFloors.MIN_COARSE_FLOOR) {
             state.recovery.isSuspended = true;
+            markDueTimers(state, command.maxLostDurationMs());
             discardReservations(state);
         }
     }
@@ -51,6 +56,17 @@ final class RecoveryApplier {
     static void recordUnnamedMailboxes(ShardState state, Command.RecordUnnamed command) {
         state.recovery.unnamedMailboxIds.clear();
         state.recovery.unnamedMailboxIds.addAll(command.mailboxIds());
+    }
+
+    private static void markDueTimers(ShardState state, long maxLostDurationMs) {
+        for (Mailbox mailbox : state.getMailboxes()) {
+            long maxDueMs = state.clockMs + mailbox.clockOffsetMs + maxLostDurationMs;
+            for (Group group : mailbox.groups) {
+                group.getTimers().stream()
+                        .filter(timer -> timer.dueMs() <= maxDueMs)
+                        .forEach(timer -> group.putTimer(timer.markInDoubt()));
+            }
+        }
     }
 
     /** A remaining reservation may lack chunks that its source will not send again. */

@@ -61,6 +61,29 @@ final class TimerApplier {
         }
     }
 
+    /** Returns whether {@code commit}, which has not applied yet, may repeat an expiration of a lost history. */
+    static boolean mayRepeatExpiration(Group group, Command.Commit commit) {
+        if (group.mailbox.readerOffsets.recoveryOffsets().isEmpty()) {
+            return false;
+        }
+        long minDueMs = Long.MAX_VALUE;
+        for (TimerChange change : commit.timers()) {
+            Timer timer = group.findTimer(change.name());
+            if (timer != null && timer.isInDoubt()) {
+                minDueMs = Math.min(minDueMs, timer.dueMs());
+            }
+        }
+        // A commit can end between two expirations of the tick at its nextOffset.
+        long endOffset = Math.min(commit.nextOffset() + 1, group.mailbox.inbox.getNextOffset());
+        for (long offset = group.cursor; minDueMs != Long.MAX_VALUE && offset < endOffset; offset++) {
+            Event event = group.mailbox.inbox.readEvent(offset);
+            if (event.kind() == Handler.TIMER && event.sequence() >= minDueMs) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Completes the first expiration of the tick at the cursor without a run, and returns the timer's name. */
     static String skipExpiration(ShardState state, Group group) {
         Event tick = group.mailbox.inbox.readEvent(group.cursor);

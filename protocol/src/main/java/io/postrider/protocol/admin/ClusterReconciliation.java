@@ -1,5 +1,6 @@
 package io.postrider.protocol.admin;
 
+import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.DataRequest;
@@ -59,7 +60,7 @@ final class ClusterReconciliation implements Cancellable {
                                 announce,
                                 resumeDirectory,
                                 resolve,
-                                new DirectoryRequest.FindLostNames())
+                                new DirectoryRequest.FindLostNames(), new ClusterRequest.RecordReconciliation(List.copyOf(reports.listShardIds())))
                         : List.of(resume, resumeDirectory));
         return this;
     }
@@ -80,7 +81,8 @@ final class ClusterReconciliation implements Cancellable {
 
     private void callShards(Request request, Runnable onAnswered) {
         List<Integer> shardIds = reports.listShardIds().stream()
-                .filter(shardId -> shardId != ShardIds.CATALOG && !leaderlessIds.contains(shardId))
+                .filter(shardId -> !leaderlessIds.contains(shardId))
+.filter(shardId -> (shardId == ShardIds.CATALOG) == (request instanceof ClusterRequest))
                 .filter(shardId -> ShardIds.isDataShard(shardId) == (request instanceof DataRequest))
                 .toList();
         calls.clear();

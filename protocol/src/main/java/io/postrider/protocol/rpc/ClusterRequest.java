@@ -22,7 +22,7 @@ public sealed interface ClusterRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case Ping _, CheckEligibility _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
-            case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _ -> Role.OPERATOR;
+            case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _, RecordReconciliation _ -> Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
@@ -186,4 +186,8 @@ public sealed interface ClusterRequest extends Request {
     /** Lists a shard and its nodes again if a forced recovery of the catalog has lost them. Answered with {@code Done}. */
     @Tag(135)
     record RestoreShard(Membership membership, long ownerId) implements CatalogRequest {}
+
+    /** Reports that the mailboxes of {@code shardIds} have been compared with the directory. Answered with {@code Done}. */
+    @Tag(137)
+    record RecordReconciliation(List<Integer> shardIds) implements CatalogRequest {}
 }

@@ -5,6 +5,9 @@ package io.postrider.protocol.runtime;
  * because the lost history may have derived the same values from it. See journal/n6-repeated-identifiers.md.
  */
 public final class CounterFloors {
+    /** Exceeds the recovery numbers of release 0.5.0 and earlier, which counted from 1. */
+    public static final int MIN_COARSE_FLOOR = 1 << 16;
+
     /** The start of 2025. */
     private static final long ORIGIN_MS = 1_735_689_600_000L;
 
@@ -22,7 +25,7 @@ public final class CounterFloors {
 
     /** For counters that advance by less than one per second. */
     public static int computeCoarseFloor(long wallClockMs) {
-        return (int) (getElapsedMs(wallClockMs) / 1000);
+        return Math.max(MIN_COARSE_FLOOR, (int) (getElapsedMs(wallClockMs) / 1000));
     }
 
     private static long getElapsedMs(long wallClockMs) {

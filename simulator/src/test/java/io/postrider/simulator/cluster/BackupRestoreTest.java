@@ -32,6 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BackupRestoreTest {
     private final ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
     private List<Runnable> backups;
+    private boolean isBlockLevelBackup;
     private final Subscription reader;
 
     BackupRestoreTest() {
@@ -90,9 +91,28 @@ class BackupRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N82", withExceptions = AssertionError.class)
-    void readerSkipsNoMessageIfOneBackupIsRestoredTwice() {
+    void readerSkipsNoMessageIfAnOlderBackupIsRestoredAfterANewerOne() {
+        List<Runnable> olderBackups = backups;
+        for (int restoreIndex = 0; restoreIndex < 2; restoreIndex++) {
+            fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
+            backups = captureBackups();
+            restoreBackup();
+        }
+        backups = olderBackups;
 
+        checkReaderAcrossRestore();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N82", withExceptions = AssertionError.class)
+    void readerSkipsNoMessageAfterABlockLevelRestore() {
+        isBlockLevelBackup = true;
+
+        checkReaderAcrossRestore();
+    }
+
+    @Test
+    void readerSkipsNoMessageIfOneBackupIsRestoredTwice() {
         restoreBackup();
 
         checkReaderAcrossRestore();
@@ -137,7 +157,9 @@ class BackupRestoreTest {
         fixture.runFor(10_000);
         backups.forEach(Runnable::run);
         backups = captureBackups();
+if (!isBlockLevelBackup) {
         fixture.cluster.getMachines().forEach(machine -> machine.getDisks().forEach(SimulatedDisk::markAsCopy));
+}
         fixture.cluster.startMachines();
         fixture.waitUntilSettled();
     }

@@ -1,5 +1,8 @@
 package io.postrider.simulator.cluster;
 
+import io.postrider.protocol.cluster.ShardReport;
+import java.util.stream.Stream;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.calls.ClusterClient;
@@ -67,5 +70,79 @@ class LostJoinTest {
         added.destroy();
         fixture.waitUntilSettled();
         fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void shardThatMissedTheReconciliationGetsItsNamesBackAndIsReported() {
+        ClusterFixture fixture = recoverWithoutSecondSite();
+
+        startSecondSite(fixture);
+
+        assertThat(listNames(fixture)).containsExactly("created", "moved");
+        assertThat(fixture.getStatus().reasons().toString()).contains("missed the reconciliation");
+
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+
+        assertThat(fixture.getStatus().reasons().toString()).doesNotContain("missed the reconciliation");
+        assertThat(fixture.getStatus().sumReports(ShardReport::mailboxCount)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
+    void mailboxOfAShardThatMissedTheReconciliationHasOneOwner() {
+        ClusterFixture fixture = recoverWithoutSecondSite();
+
+        startSecondSite(fixture);
+
+        assertThat(fixture.getStatus().sumReports(ShardReport::mailboxCount)).isEqualTo(2);
+    }
+
+    @Test
+    void replacementMachinesGetNoShardIdOfALostJoin() {
+        ClusterFixture fixture = recoverWithoutSecondSite();
+        List<SimulatedMachine> replacements = fixture.addSite("site-0", 2);
+        replacements.forEach(SimulatedMachine::start);
+        fixture.runFor(30_000);
+
+        startSecondSite(fixture);
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+
+        assertThat(listNames(fixture)).containsExactly("created", "moved");
+        fixture.createMailboxes(replacements);
+        assertThat(replacements)
+                .extracting(machine ->
+                        fixture.describeMailbox(machine.getName()).location().shardId())
+                .doesNotContain(fixture.describeMailbox("created").location().shardId());
+    }
+
+    /** The catalog loses the join of machines 3 to 5, which are stopped and have both mailboxes. */
+    private static ClusterFixture recoverWithoutSecondSite() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
+        fixture.await(fixture.getOperator().createMailbox("moved", Target.ofMachine("machine-1")));
+        fixture.runFor(2000);
+        fixture.getMachine(0).kill();
+        List<SimulatedMachine> secondSite = Stream.generate(() -> fixture.cluster.addMachine("region-1", "site-1"))
+                .limit(3)
+                .toList();
+        secondSite.forEach(SimulatedMachine::start);
+        fixture.runFor(12_000);
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of("moved"), Target.ofMachine("machine-3")));
+        fixture.await(fixture.getOperator().createMailbox("created", Target.ofMachine("machine-3")));
+        fixture.runFor(1000);
+        secondSite.forEach(SimulatedMachine::kill);
+        fixture.getMachine(1).destroy();
+        fixture.getMachine(2).destroy();
+        fixture.getMachine(0).start();
+        fixture.await(fixture.cluster.addClient(Role.OPERATOR).operations().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+        return fixture;
+    }
+
+    private static void startSecondSite(ClusterFixture fixture) {
+        fixture.cluster.getMachines().subList(3, 6).forEach(SimulatedMachine::start);
+        fixture.runFor(30_000);
+    }
+
+    private static List<String> listNames(ClusterFixture fixture) {
+        return fixture.await(fixture.getOperator().listNames("*", 16));
     }
 }

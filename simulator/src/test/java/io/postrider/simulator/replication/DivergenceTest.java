@@ -1,5 +1,7 @@
 package io.postrider.simulator.replication;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.replication.api.ReplicationSettings;
@@ -22,6 +24,16 @@ class DivergenceTest {
     @ParameterizedTest
     @CsvSource({"2, 0", "5, 0", "9, 0", "2, 2", "9, 2", "2000, 0", "2000, 2"})
     void allReplicasStopUntilTheOperatorKeepsOneHistory(int entryCount, int extraElectionCount) {
+        checkDivergence(entryCount, extraElectionCount, 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K1", withExceptions = AssertionError.class)
+    void replicasStopIfTheirHistoriesDivergedMoreThan16TermsAgo() {
+        checkDivergence(2000, 20, 10);
+    }
+
+    private void checkDivergence(int entryCount, int extraElectionCount, int entriesPerTerm) {
         members.forEach(ReplicaNode::kill);
         SimulatedDisk image = second.disk.copyAfterProcessCrash();
         startNodes(first, second);
@@ -35,6 +47,9 @@ class DivergenceTest {
             third.kill();
             startNodes(second, third);
             cluster.waitForLeader(0);
+            if (entriesPerTerm > 0) {
+ cluster.commitEntries(0, entriesPerTerm);
+}
             cluster.scheduler.runFor(10_000);
         }
         cluster.commitEntries(0, entryCount);

@@ -1,0 +1,122 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.value.Values;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.Run;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The effects of handlers that ran in a lost history and run again after the forced recovery. */
+class RepeatedEffectTest extends RecoveryTestBase {
+    private static final Effect SEND = new Effect.Send(OTHER_NAME, Values.encode("output"));
+
+    RepeatedEffectTest() {
+        fixture.await(fixture.getOperator().createMailbox(OTHER_NAME, getTarget(destinationShardId)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void sendOfATimerThatExpiresAgainBecomesADeadLetterInDoubt(int newMessageCount) {
+        setTimer(6000);
+        loseChanges(
+                () -> {
+                    fixture.runFor(8000);
+                    assertDeliveredCount(1);
+                },
+                sourceShardId);
+
+        for (int index = 0; index < newMessageCount; index++) {
+            sendMessages(1);
+        }
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1 + newMessageCount);
+        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME))))
+                .singleElement()
+                .matches(letter -> letter.inDoubt());
+    }
+
+    @Test
+    void sendOfATimerThatIsDueAfterTheRecoveryIsDelivered() {
+        setTimer(60_000);
+        loseChanges(() -> sendMessages(2), sourceShardId);
+
+        fixture.runFor(100_000);
+
+        assertDeliveredCount(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
+    void controlEffectIsNotRepeated() {
+        suspendGroups();
+        setMessageHandler(run -> run.emitEffect(
+                new Effect.AttachGroups(OTHER_NAME, List.of(HandlerRuntime.defineGroup("added", "version 1")))));
+        loseChanges(() -> resumeGroup("check"), sourceShardId);
+        fixture.await(fixture.getOperator().detachGroup(Selector.of(OTHER_NAME), "added", true));
+
+        resumeGroup("check");
+
+        assertThat(fixture.describeMailbox(OTHER_NAME).groups()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
+    void sendIsNotRepeatedIfGroupsRunInAnotherOrder() {
+        fixture.await(fixture.getOperator()
+                .attachGroup(Selector.of(NAME), List.of(HandlerRuntime.defineGroup("second", "version 1"))));
+        suspendGroups();
+        setMessageHandler(run -> run.emitEffect(SEND));
+        loseChanges(() -> resumeGroup("check"), sourceShardId);
+        resumeGroup("second");
+        long deliveredCount = fixture.describeMailbox(OTHER_NAME).backlog();
+
+        resumeGroup("check");
+
+        assertDeliveredCount(deliveredCount);
+    }
+
+    /** Afterwards the timer and each message cause one send. */
+    private void setTimer(long delayMs) {
+        setMessageHandler(run -> run.emitEffect(new Effect.SetTimer("once", delayMs, false)));
+        sendMessages(1);
+        fixture.await(fixture.getOperator().waitUntilHandled(Selector.of(NAME)));
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null || run.getInvocation().handler() == Handler.TIMER) {
+                run.emitEffect(SEND);
+            }
+        });
+    }
+
+    private void suspendGroups() {
+        setMessageHandler(run -> run.throwError("the group must be resumed"));
+        sendMessages(1);
+        fixture.runFor(5000);
+    }
+
+    private void resumeGroup(String group) {
+        fixture.await(fixture.getOperator().resumeGroup(Selector.of(NAME), group, false));
+        fixture.runFor(1000);
+    }
+
+    private void setMessageHandler(Consumer<Run> handler) {
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                handler.accept(run);
+            }
+        });
+    }
+
+    private void assertDeliveredCount(long expectedCount) {
+        assertThat(fixture.describeMailbox(OTHER_NAME).backlog()).isEqualTo(expectedCount);
+    }
+}
