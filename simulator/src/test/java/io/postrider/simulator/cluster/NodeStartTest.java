@@ -1,5 +1,6 @@
 package io.postrider.simulator.cluster;
 
+import io.postrider.protocol.topology.FailureDomain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.cluster.ShardIds;
@@ -82,5 +83,24 @@ class NodeStartTest {
         fixture.runFor(30_000);
 
         assertThat(machine.getNodes().getFirst().getReplicas()).isEmpty();
+    }
+
+    @Test
+    void replacedNodeWithItsDiskServesWhileAnotherSiteIsDown() {
+        ClusterFixture sites = new ClusterFixture(1, 1, 1);
+        sites.cluster.setFailureDomain(FailureDomain.SITE);
+        List.of("site-0", "site-1", "site-2", "site-0").forEach(site -> sites.addSite(site, 1));
+        sites.setSeeds(sites.cluster.getMachines().subList(0, 3));
+        sites.cluster.startMachines();
+        sites.waitUntilSettled();
+        sites.getMachine(0).kill();
+        sites.runFor(60_000);
+        sites.getMachine(1).kill();
+        sites.runFor(10_000);
+
+        sites.getMachine(0).start();
+        sites.runFor(20_000);
+
+        assertThat(sites.getMachine(0).getNodes().getFirst().getRuntime().getWaitReason()).isEmpty();
     }
 }

@@ -43,6 +43,7 @@ public final class Registration {
     private final Consumer<Assignment> onAssignmentChanged;
     private final EventLoop loop;
     private final StateFile<Assignment> file;
+    private final boolean isFirstStart;
 
     /** The node's own shards for which {@link #checkEstablishment} is pending. */
     private final Set<Integer> watchedShardIds = new HashSet<>();
@@ -66,6 +67,12 @@ public final class Registration {
         loop = environment.loop();
         file = new StateFile<>(environment, "assignment", CODEC);
         assignment = file.readValue();
+        isFirstStart = assignment == null;
+    }
+
+    /** Returns whether the data directory had no assignment when this process started. */
+    public boolean isFirstStart() {
+        return isFirstStart;
     }
 
     /** May be called from any thread. */
