@@ -10,4 +10,8 @@
 
 **Test.** `NodeStartTest.nodeWithAnEmptyDiskServesOnlyAsAVoterOfAllItsShards`.
 
-**Cost.** A new node reports readiness later.
+**Regression.** A second tester (a model) showed that a restarted node stayed at 503 while another site was down, because a leader
+does not replace its substitute then. A restarted node now waits only for shards with a member that is not an active node
+(`replacedNodeWithItsDiskServesWhileAnotherSiteIsDown`).
+
+**Cost.** A new node reports readiness later. It also waits while a silent voter postpones its copies.

@@ -18,9 +18,14 @@ would punish a survivor that had lost nothing.
 **Incomplete first fix.** A second tester (a model) showed that a route which was reset kept its first uncertain sequence, and so
 dropped new sends to a destination that the lost history had created again. The reset now clears it.
 
-**Limits.** A timer that expired in the lost history expires again, and its send is delivered twice.
- A handler that runs again repeats its control effects. Its sends are matched by count, so those of several groups can
-be delivered twice if the groups run in another order.
+**Timers.** That tester also showed that the fix delivered the send of a timer twice, because its second tick counted as a new event.
+A recovery now marks the timers that were due before it. The sends of a commit with such an expiration become dead letters in doubt,
+up to the number that the lost history delivered on the route. That includes the sends of new messages in the same commit.
+`RepeatedEffectTest` shows this, and the first two limits.
+
+**Limits.** A handler that runs again repeats its control effects. Its sends are matched by count, so those of several groups can
+be delivered twice if the groups run in another order. So can the send of a timer that is queued behind a new send before the route has
+read its channel, or whose mailbox arrives again.
 
 **Test.** `LostHistoryTest`: `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`
 and `controlEffectOfANewMessageApplies`.

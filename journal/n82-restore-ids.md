@@ -11,6 +11,10 @@ skipped new messages.
 creation time, by which a node notices that it is a copy. A leader whose log has no entry since then skips channel ids and offsets
 before it serves.
 
+**Incomplete first fix.** Offsets jumped by a fixed 10^12, so a second restore repeated those of the first. A second tester (a model)
+showed that for two different backups. They now jump to a floor from the wall clock, and each mailbox stores its gaps. A clock that is
+behind the offsets causes the fixed gap.
+
 **Limits.** A block-level snapshot keeps the inode, and a backup of 0.5.0 lacks the file. Their clients must be stopped before the
 nodes start.
 

@@ -14,6 +14,11 @@ recovered catalog lacks has it listed again, with its nodes.
 
 **Failed attempt.** Fetching only after the call to the catalog had failed still chose the old replicas in the simulator.
 
+**Incomplete first fix.** A second tester (a model) kept the nodes of a lost join stopped during `recover`. Their shards were listed
+again but never reconciled: names were missing, stale copies served, and `status` was healthy. The catalog now tracks such shards, has
+them reclaim their names, and reports them until `recover` is repeated. The stale copies still serve until then: nothing shows that they
+are stale while those nodes are down, and discarding them automatically would delete acknowledged messages without an operator's consent.
+
 **Limits.** A node that reaches no seed is not found. If a shard that is listed again has no quorum, `recover` must be repeated.
 
 **Test.** `LostJoinTest`.

@@ -1,7 +1,5 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.rpc.DataRequest;
-import java.util.TreeMap;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.HandlerEngine;
@@ -17,6 +15,7 @@ import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -130,10 +130,11 @@ public final class CatalogShard implements ShardService {
                 responder.accept(new Failure(
                         ErrorCode.INVALID_ARGUMENT,
                         "the membership of shard " + report.membership().shardId() + " has no voter"));
-            case ClusterRequest.RestoreShard restore -> enqueueUpdate(restore, () -> {
-                reclaimNames();
-                responder.accept(Response.DONE);
-            });
+            case ClusterRequest.RestoreShard restore ->
+                enqueueUpdate(restore, () -> {
+                    reclaimNames();
+                    responder.accept(Response.DONE);
+                });
             case ClusterRequest.ReportMembership _,
                     ClusterRequest.RecreateShard _,
                     ClusterRequest.RecordReconciliation _,
@@ -370,15 +371,18 @@ public final class CatalogShard implements ShardService {
     /** The other rounds of a reconciliation discard copies that may have accepted messages, so only an operator starts them. */
     private void reclaimNames() {
         for (int shardId : state.getReconciliations().pendingShardIds) {
-            reclaimCallsByShardId.computeIfAbsent(shardId, _ -> router.callUntilAvailable(shardId, new DataRequest.ReclaimNames(), _ -> {}));
+            reclaimCallsByShardId.computeIfAbsent(
+                    shardId, _ -> router.callUntilAvailable(shardId, new DataRequest.ReclaimNames(), _ -> {}));
         }
     }
 
     @Override
     public List<String> listProblems() {
         return state.getReconciliations().pendingShardIds.stream()
-                .map(shardId -> "shard " + shardId + " missed the reconciliation of a forced recovery, so stale copies of its mailboxes may"
-                        + " accept messages: repeat 'postrider recover --accept-data-loss', which discards those copies")
+                .map(
+                        shardId -> "shard " + shardId
+                                + " missed the reconciliation of a forced recovery, so stale copies of its mailboxes may"
+                                + " accept messages: repeat 'postrider recover --accept-data-loss', which discards those copies")
                 .toList();
     }
 

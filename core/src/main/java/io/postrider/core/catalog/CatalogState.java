@@ -67,7 +67,9 @@ final class CatalogState {
             long topologyVersion,
             int nextShardId,
             List<Integer> abandonedShardIds,
-            int recoveryCount, List<Integer> unreconciledShardIds, List<Integer> reconciledUnlistedShardIds)
+            int recoveryCount,
+            List<Integer> unreconciledShardIds,
+            List<Integer> reconciledUnlistedShardIds)
             implements Part {}
 
     @Tag(2)
@@ -340,7 +342,9 @@ final class CatalogState {
                 topologyVersion,
                 nextShardId,
                 List.copyOf(abandonedShardIds),
-                recoveryCount, List.copyOf(reconciliations.pendingShardIds), List.copyOf(reconciliations.unlistedShardIds));
+                recoveryCount,
+                List.copyOf(reconciliations.pendingShardIds),
+                List.copyOf(reconciliations.unlistedShardIds));
     }
 
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
@@ -378,8 +382,8 @@ final class CatalogState {
                     topologyVersion = header.topologyVersion();
                     nextShardId = header.nextShardId();
                     recoveryCount = header.recoveryCount();
-reconciliations.pendingShardIds.addAll(header.unreconciledShardIds());
-reconciliations.unlistedShardIds.addAll(header.reconciledUnlistedShardIds());
+                    reconciliations.pendingShardIds.addAll(header.unreconciledShardIds());
+                    reconciliations.unlistedShardIds.addAll(header.reconciledUnlistedShardIds());
                     abandonedShardIds.addAll(header.abandonedShardIds());
                 }
             }

@@ -98,7 +98,8 @@ final class CatalogUpdater {
             case ClusterRequest.RecreateShard recreation ->
                 needsPlacement |= allocator.recreateShard(recreation.shardId(), recreation.followerIds());
             case ClusterRequest.RestoreShard restore -> restoreShard(restore);
-            case ClusterRequest.RecordReconciliation reconciliation -> reconciliation.shardIds().forEach(this::recordReconciliation);
+            case ClusterRequest.RecordReconciliation reconciliation ->
+                reconciliation.shardIds().forEach(this::recordReconciliation);
             case ClusterRequest.AddTokens add -> add.tokens().forEach(state.getTokens()::addToken);
             case ClusterRequest.RevokeTokens revoke -> state.revokeTokens(revoke.tokenIds());
             case ClusterRequest.RestoreRevocations restore -> state.revokeTokens(restore.tokenIds());

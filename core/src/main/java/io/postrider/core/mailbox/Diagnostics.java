@@ -36,8 +36,8 @@ public final class Diagnostics {
     }
 
     void skipIdsTo(long id) {
-        lastDeadLetterId = id;
-        lastLogId = id;
+        lastDeadLetterId = Math.max(lastDeadLetterId, id);
+        lastLogId = Math.max(lastLogId, id);
     }
 
     Counters getCounters() {

@@ -213,8 +213,8 @@ public final class Mailbox extends MailboxLeaderFields {
     }
 
     /** Skips the offsets and ids that clients may hold from the entries that a forced recovery has lost. */
-    public void skipLostIdentifiers() {
-        readerOffsets = readerOffsets.addRecovery(inbox.getNextOffset());
+    public void skipLostIdentifiers(long wallClockMs) {
+        readerOffsets = readerOffsets.addRecovery(inbox.getNextOffset(), wallClockMs);
         lastChannelId += RECOVERY_CHANNEL_ID_GAP;
         if (diagnostics != null) {
             diagnostics.skipIdsTo(readerOffsets.getTotalGap());

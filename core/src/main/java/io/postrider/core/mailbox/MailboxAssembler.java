@@ -80,7 +80,7 @@ public final class MailboxAssembler {
         mailbox.released = Objects.requireNonNullElse(header.released(), ReleasedMessages.NONE);
         mailbox.readerOffsets = header.recoveryOffsets().isEmpty()
                 ? ReaderOffsets.IDENTITY
-                : new ReaderOffsets(header.recoveryOffsets());
+                : new ReaderOffsets(header.recoveryOffsets(), header.recoveryGaps());
         mailbox.moveId = header.moveId();
         mailbox.lastMessageAtMs = header.lastMessageAtMs();
         mailbox.lastMessageClockMs = header.lastMessageClockMs();

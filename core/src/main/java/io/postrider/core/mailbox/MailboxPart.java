@@ -54,7 +54,8 @@ public sealed interface MailboxPart {
             long ownControlCount,
             long lastSweepPeriod,
             int controllerNumber,
-            int inputPauseCount)
+            int inputPauseCount,
+            List<Long> recoveryGaps)
             implements MailboxPart {}
 
     @Tag(2)

@@ -239,7 +239,8 @@ public final class MailboxWriter {
                 mailbox.ownControlCount,
                 mailbox.lastSweepPeriod,
                 controllerNumber,
-                mailbox.inputPauseCount));
+                mailbox.inputPauseCount,
+                mailbox.readerOffsets.gaps()));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.runtime.CounterFloors;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -7,18 +9,38 @@ import java.util.List;
  * offsets again, which a reader may have passed, so the readers' offsets jump there.
  *
  * @param recoveryOffsets the end of the inbox at each recovery
+ * @param gaps the number of offsets that each recovery skipped; empty in format 2, which always skipped {@code GAP}
  */
-public record ReaderOffsets(List<Long> recoveryOffsets) {
-    static final ReaderOffsets IDENTITY = new ReaderOffsets(List.of());
+public record ReaderOffsets(List<Long> recoveryOffsets, List<Long> gaps) {
+    static final ReaderOffsets IDENTITY = new ReaderOffsets(List.of(), List.of());
 
     private static final long GAP = 1_000_000_000_000L;
 
-    ReaderOffsets addRecovery(long endOffset) {
-        return new ReaderOffsets(ImmutableLists.append(recoveryOffsets, endOffset));
+    /** Allows for 8 million events per second, and keeps the floor below 2^53. */
+    private static final int FLOOR_FACTOR = 8;
+
+    public ReaderOffsets {
+        gaps = gaps.isEmpty() ? Collections.nCopies(recoveryOffsets.size(), GAP) : gaps;
+    }
+
+    /** The jump follows the clock, because the lost history may have jumped too. A clock that is behind causes a fixed gap. */
+    ReaderOffsets addRecovery(long endOffset, long wallClockMs) {
+        long floor = CounterFloors.computeFloor(wallClockMs) * FLOOR_FACTOR;
+        long readerOffset = toReaderOffset(endOffset);
+        long gap = floor >= Math.max(readerOffset, GAP) ? floor - readerOffset : GAP;
+        return new ReaderOffsets(ImmutableLists.append(recoveryOffsets, endOffset), ImmutableLists.append(gaps, gap));
     }
 
     long getTotalGap() {
-        return recoveryOffsets.size() * GAP;
+        return sumGaps(gaps.size());
+    }
+
+    private long sumGaps(int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += gaps.get(index);
+        }
+        return sum;
     }
 
     /** Returns the inbox offset of the first jump after {@code inboxOffset}, or {@code Long.MAX_VALUE}. */
@@ -28,7 +50,7 @@ public record ReaderOffsets(List<Long> recoveryOffsets) {
     }
 
     public long toReaderOffset(long inboxOffset) {
-        return inboxOffset + countJumps(inboxOffset) * GAP;
+        return inboxOffset + sumGaps(countJumps(inboxOffset));
     }
 
     private int countJumps(long inboxOffset) {
@@ -43,7 +65,7 @@ public record ReaderOffsets(List<Long> recoveryOffsets) {
     public long toInboxOffset(long readerOffset) {
         long offset = readerOffset;
         for (int index = 0; index < recoveryOffsets.size() && recoveryOffsets.get(index) <= offset; index++) {
-            offset = Math.max(recoveryOffsets.get(index), offset - GAP);
+            offset = Math.max(recoveryOffsets.get(index), offset - gaps.get(index));
         }
         return offset;
     }

@@ -42,7 +42,8 @@ public final class Route {
             long deliveredSequence,
             int idleMinutes,
             long firstUncertainSequence,
-            List<Silence> silences, long unmatchedSendCount) {}
+            List<Silence> silences,
+            long unmatchedSendCount) {}
 
     Route(Image image) {
         destination = image.destination();
@@ -95,6 +96,7 @@ public final class Route {
                 firstUncertainSequence,
                 silences == null
                         ? List.of()
-                        : List.copyOf(silences.tailMap(deliveredSequence, false).values()), unmatchedSendCount);
+                        : List.copyOf(silences.tailMap(deliveredSequence, false).values()),
+                unmatchedSendCount);
     }
 }

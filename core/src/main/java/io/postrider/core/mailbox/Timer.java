@@ -10,7 +10,8 @@ package io.postrider.core.mailbox;
  * @param senderMask the {@link SenderMask} of the messages whose runs last set it
  * @param isInDoubt whether it may have expired in a history that a forced recovery has lost
  */
-public record Timer(String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask, boolean isInDoubt) {
+public record Timer(
+        String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask, boolean isInDoubt) {
     public Timer(String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask) {
         this(name, dueMs, repeatMs, generation, queued, senderMask, false);
     }

@@ -90,7 +90,8 @@ final class CommitApplier {
         boolean mayRepeatExpiration = TimerApplier.mayRepeatExpiration(group, commit);
         if (mayRepeatExpiration) {
             // The routes then treat these sends like those of a message that runs again.
-            causeOffset = Math.min(causeOffset, group.mailbox.readerOffsets.recoveryOffsets().getLast() - 1);
+            causeOffset = Math.min(
+                    causeOffset, group.mailbox.readerOffsets.recoveryOffsets().getLast() - 1);
         }
         group.cursor = commit.nextOffset();
         group.releaseRunTimes();
@@ -109,7 +110,9 @@ final class CommitApplier {
         }
         for (int index = 0; index < commit.effects().size(); index++) {
             Effect effect = commit.effects().get(index);
-            if (!(mayRepeatExpiration && effect instanceof Effect.Send send && outboxes.tryMatchLostSend(group, causeOffset, send))) {
+            if (!(mayRepeatExpiration
+                    && effect instanceof Effect.Send send
+                    && outboxes.tryMatchLostSend(group, causeOffset, send))) {
                 applyEffect(group, causeOffset, effect, commit.deliversLocally());
             }
         }

@@ -1,8 +1,8 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Group;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.OutboxEntry;

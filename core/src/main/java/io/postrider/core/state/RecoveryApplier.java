@@ -1,8 +1,8 @@
 package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Group;
-import io.postrider.protocol.runtime.CounterFloors;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.runtime.CounterFloors;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,13 +39,13 @@ final class RecoveryApplier {
         mailboxes.forEach(state::prepareUpdate);
         state.departures.values().forEach(departure -> mailboxes.add(departure.mailbox()));
         for (Mailbox mailbox : mailboxes) {
-            mailbox.skipLostIdentifiers();
+            mailbox.skipLostIdentifiers(state.timeMs);
             mailbox.lastChannelId += command.channelIdGap() & CHANNEL_ID_MASK;
         }
     }
 
     static void skipLostIdentifiers(ShardState state, Mailbox mailbox) {
-        mailbox.skipLostIdentifiers();
+        mailbox.skipLostIdentifiers(state.getFormatVersion() >= 3 ? state.timeMs : 0);
         if (state.getFormatVersion() >= 3) {
             // The lost history may include a recovery too, which skipped the same fixed gap.
             mailbox.lastChannelId += HashCommon.murmurHash3(state.recoveryCount) & CHANNEL_ID_MASK;

@@ -1,8 +1,8 @@
 package io.postrider.protocol.admin;
 
-import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
@@ -60,7 +60,8 @@ final class ClusterReconciliation implements Cancellable {
                                 announce,
                                 resumeDirectory,
                                 resolve,
-                                new DirectoryRequest.FindLostNames(), new ClusterRequest.RecordReconciliation(List.copyOf(reports.listShardIds())))
+                                new DirectoryRequest.FindLostNames(),
+                                new ClusterRequest.RecordReconciliation(List.copyOf(reports.listShardIds())))
                         : List.of(resume, resumeDirectory));
         return this;
     }
@@ -82,7 +83,7 @@ final class ClusterReconciliation implements Cancellable {
     private void callShards(Request request, Runnable onAnswered) {
         List<Integer> shardIds = reports.listShardIds().stream()
                 .filter(shardId -> !leaderlessIds.contains(shardId))
-.filter(shardId -> (shardId == ShardIds.CATALOG) == (request instanceof ClusterRequest))
+                .filter(shardId -> (shardId == ShardIds.CATALOG) == (request instanceof ClusterRequest))
                 .filter(shardId -> ShardIds.isDataShard(shardId) == (request instanceof DataRequest))
                 .toList();
         calls.clear();

@@ -22,7 +22,8 @@ public sealed interface ClusterRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case Ping _, CheckEligibility _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
-            case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _, RecordReconciliation _ -> Role.OPERATOR;
+            case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _, RecordReconciliation _ ->
+                Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;

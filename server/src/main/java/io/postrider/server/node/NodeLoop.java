@@ -178,8 +178,10 @@ final class NodeLoop implements HostListener, LoopContext {
         for (ShardPlan plan : assignment.plans()) {
             ShardSupervisor supervisor = supervisors.get(plan.getShardId());
             // A restarted node has a substitute, which stays for as long as another voter is down.
-            boolean isCopyRequired = agent.getRegistration().isFirstStart() || !plan.leavingIds().isEmpty();
-            if (isCopyRequired && plan.isEstablished()
+            boolean isCopyRequired =
+                    agent.getRegistration().isFirstStart() || !plan.leavingIds().isEmpty();
+            if (isCopyRequired
+                    && plan.isEstablished()
                     && config.node().getLoopIndex(plan.getShardId()) == loopIndex
                     && config.node().isIn(plan.desired())
                     && (supervisor == null || !supervisor.isVoter())) {

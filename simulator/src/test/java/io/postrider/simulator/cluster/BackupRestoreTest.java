@@ -157,9 +157,9 @@ class BackupRestoreTest {
         fixture.runFor(10_000);
         backups.forEach(Runnable::run);
         backups = captureBackups();
-if (!isBlockLevelBackup) {
-        fixture.cluster.getMachines().forEach(machine -> machine.getDisks().forEach(SimulatedDisk::markAsCopy));
-}
+        if (!isBlockLevelBackup) {
+            fixture.cluster.getMachines().forEach(machine -> machine.getDisks().forEach(SimulatedDisk::markAsCopy));
+        }
         fixture.cluster.startMachines();
         fixture.waitUntilSettled();
     }

@@ -1,14 +1,12 @@
 package io.postrider.simulator.cluster;
 
-import io.postrider.protocol.cluster.ShardReport;
-import java.util.stream.Stream;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
@@ -17,7 +15,9 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced recovery that involves a machine which was down while another joined. */
 class LostJoinTest {

@@ -1,10 +1,10 @@
 package io.postrider.simulator.cluster;
 
-import io.postrider.protocol.topology.FailureDomain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import java.util.List;
@@ -101,6 +101,7 @@ class NodeStartTest {
         sites.getMachine(0).start();
         sites.runFor(20_000);
 
-        assertThat(sites.getMachine(0).getNodes().getFirst().getRuntime().getWaitReason()).isEmpty();
+        assertThat(sites.getMachine(0).getNodes().getFirst().getRuntime().getWaitReason())
+                .isEmpty();
     }
 }

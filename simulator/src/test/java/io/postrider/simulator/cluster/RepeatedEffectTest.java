@@ -3,8 +3,8 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;

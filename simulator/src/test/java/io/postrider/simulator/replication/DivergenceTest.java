@@ -1,14 +1,14 @@
 package io.postrider.simulator.replication;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.simulator.environment.SimulatedDisk;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Faults outside the fault model give a shard two histories: the second node is rolled back together with its
@@ -48,8 +48,8 @@ class DivergenceTest {
             startNodes(second, third);
             cluster.waitForLeader(0);
             if (entriesPerTerm > 0) {
- cluster.commitEntries(0, entriesPerTerm);
-}
+                cluster.commitEntries(0, entriesPerTerm);
+            }
             cluster.scheduler.runFor(10_000);
         }
         cluster.commitEntries(0, entryCount);

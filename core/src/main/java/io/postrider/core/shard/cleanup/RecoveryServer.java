@@ -51,7 +51,9 @@ public final class RecoveryServer {
 
     /** Call it at the start of a term that is suspended. */
     public void recordLostHistory() {
-        leadership.propose(new Command.RecordRecovery(leadership.log.getRecoveryCount(), Math.max(0, leadership.context.loop().getWallClockMs() - termStartTimeMs)));
+        leadership.propose(new Command.RecordRecovery(
+                leadership.log.getRecoveryCount(),
+                Math.max(0, leadership.context.loop().getWallClockMs() - termStartTimeMs)));
         if (mayFollowRestore()) {
             leadership.propose(new Command.RecordRestore(
                     leadership.log.getCopyTimeMs(),
