@@ -1,10 +1,10 @@
-# A follower could not refuse its leader's state
+# K35: a follower cannot refuse its leader's state
 
-Found by a tester (a model). Only the leader's heap was checked, although a follower may hold other shards too.
+A tester (a model) found that only the leader's heap is checked, although a follower may hold other shards too. It is still open.
 
-**Fix, partial.** A follower reports a shortage with its health. Its leader then refuses creations, attachments, replacements, controllers and arrivals.
-Briefcases, timers and channels of existing mailboxes still grow by the leader's heap alone, because their allowance belongs to the node and not to a shard.
+**Failed attempt.** A follower reported its shortage, and its leader then refused creations, attachments, replacements,
+controllers and arrivals. One shortage thus stopped these calls on every shard with a replica on an affected node, which failed
+the scenario `test_a_shortage_of_the_owner_alone_refuses_creations`. Existing briefcases, timers and channels could still halt the
+follower. The change was undone.
 
-**Tests.** `HeapLimitsTest.shortageOfAFollowerRefusesNewState`; `shortageOfAFollowerStopsTheGrowthOfExistingMailboxes` is expected to fail.
-
-**Cost.** One node's shortage refuses these calls on every shard of which it has a replica.
+**Test.** `HeapLimitsTest.shortageOfAFollowerStopsTheGrowthOfExistingMailboxes` is expected to fail.

@@ -53,11 +53,6 @@ public interface ReplicatedLog {
     /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */
     boolean isDiskFull();
 
-    /** Returns the {@link StateMachine#describeHeapShortage} of a responsive follower, or null if none has one. */
-    default @Nullable String describeFollowerShortage() {
-        return null;
-    }
-
     /**
      * Records the hash of one part of the state as of the entry that is being applied. If this replica had another hash than the
      * leader's {@code previousDigest}, all replicas stop until a forced recovery.

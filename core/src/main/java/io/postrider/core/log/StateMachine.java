@@ -24,11 +24,6 @@ public interface StateMachine {
         return 0;
     }
 
-    /** Returns why this replica's node has no heap for new state, or null. A follower reports that to its leader. */
-    default @Nullable String describeHeapShortage() {
-        return null;
-    }
-
     /** Captures the state as of the last applied entry. Entries keep applying. At most one snapshot is open. */
     SnapshotSource beginSnapshot();
 

@@ -20,7 +20,6 @@ import io.postrider.core.state.SnapshotWriter;
 import io.postrider.protocol.cluster.StageLatency.Stage;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -108,12 +107,6 @@ public final class DataShard implements ShardService {
 
     private void compareState(Command.Sweep sweep, long hash) {
         Objects.requireNonNull(log).compareState(sweep.bucket(), hash, sweep.previousDigest());
-    }
-
-    @Override
-    public @Nullable String describeHeapShortage() {
-        Failure shortage = context.pages().getHeapBudget().checkSpace();
-        return shortage == null ? null : shortage.message();
     }
 
     @Override

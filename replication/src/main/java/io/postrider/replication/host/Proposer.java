@@ -15,7 +15,6 @@ import io.postrider.replication.wire.Message;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -104,15 +103,6 @@ final class Proposer {
             }
         }
         return log.getIndex().countBytes(appliedIndex, log.getCommitIndex());
-    }
-
-    @Nullable
-    String describeFollowerShortage() {
-        return consensus.listFollowers().stream()
-                .map(FollowerHealth::describeHeapShortage)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
     }
 
     /** Returns whether another voter's disk is full and no responsive voter can take its place in the quorum. */

@@ -123,12 +123,6 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
-    public @Nullable String describeFollowerShortage() {
-        Proposer proposer = findProposer();
-        return proposer == null ? null : proposer.describeFollowerShortage();
-    }
-
-    @Override
     public boolean isDiskFull() {
         return context.store().isDiskFull() || testProposer(Proposer::isQuorumDiskFull);
     }

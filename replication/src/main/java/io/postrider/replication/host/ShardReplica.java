@@ -361,8 +361,7 @@ final class ShardReplica implements ConsensusListener {
                 context.store().isDiskFull(),
                 context.environment().cpuPercent().getAsInt(),
                 node.machine(),
-                context.getFailureDomain() == FailureDomain.SITE ? node.site() : "",
-                stateMachine.describeHeapShortage());
+                context.getFailureDomain() == FailureDomain.SITE ? node.site() : "");
     }
 
     @Override

@@ -176,12 +176,6 @@ public final class FollowerHealth {
         return reported != null && reported.isDiskFull();
     }
 
-    public @Nullable String describeHeapShortage() {
-        return reported == null || reported.heapShortage() == null || !isResponsive()
-                ? null
-                : "follower " + node.getName() + ": " + reported.heapShortage();
-    }
-
     public boolean isCaughtUp() {
         return reported != null
                 && isResponsive()

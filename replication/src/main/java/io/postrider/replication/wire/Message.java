@@ -6,7 +6,6 @@ import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.SnapshotInfo;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one shard say to each other. */
 public sealed interface Message {
@@ -103,11 +102,5 @@ public sealed interface Message {
      * @param site empty unless sites are the failure domains
      */
     record Health(
-            long appliedIndex,
-            boolean isRecovering,
-            boolean isDiskFull,
-            int cpuPercent,
-            String machine,
-            String site,
-            @Nullable String heapShortage) {}
+            long appliedIndex, boolean isRecovering, boolean isDiskFull, int cpuPercent, String machine, String site) {}
 }

@@ -52,7 +52,7 @@ class DecoderFuzzTest {
                                 0,
                                 Incarnations.EMPTY.withNumber(1, 5),
                                 new Message.AppendResponse(
-                                        2, 1, true, 6, new Message.Health(1, false, false, 0, "machine", "site", null)),
+                                        2, 1, true, 6, new Message.Health(1, false, false, 0, "machine", "site")),
                                 List.of()),
                         new Envelope(
                                 7,

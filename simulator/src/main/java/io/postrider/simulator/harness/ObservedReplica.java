@@ -131,11 +131,6 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
-    public @Nullable String describeHeapShortage() {
-        return service.describeHeapShortage();
-    }
-
-    @Override
     public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }

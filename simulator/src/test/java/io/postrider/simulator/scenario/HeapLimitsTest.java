@@ -192,17 +192,6 @@ class HeapLimitsTest {
     }
 
     @Test
-    void shortageOfAFollowerRefusesNewState() {
-        beginFollowerShortage();
-
-        scenario.assertFailure(
-                scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "version 1")),
-                ErrorCode.LIMIT_EXCEEDED,
-                "follower");
-        scenario.assertFailure(setParams("x".repeat(100_000)), ErrorCode.LIMIT_EXCEEDED, "follower");
-    }
-
-    @Test
     @ExpectedToFail(value = "K49", withExceptions = AssertionError.class)
     void outboxExceedsItsLimitByOneRunAtMost() {
         MailboxHistory backlog = scenario.createMailbox("backlog", scenario.getMachine(0));

@@ -86,11 +86,9 @@ public final class GrowthControl {
         };
     }
 
-    /** Returns null unless the heap of the leader or of a follower is too full for new mailboxes and groups. */
+    /** Returns null unless the heap is too full for new mailboxes and groups. */
     public @Nullable Failure checkSpace() {
-        Failure shortage = budget.checkSpace();
-        String reason = shortage == null ? leadership.log.describeFollowerShortage() : null;
-        return reason != null ? new Failure(ErrorCode.LIMIT_EXCEEDED, reason) : shortage;
+        return budget.checkSpace();
     }
 
     private @Nullable Failure checkAttachment(Mailbox mailbox, List<GroupSpec> specs) {
@@ -134,7 +132,7 @@ public final class GrowthControl {
     /** The replaced value does not count as freed, because other mailboxes may share it. */
     private @Nullable Failure reserveValue(Mailbox mailbox, long byteCount) {
         if (budget.checkSpace() == null) {
-            return checkSpace();
+            return null;
         }
         String reason = budget.reserveSpace(0, byteCount);
         return reason == null

@@ -154,11 +154,6 @@ public final class HostedShard implements StateMachine {
     }
 
     @Override
-    public @Nullable String describeHeapShortage() {
-        return service.describeHeapShortage();
-    }
-
-    @Override
     public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }
