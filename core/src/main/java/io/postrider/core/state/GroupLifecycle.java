@@ -84,6 +84,12 @@ final class GroupLifecycle {
         // Replacing with the same definition must not migrate again, so that a script can be run twice.
         if (!state.interner.haveSameContent(latest, definition)) {
             long offset = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset());
+            if (state.getFormatVersion() >= 3
+                    && group.getStopOffset() <= group.cursor
+                    && group.getStopHandler() == Handler.DETACH) {
+                // The migration runs before onDetach, and must not inherit its failed attempts.
+                group.failureCount = 0;
+            }
             group.setReplacements(ImmutableLists.append(
                     group.getReplacements(), new Group.Replacement(offset, definition, keepsBriefcase)));
         }

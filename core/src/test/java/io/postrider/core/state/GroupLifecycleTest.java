@@ -38,6 +38,22 @@ class GroupLifecycleTest {
     }
 
     @Test
+    void failuresOfOnDetachDoNotCountAgainstALaterMigration() {
+        Group group = attachGroup();
+        shard.execute(1, new Operation.DetachGroup("check", false, false));
+        shard.apply(new Command.FailRun(getRunId(group), "handler failed", "", Handler.DETACH, false));
+        assertThat(group.failureCount).isOne();
+
+        for (int attempt = 1; attempt <= Group.MAX_ATTEMPTS; attempt++) {
+            assertThat(group.error).isNull();
+            replaceGroup(attempt);
+            shard.apply(new Command.FailRun(getRunId(group), "handler failed", "", Handler.REPLACE, false));
+        }
+
+        assertThat(group.error).isNotNull();
+    }
+
+    @Test
     void migrationDropsKeptEventsThatWereReleased() {
         cancelDetachAfterAcknowledgement(2);
         detachByForce();
