@@ -15,3 +15,8 @@ went before its suspended source (N93). The same wait prevents that.
 The first fix missed unread messages: the call deleted the earlier stages, and then threw `UNREAD_MESSAGES`. One more round now checks all
 mailboxes before the first stage (`StagedDeletionTest.unreadMessageFailsABulkDeleteBeforeItsFirstStage`). It waits for a subscriber whose offset
 changes within 2 s. A message that arrives after that round, such as one from an `onDetach`, can still fail a later stage.
+
+That round causes a regression, which a tester (a model) found and which is open. If an `onDetach` deletes another selected mailbox with `force`,
+an unread message there now fails the call, which succeeded in 0.5.0. Nothing is deleted or lost. The call cannot know the effects of `onDetach` before
+it runs, and omitting the check for such selections would bring the partial delete back.
+`StagedDeletionTest.bulkDeleteSucceedsIfOnDetachDiscardsTheUnreadMessages` is expected to fail.

@@ -278,10 +278,6 @@ public final class Outbox {
                                 && route.entries.getFirst().sendIndex() < position.sendCount());
     }
 
-    public boolean hasControl(Effect effect) {
-        return controls.stream().anyMatch(control -> control.effect().equals(effect));
-    }
-
     public boolean hasControls() {
         return !controls.isEmpty();
     }

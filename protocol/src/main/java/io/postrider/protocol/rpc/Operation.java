@@ -170,10 +170,6 @@ public sealed interface Operation {
         public static final long DURATION_MS = 10_000;
     }
 
-    /** Returns once {@code group} is not being detached and, with {@code awaitsEffects}, has no undelivered effect. */
-    @Tag(153)
-    record AwaitDetach(String group, boolean awaitsEffects) implements Read {}
-
     /**
      * Returns {@code Messages} without records, whose {@code nextOffset} is the durable cursor.
      *

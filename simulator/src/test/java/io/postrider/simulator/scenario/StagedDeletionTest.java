@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delete without force ends although its mailboxes are active, and makes none of their effects undeliverable. */
 class StagedDeletionTest {
@@ -161,6 +162,21 @@ class StagedDeletionTest {
         scenario.assertFailure(startDeletion("*"), ErrorCode.UNREAD_MESSAGES, "sink");
 
         assertThat(source.isDeletionStarted()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N18", withExceptions = AssertionError.class)
+    void bulkDeleteSucceedsIfOnDetachDiscardsTheUnreadMessages() {
+        createMailbox("parent", 0, true);
+        scenario.createMailbox("trace", scenario.getMachine(1));
+        setHandler("parent", Handler.MESSAGE, run -> scenario.history.emitMessage(run, "trace", 20));
+        setHandler("parent", Handler.DETACH, run -> run.emitEffect(new Effect.DeleteMailbox("trace", true)));
+        scenario.openStream("parent");
+
+        CompletableFuture<?> deletion = startDeletion("*");
+        cluster.waitUntil("the deletion has ended", deletion::isDone);
+
+        assertThat(deletion).isCompleted();
     }
 
     @Test

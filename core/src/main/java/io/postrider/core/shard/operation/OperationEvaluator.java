@@ -87,13 +87,9 @@ public final class OperationEvaluator {
         }
         String groupName = switch (item.operation) {
             case Operation.DetachGroup detach -> detach.group();
-            case Operation.AwaitDetach await -> await.group();
             case Operation.GetBriefcase get -> get.group();
             default -> null;
         };
-        if (groupName != null && mailbox.findGroup(groupName) == null) {
-            return countEffectBytes(mailbox, groupName);
-        }
         long endOffset = item.resumeToken == 0 ? Long.MAX_VALUE : item.resumeToken - 1;
         long progress = mailbox.outbox == null || groupName != null ? 0 : mailbox.outbox.getCompletedCount();
         for (Group group : mailbox.groups) {
@@ -147,7 +143,6 @@ public final class OperationEvaluator {
                 Failure obstacle = DeletionRules.findObstacle(mailbox, check.endOffset());
                 yield obstacle == null ? OperationResult.COMPLETED : obstacle;
             }
-            case Operation.AwaitDetach await -> checkDetached(mailbox, await);
             case Operation.Poll poll -> pollMessages(item, mailbox, poll);
             case Operation.ListDeadLetters list -> listDeadLetters(mailbox.getDeadLetters(), list.afterId());
             case Operation.ListSuspensions list ->
@@ -180,27 +175,6 @@ public final class OperationEvaluator {
 
     private boolean isPaused(Group group) {
         return group.cursor == group.getStartedOffset() && leadership.growth.isPausedByAppliedState(group);
-    }
-
-    private static @Nullable OperationResult checkDetached(Mailbox mailbox, Operation.AwaitDetach await) {
-        Group group = mailbox.findGroup(await.group());
-        if (group == null || !group.isDetaching()) {
-            return await.awaitsEffects() && countEffectBytes(mailbox, await.group()) > 0
-                    ? null
-                    : OperationResult.COMPLETED;
-        }
-        if (group.error == null) {
-            return null;
-        }
-        Failure suspension = Failures.describeSuspension(group);
-        return new Failure(
-                suspension.code(),
-                suspension.message() + "; the detach has begun, and completes when that is resolved",
-                true);
-    }
-
-    private static long countEffectBytes(Mailbox mailbox, String groupName) {
-        return mailbox.outbox == null ? 0 : mailbox.outbox.getByteCount(groupName);
     }
 
     private @Nullable OperationResult prepareDeletion(Item item, Mailbox mailbox) {

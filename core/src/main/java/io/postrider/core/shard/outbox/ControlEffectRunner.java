@@ -57,39 +57,17 @@ final class ControlEffectRunner {
                         targetId -> executeUntilDecided(attach.mailbox(), targetId, requestId, operation, onResult),
                         callback);
             }
-            case Effect.DetachGroup detach ->
-                executeOnBoundTarget(
+            case Effect.DetachGroup detach -> {
+                Operation operation = new Operation.DetachGroup(detach.group(), detach.force(), false);
+                yield executeOnBoundTarget(
                         source,
                         detach.mailbox(),
-                        targetId -> detachGroup(source, detach, targetId, requestId, callback),
+                        targetId -> executeUntilDecided(detach.mailbox(), targetId, requestId, operation, onResult),
                         callback);
+            }
             case Effect.DeleteMailbox delete -> deleteMailbox(source, delete, requestId, callback);
             default -> throw new IllegalArgumentException("not a control effect: " + effect);
         };
-    }
-
-    private Cancellable detachGroup(
-            Mailbox source,
-            Effect.DetachGroup detach,
-            long targetId,
-            RequestId requestId,
-            Consumer<@Nullable Failure> callback) {
-        String target = detach.mailbox();
-        DeletionWait wait = new DeletionWait(leadership.context.loop(), source, true, callback);
-        // With awaitResult, a suspension would cancel the detach, and no caller could request it again.
-        Operation operation = new Operation.DetachGroup(detach.group(), detach.force(), false);
-        wait.call.setStep(executeUntilDecided(target, targetId, requestId, operation, (_, result) -> {
-            if (result instanceof Failure || detach.force()) {
-                callback.accept(result instanceof Failure failure ? failure : null);
-                return;
-            }
-            // The group's effects may wait for this one, so they are awaited only if a later one would discard them.
-            boolean awaitsEffects = targetId != source.id
-                    && source.getOrCreateOutbox().hasControl(new Effect.DeleteMailbox(target, true));
-            Operation await = new Operation.AwaitDetach(detach.group(), awaitsEffects);
-            wait.call.setStep(executeUntilDecided(target, targetId, RequestId.NONE, await, wait));
-        }));
-        return wait.call;
     }
 
     private Cancellable deleteMailbox(
@@ -97,7 +75,7 @@ final class ControlEffectRunner {
         String target = delete.mailbox();
         // A mailbox cannot await its own deletion, which waits for its outbox.
         Operation operation = new Operation.Delete(delete.force(), !target.equals(source.name));
-        DeletionWait wait = new DeletionWait(leadership.context.loop(), source, false, callback);
+        DeletionWait wait = new DeletionWait(leadership.context.loop(), source, callback);
         wait.call.setStep(executeOnBoundTarget(
                 source,
                 target,

@@ -12,9 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Completes a delete effect when its target's name is free, and a detach effect when its group is removed. Either can wait
- * for the target's outbox, which may in turn wait for the source of the effect, so the wait ends
- * with a failure if the target makes no progress.
+ * Completes a delete effect when its target's name is free. A deletion waits for the target's outbox, which may in turn
+ * wait for the source of the effect, so the wait ends with a failure if the target makes no progress.
  */
 final class DeletionWait implements ClusterAccess.OperationCallback {
     private static final int STALL_TIMEOUT_MS = 30_000;
@@ -25,14 +24,12 @@ final class DeletionWait implements ClusterAccess.OperationCallback {
     final CancellableSlot call = new CancellableSlot();
     private final EventLoop loop;
     private final Mailbox source;
-    private final boolean isDetach;
     private final Consumer<@Nullable Failure> callback;
     private long progressNanos;
 
-    DeletionWait(EventLoop loop, Mailbox source, boolean isDetach, Consumer<@Nullable Failure> callback) {
+    DeletionWait(EventLoop loop, Mailbox source, Consumer<@Nullable Failure> callback) {
         this.loop = loop;
         this.source = source;
-        this.isDetach = isDetach;
         this.callback = callback;
         progressNanos = loop.getNanoTime();
     }
@@ -45,14 +42,14 @@ final class DeletionWait implements ClusterAccess.OperationCallback {
 
     @Override
     public void onPending(boolean advanced) {
-        int timeoutMs = source.deleting && !isDetach ? MUTUAL_STALL_TIMEOUT_MS : STALL_TIMEOUT_MS;
+        int timeoutMs = source.deleting ? MUTUAL_STALL_TIMEOUT_MS : STALL_TIMEOUT_MS;
         if (advanced) {
             progressNanos = loop.getNanoTime();
         } else if (loop.getNanoTime() - progressNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
             call.cancel();
             callback.accept(new Failure(
                     ErrorCode.TIMEOUT,
-                    (isDetach ? "the detach" : "the deletion") + " has begun but made no progress for " + timeoutMs
+                    "the deletion has begun but made no progress for " + timeoutMs
                             + " ms; later effects no longer wait for it",
                     true));
         }

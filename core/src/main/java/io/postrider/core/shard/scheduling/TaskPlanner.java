@@ -102,12 +102,10 @@ final class TaskPlanner {
         return atStop && settled && !paused ? addLifecycleTask(group) : null;
     }
 
-    /** A detach effect, and an attach of the same name, wait for the detach of a group, so pausing that group could deadlock. */
+    /** An attach waits for the detach of the group with its name, so pausing that group could deadlock. */
     private static boolean mayBlockOutbox(Group group) {
         OutboxEntry control = group.mailbox.outbox == null ? null : group.mailbox.outbox.findReleasedControl();
-        return group.isDetaching()
-                && control != null
-                && (control.effect() instanceof Effect.AttachGroups || control.effect() instanceof Effect.DetachGroup);
+        return group.isDetaching() && control != null && control.effect() instanceof Effect.AttachGroups;
     }
 
     private static boolean mustCommitBeforeStep(Group group) {
