@@ -1,16 +1,7 @@
 # Open problems
 
-[Performance](../docs/performance.md) and [scaling](../docs/scaling.md) state each speed target as met or missed. This page has the rest.
-
-## Wrong verdicts and silent effects
-
-- **Module state.** A setting that a script stores in a closure or an unexported variable of a package reaches handlers as its default. Three changes by a package
-  outlast a run: freezing an object, adding a non-configurable property, and `WeakMap.prototype.set.call`. State in Java library objects is not detected.
-- **False and missed alarms** remain outside the [conditions of the timer guarantees](../docs/guarantees.md#timers). Some are inherent, such as a client that is cut off
-  for 5 s. Others exist for their cost: idle relays, the budget for upstream links, merged periods, shared timers, and silences whose end is unknown.
-- An operator who resumes a file under a device's sender name skips as many messages as that device has sent.
-- A primitive that a computed or destructured built-in boxes fails only if a commit sees it.
-- State digests are samples. Finding one corrupt byte takes about 4 hours per GiB.
+[Performance](../docs/performance.md) and [scaling](../docs/scaling.md) state each speed target as met or missed. The README has the
+[known bugs](../README.md#known-issues). This page has the other limits, as measured on 0.5.0.
 
 ## Speed
 
@@ -46,17 +37,8 @@
 - At 20% packet loss and 20,000 messages/s, outputs waited 18 s. With 2%, a wait for 64 MiB of a handler's sends took 92 and 107 s. Early retransmission needs Linux 6.15 and BBR.
 - One shape (seed 1705984805) handled 227,000 messages/s when offered 256,000, but 34,000 to 163,000 at 512,000. One run, on a busy host.
 
-## Access
-
-- Devices with one token name can act as each other. The shared device token can fence a sender name of the operator.
-- A node that is cut off from the catalog accepts a revoked token; `revokeTokens` then fails.
-- A holder of the node token can make a shard unreachable with a false list of voters.
-- A sender name stays in a mailbox until its deletion.
-
 ## Operation
 
-- A mailbox of format 1 does not record its original groups. If one was replaced or detached before the upgrade, the original create throws `GROUP_CONFLICT`.
-- A delayed `POST /v1/channels` without a generation can fence its own retry.
 - Only dead letters with a message can be replayed.
 - A catalog failover resets the rebalancer's cooldowns. Headroom ignores a mailbox's rate, and nothing moves a mailbox that becomes hot where it is. `planMoves` once lost its traffic after 56 s.
 - `status` does not show which nodes are secondary.

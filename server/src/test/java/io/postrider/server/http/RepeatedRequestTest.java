@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Scanner;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
@@ -56,8 +57,18 @@ class RepeatedRequestTest {
 
     @Test
     void consecutiveItemsOfOneChannelAreSavedInOrder() throws Exception {
+        assertRepeatedArrayIsSavedOnce(4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N73", withExceptions = AssertionError.class)
+    void arrayWithOver32ItemsOfOneChannelCanBeRepeated() throws Exception {
+        assertRepeatedArrayIsSavedOnce(40);
+    }
+
+    private void assertRepeatedArrayIsSavedOnce(int itemCount) throws Exception {
         String channel = openChannel("");
-        List<String> sequences = List.of("1", "2", "3", "4");
+        List<String> sequences = IntStream.rangeClosed(1, itemCount).mapToObj(Integer::toString).toList();
         String items = sequences.stream()
                 .map(sequence -> "{\"channel\": \"%s\", \"firstSequence\": %s, \"bodies\": [%s]}"
                         .formatted(channel, sequence, sequence))
