@@ -9,3 +9,8 @@
 - **Cost:** Such a message, which includes the first of each channel, waits for a round of queries at each shared relay, and up to 10 s during a fault.
   Beyond 5 rounds a second it passes without its silence, because a round for each would limit the throughput.
 - **Wrong guess:** The first version dropped the silence at every shared relay, and the directed test passed nevertheless. The random paths showed it.
+- **Regression, fixed:** A suspended group of a relay made it drop the silences that its other groups forwarded. `RelayedSilences` now ignores that group,
+  as the timers downstream do (`WatchdogLimitsTest.suspendedGroupOfARelayDoesNotHideASilence`).
+- **Regression, open:** A lagging group still has that effect, so an alarm that 0.5.0 raised is missed while timers wait (`laggingGroupOfARelayDoesNotHideASilence`).
+  Ignoring that group would raise a false alarm if it sends earlier heartbeats.
+- **Still open:** Of 100 silences of 1.2 s that begin within 3.5 s, some are missed while timers wait, as on 0.5.0 (`sharedRelayForwards100ShortSilences`).

@@ -8,3 +8,6 @@
 - **Test:** `WatchdogTopologyTest.timersInALargeRingExpireOnTime`.
 - **Cost:** In a cycle that is never idle, passes beyond the fourth draw on the shard's budget. A message far upstream in a large, busy ring
   can therefore miss a round, although the single sweep of 0.5.0 would have followed it.
+- **Regression, open:** In a busy ring of 300 mailboxes with 30 due timers, a timer expires ahead of a cancellation that is 299 links upstream
+  (`WatchdogLimitsTest.cancellationInABusyRingWith30TimersPrecedesTheExpiration`). The test passes on 0.5.0, and with one timer.
+  Passes without a budget were not tried: each round could need a number of queries that is quadratic in the ring's length.

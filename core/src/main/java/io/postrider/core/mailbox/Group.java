@@ -245,7 +245,7 @@ public final class Group extends GroupExecution {
         timerTaskCount = 0;
     }
 
-    public void rememberRunTimes(List<RunTime> ranges) {
+    private void rememberRunTimes(List<RunTime> ranges) {
         if (!ranges.isEmpty()) {
             runTimes = runTimes == null ? new RunTimeTable() : runTimes;
             ranges.forEach(runTimes::addRange);

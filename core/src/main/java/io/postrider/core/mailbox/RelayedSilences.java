@@ -94,7 +94,12 @@ public final class RelayedSilences {
     /** Returns the offset of the first message whose sends may not all be in the outbox. */
     private long findForwardedOffset() {
         long offset = relay.inbox.getPredictedOffset();
+        boolean hasActiveGroup = Arrays.stream(relay.groups).anyMatch(group -> group.error == null);
         for (Group group : relay.groups) {
+            // Timers downstream do not await a suspended group, so it must not hide the silences that the others forward.
+            if (group.error != null && hasActiveGroup) {
+                continue;
+            }
             offset = Math.min(offset, group.proposedEffectBytes > 0 ? group.cursor : group.executedOffset);
         }
         return relay.inbox.findMessage(offset);

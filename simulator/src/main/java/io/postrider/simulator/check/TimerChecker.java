@@ -1,12 +1,9 @@
 package io.postrider.simulator.check;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.RunTime;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
-import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Property;
@@ -14,16 +11,12 @@ import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
-import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** P3 for timers: a committed timer expires once, not early, and not after it was cancelled or set again. */
@@ -34,16 +27,10 @@ final class TimerChecker extends Checker {
 
     private final Map<MessageKey, Acceptance> acceptances = new HashMap<>();
     private final Map<RunKey, Long> firstRunTimesMs = new HashMap<>();
-    private final Map<SendStream, Long> lastSendTimesMs = new HashMap<>();
-    private long lastSilenceEndMs;
-
-    /** The runs that the log dates by their acceptance, and that a silence really followed. */
-    private final Set<LoggedRun> loggedRuns = new HashSet<>();
-
     private int shardId;
     private long term;
 
-    private record MessageKey(long mailboxId, long offset) {}
+    private record MessageKey(MailboxHistory mailbox, long offset) {}
 
     private record RunKey(String mailbox, String group, ByteBuffer body, long offset) {
         static RunKey of(Run run, ReceivedMessage message) {
@@ -55,13 +42,7 @@ final class TimerChecker extends Checker {
         }
     }
 
-    private record LoggedRun(long mailboxId, int groupId, long offset) {}
-
-    private record Acceptance(
-            int shardId,
-            long term,
-            long sendTimeMs,
-            @Nullable SendStream stream) {}
+    private record Acceptance(int shardId, long term, long sendTimeMs) {}
 
     private record TimerKey(GroupHistory group, String name) {}
 
@@ -75,29 +56,13 @@ final class TimerChecker extends Checker {
     public void onCommandCommitted(int commandShardId, long commandTerm, Command command) {
         shardId = commandShardId;
         term = commandTerm;
-        if (command instanceof Command.RecordRunTimes times) {
-            times.ranges().stream()
-                    .filter(RunTime::isAcceptance)
-                    .flatMapToLong(range -> LongStream.range(range.firstOffset(), range.endOffset()))
-                    .filter(offset -> precedesSilence(
-                            acceptances.get(new MessageKey(times.run().mailboxId(), offset))))
-                    .forEach(offset -> loggedRuns.add(
-                            new LoggedRun(times.run().mailboxId(), times.run().groupId(), offset)));
-        }
     }
 
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
         acceptances.put(
-                new MessageKey(acceptance.mailbox().id, acceptance.record().offset()),
-                new Acceptance(shardId, term, history.getSendTimeMs(message), message.stream));
-        if (message.stream != null) {
-            long sendTimeMs = history.getSendTimeMs(message);
-            Long previousMs = lastSendTimesMs.put(message.stream, sendTimeMs);
-            if (previousMs == null || sendTimeMs - previousMs >= DataRequest.EndedSilence.MIN_DURATION_MS) {
-                lastSilenceEndMs = Math.max(lastSilenceEndMs, history.getNowMs());
-            }
-        }
+                new MessageKey(acceptance.mailbox(), acceptance.record().offset()),
+                new Acceptance(shardId, term, history.getSendTimeMs(message)));
     }
 
     @Override
@@ -110,7 +75,7 @@ final class TimerChecker extends Checker {
 
     /**
      * A run that only changes timers counts from the first run of its message, or from that message's proposal if it preceded a
-     * change of leader, or a silence in a backlog.
+     * change of leader.
      */
     private long findStartMs(GroupHistory group, Run run) {
         ReceivedMessage message = run.getInvocation().message();
@@ -120,13 +85,10 @@ final class TimerChecker extends Checker {
                                 effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer)) {
             return run.getStartMs();
         }
-        Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox.id, message.offset()));
+        Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox, message.offset()));
         long firstRunMs = firstRunTimesMs.getOrDefault(RunKey.of(run, message), run.getStartMs());
-        Group state = group.mailbox.state.findGroup(group.name);
-        boolean mayPrecedeSilence =
-                state != null && loggedRuns.contains(new LoggedRun(group.mailbox.id, state.id, message.offset()));
         return acceptance != null
-                        && (mayPrecedeSilence || (acceptance.shardId() == shardId && acceptance.term() < term))
+                        && acceptance.shardId() == shardId && acceptance.term() < term
                 ? acceptance.sendTimeMs()
                 : firstRunMs;
     }
@@ -157,17 +119,6 @@ final class TimerChecker extends Checker {
                             mailbox.getGroup(letter.group()), letter.subject().substring(SUBJECT_PREFIX.length())),
                     history.getNowMs());
         }
-    }
-
-    /** A relay passes on the silence of any client. */
-    private boolean precedesSilence(@Nullable Acceptance acceptance) {
-        if (acceptance == null) {
-            return false;
-        }
-        Long lastSendMs = lastSendTimesMs.get(acceptance.stream());
-        return lastSendMs == null
-                ? lastSilenceEndMs > acceptance.sendTimeMs()
-                : history.getNowMs() - lastSendMs >= DataRequest.EndedSilence.MIN_DURATION_MS;
     }
 
     private void expireTimer(TimerKey key, long timeMs) {

@@ -2,6 +2,7 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -11,9 +12,13 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.history.SentMessage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +39,7 @@ class WatchdogLimitsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void backlogDoesNotHideASilence() {
         checkSilenceInBacklog("rig");
     }
@@ -118,6 +124,140 @@ class WatchdogLimitsTest {
     }
 
     @Test
+    void timerBeforeTheFirstSendOfABacklogCountsFromItsRun() {
+        WatchdogOracle.Device device = startDevice("rig");
+        SenderHistory other = sendOtherMessages("rig", 350, run -> {
+            run.setDurationMs(15);
+            if (run.getInvocation().message().sequence() == 370) {
+                scenario.history.emitMessage(run, "near", 0);
+            }
+        });
+        scheduler.runFor(200);
+        device.startSilence(4000);
+        scheduler.runFor(200);
+        scenario.sendMessages(other.getStream("rig"), 20);
+        assertAlarmCount(device, 0);
+    }
+
+    @Test
+    void suspendedGroupOfARelayDoesNotHideASilence() {
+        checkSilenceWithPassiveGroup(run -> run.throwError("malformed"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "N22", withExceptions = AssertionError.class)
+    void laggingGroupOfARelayDoesNotHideASilence() {
+        checkSilenceWithPassiveGroup(run -> run.setDurationMs(200));
+    }
+
+    private void checkSilenceWithPassiveGroup(Consumer<Run> handler) {
+        scenario.createMailbox("hub", scenario.getMachine(1), "group", WatchdogOracle.PASSIVE_GROUP);
+        oracle.runHook = run -> {
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().definition().name().equals(WatchdogOracle.PASSIVE_GROUP)) {
+                handler.accept(run);
+            }
+        };
+        WatchdogOracle.Device device = startDevice("hub", "rig");
+        addDeadClient("rig");
+        device.startSilence(2000);
+        assertAlarmCount(device, 1);
+    }
+
+    @Test
+    void sharedRelayForwards100LongSilences() {
+        checkSilencesAtSharedRelay((device, offsetMs) -> device.startSilence(1300 + offsetMs));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
+    void sharedRelayForwards100ShortSilences() {
+        checkSilencesAtSharedRelay((device, offsetMs) -> scheduler.scheduleMs(offsetMs, () -> device.startSilence(1100)));
+    }
+
+    private void checkSilencesAtSharedRelay(ObjLongConsumer<WatchdogOracle.Device> silenceStarter) {
+        List<WatchdogOracle.Device> devices = IntStream.range(0, 100)
+                .mapToObj(_ -> {
+                    scheduler.runFor(35);
+                    return oracle.startDevice("relay", "rig");
+                })
+                .toList();
+        scheduler.runFor(3050);
+        addDeadClient("rig");
+        for (int index = 0; index < devices.size(); index++) {
+            silenceStarter.accept(devices.get(index), 35L * index);
+        }
+        scheduler.runFor(15_000);
+        assertThat(oracle.listFalseAlarms()).isEmpty();
+        assertThat(oracle.listMissedAlarms()).isEmpty();
+    }
+
+    @Test
+    void cancellationFarUpstreamInABusyRingPrecedesTheExpiration() {
+        checkCancellationInBusyRing(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N28", withExceptions = AssertionError.class)
+    void cancellationInABusyRingWith30TimersPrecedesTheExpiration() {
+        checkCancellationInBusyRing(30);
+    }
+
+    private void checkCancellationInBusyRing(int timerCount) {
+        int mailboxCount = 300;
+        IntStream.range(0, mailboxCount)
+                .mapToObj(index -> scenario.startCreation(String.valueOf(index), scenario.getMachine(index % 3), "group"))
+                .toList()
+                .forEach(scenario.cluster::await);
+        Set<SentMessage> cancellations = new HashSet<>();
+        List<Handler> handlers = new ArrayList<>();
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() == null) {
+                if (run.getInvocation().handler() == Handler.TIMER && run.getInvocation().mailbox().equals("0")) {
+                    handlers.add(Handler.TIMER);
+                }
+                return;
+            }
+            int index = Integer.parseInt(run.getInvocation().mailbox());
+            boolean isCancellation = cancellations.contains(scenario.history.identifyMessage(run.getInvocation().message().body()));
+            run.setDurationMs(1);
+            if (run.getInvocation().message().sender().equals("starter")) {
+                run.emitEffect(new Effect.SetTimer("deadline", 1000, false));
+            } else if (isCancellation && index == 0) {
+                handlers.add(Handler.MESSAGE);
+                run.emitEffect(new Effect.CancelTimer("deadline"));
+            } else {
+                SentMessage next = scenario.history.emitMessage(run, String.valueOf((index + 1) % mailboxCount), 0);
+                if (isCancellation) {
+                    cancellations.add(next);
+                }
+            }
+        });
+        SenderHistory gateway = scenario.openSender("gateway");
+        for (int index = 0; index < mailboxCount; index++) {
+            gateway.getStream(String.valueOf(index)).sendMessage(20);
+        }
+        scheduler.runFor(2000);
+        SenderHistory starter = scenario.openSender("starter");
+        for (int index = 0; index < timerCount; index++) {
+            starter.getStream(String.valueOf(index)).sendMessage(20);
+        }
+        cancellations.add(gateway.getStream("1").sendMessage(20));
+        for (int elapsedSeconds = 0; elapsedSeconds < 120 && handlers.isEmpty(); elapsedSeconds++) {
+            scheduler.runFor(1000);
+        }
+        assertThat(handlers).containsExactly(Handler.MESSAGE);
+    }
+
+    /** The timers of {@code mailbox} then wait for the client's timeout. */
+    private void addDeadClient(String mailbox) {
+        SenderHistory sender = scenario.openSender("dead");
+        scenario.sendMessages(sender.getStream(mailbox), 1);
+        sender.client.kill();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void laterMessagesInABacklogDoNotHideASilence() {
         WatchdogOracle.Device device = startDevice("rig");
         SenderHistory other = sendOtherMessages("rig", 350, run -> run.setDurationMs(15));

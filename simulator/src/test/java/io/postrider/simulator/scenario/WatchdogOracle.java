@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 /** Devices whose heartbeats follow paths of mailboxes to a watchdog, and a comparison of the alarms with their real silences. */
 final class WatchdogOracle {
     static final int TIMEOUT_MS = 1000;
+    /** A group with this name neither forwards heartbeats nor sets timers. */
+    static final String PASSIVE_GROUP = "passive";
+
     private static final int PERIOD_MS = 100;
     /** The promised 100 ms, and the duration of a batch. */
     private static final int TOLERANCE_MS = 150;
@@ -137,7 +140,7 @@ final class WatchdogOracle {
 
     private Hop findHop(Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        return message == null ? null : hops.get(scenario.history.identifyMessage(message.body()));
+        return message == null || run.getInvocation().definition().name().equals(PASSIVE_GROUP) ? null : hops.get(scenario.history.identifyMessage(message.body()));
     }
 
     /** An expiration has no effect, so nothing but the runtime makes it commit. */

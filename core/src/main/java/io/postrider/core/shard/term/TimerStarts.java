@@ -9,7 +9,6 @@ import io.postrider.core.mailbox.RunTime;
 import io.postrider.core.state.ClockMapping;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.Handler;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -21,8 +20,6 @@ public final class TimerStarts {
     private static final int MAX_TASK_SPAN_MS = 50;
 
     private static final int MAX_REPETITION_MS = 30_000;
-    private static final int MAX_BACKDATED_RANGES = 64;
-    private static final int MAX_SCANNED_EVENTS = 4096;
     private static final int RUN_TIME_BYTES = 3 * Long.BYTES;
 
     private final Leadership leadership;
@@ -75,8 +72,7 @@ public final class TimerStarts {
         long endOffset = group.executedOffset + messageCount;
         boolean isKnown = range != null
                 && range.firstOffset() <= group.executedOffset
-                && endOffset <= range.endOffset()
-                && !(range.isAcceptance() && maySendReplies(group.mailbox));
+                && endOffset <= range.endOffset();
         if (!(isKnown || (mayHaveRun(group) && endOffset <= group.inheritedOffset))
                 || !effects.stream().allMatch(TimerStarts::isTimerEffect)) {
             return nowMs;
@@ -97,41 +93,6 @@ public final class TimerStarts {
         if (!ranges.isEmpty()) {
             proposeRunTimes(group, ranges);
         }
-    }
-
-    /** Makes the last messages of {@code sender} count from their acceptance, if the group has yet to run them. */
-    public void backdateLastMessages(Group group, String sender) {
-        Inbox inbox = group.mailbox.inbox;
-        long minOffset = Math.max(group.executedOffset, inbox.getNextOffset() - MAX_SCANNED_EVENTS);
-        List<RunTime> ranges = new ArrayList<>();
-        for (long offset = inbox.getNextOffset();
-                offset > minOffset && ranges.size() < MAX_BACKDATED_RANGES;
-                offset--) {
-            long endOffset = offset;
-            while (offset > minOffset && isMessageOf(inbox.readEvent(offset - 1), sender)) {
-                offset--;
-            }
-            if (offset < endOffset) {
-                ClockMapping mapping =
-                        endOffset <= group.inheritedOffset ? previousTermClock : leadership.state.clockMapping;
-                long timeMs = Math.min(
-                        leadership.clock.getNowMs(), estimateAcceptanceMs(group.mailbox, endOffset - 1, mapping, 0));
-                ranges.add(new RunTime(offset, endOffset, timeMs + group.mailbox.clockOffsetMs, true));
-            }
-        }
-        if (!ranges.isEmpty()) {
-            group.rememberRunTimes(ranges);
-            proposeRunTimes(group, ranges);
-        }
-    }
-
-    /** Without replies, a sender that resumes before its last message has run was not waiting for the backlog. */
-    public static boolean maySendReplies(Mailbox mailbox) {
-        return !mailbox.getRoutes().isEmpty() || mailbox.proposedEffectBytes > 0;
-    }
-
-    private static boolean isMessageOf(Event event, String sender) {
-        return event.kind() == Handler.MESSAGE && event.name().equals(sender);
     }
 
     private void proposeRunTimes(Group group, List<RunTime> ranges) {

@@ -13,7 +13,6 @@ import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
-import io.postrider.core.shard.term.TimerStarts;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ChannelKey;
@@ -181,13 +180,6 @@ public final class SilenceGate {
         // Each attempt gives a lower bound.
         Silence silence =
                 new Silence(reported.sequence(), reported.durationMs(), Math.max(previousEndMs, reported.endMs()));
-        if (previousEndMs == 0 && silence.sequence() > 1 && mayResetWatchdog(mailbox, silence)) {
-            for (Group group : mailbox.groups) {
-                if (!TimerStarts.maySendReplies(mailbox) && isLagging(group)) {
-                    leadership.timerStarts.backdateLastMessages(group, sender);
-                }
-            }
-        }
         long dueMs = findAwaitedDueMs(mailbox, silence);
         if (dueMs == Long.MAX_VALUE && !isRelayed) {
             return true;
@@ -313,8 +305,7 @@ public final class SilenceGate {
         long toMs = Math.min(silence.endMs(), overdueMs) + mailbox.clockOffsetMs;
         long dueMs = Long.MAX_VALUE;
         for (Group group : mailbox.groups) {
-            boolean mayBackdate = !TimerStarts.maySendReplies(mailbox)
-                    || group.executedOffset < group.inheritedOffset
+            boolean mayBackdate = group.executedOffset < group.inheritedOffset
                     || group.findNextRunTime() != null;
             if (mayBackdate && isLagging(group) && group.getLiveTimers().proposedTickMs <= tickDueMs) {
                 // The unhandled messages may set a timer that is due by then.
