@@ -12,8 +12,7 @@ in seconds, and reservation ids, the request ids of effects and the stream ids o
 have only 32 bits, and skip a random gap. Because a clock may be wrong, a recovered directory shard also creates nothing until
 every data shard has reported its highest installed id.
 
-**Limits.** After a restore, only the clock separates the ids. Offsets still jump by a fixed 10^12, so they repeat for a reader
-that outlives two recoveries or restores from the same copy.
+**Limits.** After a restore, only the clock separates the ids.
 
 **Test.** `LostHistoryTest.newNameGetsANewMailboxIfTheDirectoryLostATerm`, also with clocks that go back an hour.
 `RandomRecoveryTest` loses two machines under random creations, moves and sends. Without the fixes, 5 of its first 40 seeds had

@@ -96,7 +96,8 @@ public final class RelayedSilences {
         long offset = relay.inbox.getPredictedOffset();
         boolean hasActiveGroup = Arrays.stream(relay.groups).anyMatch(group -> group.error == null);
         for (Group group : relay.groups) {
-            // Timers downstream do not await a suspended group, so it must not hide the silences that the others forward.
+            // Timers downstream do not await a suspended group, so it must not hide the silences that the others
+            // forward.
             if (group.error != null && hasActiveGroup) {
                 continue;
             }

@@ -68,7 +68,8 @@ class RepeatedRequestTest {
 
     private void assertRepeatedArrayIsSavedOnce(int itemCount) throws Exception {
         String channel = openChannel("");
-        List<String> sequences = IntStream.rangeClosed(1, itemCount).mapToObj(Integer::toString).toList();
+        List<String> sequences =
+                IntStream.rangeClosed(1, itemCount).mapToObj(Integer::toString).toList();
         String items = sequences.stream()
                 .map(sequence -> "{\"channel\": \"%s\", \"firstSequence\": %s, \"bodies\": [%s]}"
                         .formatted(channel, sequence, sequence))

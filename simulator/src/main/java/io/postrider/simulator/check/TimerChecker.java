@@ -87,8 +87,7 @@ final class TimerChecker extends Checker {
         }
         Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox, message.offset()));
         long firstRunMs = firstRunTimesMs.getOrDefault(RunKey.of(run, message), run.getStartMs());
-        return acceptance != null
-                        && acceptance.shardId() == shardId && acceptance.term() < term
+        return acceptance != null && acceptance.shardId() == shardId && acceptance.term() < term
                 ? acceptance.sendTimeMs()
                 : firstRunMs;
     }

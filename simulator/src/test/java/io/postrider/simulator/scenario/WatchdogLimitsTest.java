@@ -172,7 +172,8 @@ class WatchdogLimitsTest {
     @Test
     @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
     void sharedRelayForwards100ShortSilences() {
-        checkSilencesAtSharedRelay((device, offsetMs) -> scheduler.scheduleMs(offsetMs, () -> device.startSilence(1100)));
+        checkSilencesAtSharedRelay(
+                (device, offsetMs) -> scheduler.scheduleMs(offsetMs, () -> device.startSilence(1100)));
     }
 
     private void checkSilencesAtSharedRelay(ObjLongConsumer<WatchdogOracle.Device> silenceStarter) {
@@ -206,20 +207,23 @@ class WatchdogLimitsTest {
     private void checkCancellationInBusyRing(int timerCount) {
         int mailboxCount = 300;
         IntStream.range(0, mailboxCount)
-                .mapToObj(index -> scenario.startCreation(String.valueOf(index), scenario.getMachine(index % 3), "group"))
+                .mapToObj(
+                        index -> scenario.startCreation(String.valueOf(index), scenario.getMachine(index % 3), "group"))
                 .toList()
                 .forEach(scenario.cluster::await);
         Set<SentMessage> cancellations = new HashSet<>();
         List<Handler> handlers = new ArrayList<>();
         scenario.cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().message() == null) {
-                if (run.getInvocation().handler() == Handler.TIMER && run.getInvocation().mailbox().equals("0")) {
+                if (run.getInvocation().handler() == Handler.TIMER
+                        && run.getInvocation().mailbox().equals("0")) {
                     handlers.add(Handler.TIMER);
                 }
                 return;
             }
             int index = Integer.parseInt(run.getInvocation().mailbox());
-            boolean isCancellation = cancellations.contains(scenario.history.identifyMessage(run.getInvocation().message().body()));
+            boolean isCancellation = cancellations.contains(scenario.history.identifyMessage(
+                    run.getInvocation().message().body()));
             run.setDurationMs(1);
             if (run.getInvocation().message().sender().equals("starter")) {
                 run.emitEffect(new Effect.SetTimer("deadline", 1000, false));

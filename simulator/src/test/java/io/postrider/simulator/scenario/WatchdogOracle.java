@@ -140,7 +140,9 @@ final class WatchdogOracle {
 
     private Hop findHop(Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        return message == null || run.getInvocation().definition().name().equals(PASSIVE_GROUP) ? null : hops.get(scenario.history.identifyMessage(message.body()));
+        return message == null || run.getInvocation().definition().name().equals(PASSIVE_GROUP)
+                ? null
+                : hops.get(scenario.history.identifyMessage(message.body()));
     }
 
     /** An expiration has no effect, so nothing but the runtime makes it commit. */

@@ -1,14 +1,12 @@
 package io.postrider.core.shard.term;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.RunTime;
 import io.postrider.core.state.ClockMapping;
 import io.postrider.core.state.Command;
-import io.postrider.protocol.model.Handler;
 import java.util.List;
 
 /**
@@ -70,9 +68,8 @@ public final class TimerStarts {
         }
         RunTime range = group.findNextRunTime();
         long endOffset = group.executedOffset + messageCount;
-        boolean isKnown = range != null
-                && range.firstOffset() <= group.executedOffset
-                && endOffset <= range.endOffset();
+        boolean isKnown =
+                range != null && range.firstOffset() <= group.executedOffset && endOffset <= range.endOffset();
         if (!(isKnown || (mayHaveRun(group) && endOffset <= group.inheritedOffset))
                 || !effects.stream().allMatch(TimerStarts::isTimerEffect)) {
             return nowMs;

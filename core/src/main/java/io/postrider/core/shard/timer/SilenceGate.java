@@ -305,8 +305,7 @@ public final class SilenceGate {
         long toMs = Math.min(silence.endMs(), overdueMs) + mailbox.clockOffsetMs;
         long dueMs = Long.MAX_VALUE;
         for (Group group : mailbox.groups) {
-            boolean mayBackdate = group.executedOffset < group.inheritedOffset
-                    || group.findNextRunTime() != null;
+            boolean mayBackdate = group.executedOffset < group.inheritedOffset || group.findNextRunTime() != null;
             if (mayBackdate && isLagging(group) && group.getLiveTimers().proposedTickMs <= tickDueMs) {
                 // The unhandled messages may set a timer that is due by then.
                 dueMs = Math.min(dueMs, tickDueMs);

@@ -1,0 +1,214 @@
+# Outcome of each bug
+
+Models found these bugs. N rows were reproduced on real processes; K rows come from earlier records. The README's
+[known issues](../README.md#known-issues) describe what remains. "Fixed in part" includes a fix that has a new limit.
+
+| Id | Outcome | Record |
+|---|---|---|
+| N1 | Fixed | [A cancelled detach made the next group read released events](n1-cancelled-detach.md) |
+| N2 | Fixed | [A quorum on one machine](n2-quorum-on-one-machine.md) |
+| N3 | Fixed | [A failover gave a first HTTP attempt `ignoredCount`](n3-false-ignored-count.md) |
+| N4 | Fixed | [One subscription delete applied twice](n4-repeated-subscription-delete.md) |
+| N5 | Fixed | [A failed detach stayed in effect](n5-failed-detach.md) |
+| N6 | Fixed | [Mailbox ids repeated after a forced recovery](n6-repeated-identifiers.md) |
+| N7 | Fixed in part | [Effects were dropped after a forced recovery](n7-dropped-effects.md) |
+| N8 | Fixed | [A source discarded the only copy of a departed mailbox](n8-lost-reservation.md) |
+| N9 | Fixed | [A read error deleted an intact replica](n9-read-error-deletes-replica.md) |
+| N10 | Fixed | [Forked Python workers shared a connection](n10-forked-connection.md) |
+| N11 | Fixed | [An inherited Python sender dropped messages](n11-inherited-sender.md) |
+| N12 | Fixed | [An interrupted Python `poll` skipped a page](n12-interrupted-poll.md) |
+| N13 | Fixed | [Python's `close` dropped concurrent sends](n13-send-during-close.md) |
+| N14 | Fixed | [A later device instance did not fence an operator](n14-unfenced-operator.md) |
+| N15 | Fixed | [`flush` and `close` succeeded after messages were discarded](n15-unobserved-flush.md) |
+| N16 | Fixed | [Python's `get_last_sequence` was stale](n16-stale-last-sequence.md) |
+| N17 | Fixed | [commands exited with 0 when their output could not be written](n17-output-errors.md) |
+| N18 | Fixed in part | [A failed bulk delete removed later stages](n18-bulk-delete.md) |
+| N19 | Fixed | [A delete made outputs undeliverable](n19-undeliverable-outputs.md) |
+| N20 | Fixed | [A subscription of format 1 kept messages from the first group](n20-old-subscription.md) |
+| N21 | Fixed | [A rollback erased an expiration](n21-rollback-erases-alarm.md) |
+| N22 | Fixed in part | [The end of a silence raised another device's alarm](n22-fan-in-false-alarm.md) |
+| N23 | Fixed | [A blocked client got a false alarm after two sends](n23-flush-after-two-sends.md) |
+| N24 | Fixed | [A watchdog on a reply path raised a false alarm](n24-reply-path-false-alarm.md) |
+| N25 | Fixed | [The timer of a replay expired at once or never](n25-replayed-timer.md) |
+| N26 | Fixed | [The upgrade dropped queued expirations](n26-format-1-expirations.md) |
+| N27 | Fixed | [Move effects and timers waited for each other](n27-moves-and-timers-deadlock.md) |
+| N28 | Fixed in part | [Timers in a ring took 45 s](n28-timers-in-a-ring.md) |
+| N29 | Fixed | [Ticks filled the backlog behind a subscription](n29-ticks-fill-backlog.md) |
+| N30 | Fixed | [A replacement gave stored instances another class](n30-stored-classes.md) |
+| N31 | Fixed | [a Java group read the params of another mailbox](n31-params-of-another-group.md) |
+| N32 | Fixed | [a preemption in a static initializer broke a correct group](n32-preempted-initializer.md) |
+| N33 | Fixed | [a preemption left a cache partly filled](n33-partial-cache.md) |
+| N34 | Fixed | [Members of a definition lost their shared objects](n34-member-aliases.md) |
+| N35 | Fixed | [`defineGroup` shipped other constants than the script had](n35-shipped-constants.md) |
+| N36 | Fixed | [a changed Java constant came back with other classes](n36-classes-of-changed-constants.md) |
+| N37 | Fixed | [New params split the aliases of a stored param](n37-aliases-of-changed-params.md) |
+| N38 | Fixed | [A commit made the next run time out](n38-paged-timeouts.md) |
+| N39 | Fixed | [A commit encoded objects that the briefcase no longer held](n39-removed-objects.md) |
+| N40 | Fixed | [The briefcase limit skipped messages](n40-limit-skipped-messages.md) |
+| N41 | Fixed in part | [Handlers ignored Unicode and locale arguments](n41-unicode.md) |
+| N42 | Fixed | [A module's local date had two values in one run](n42-module-time-zone.md) |
+| N43 | Fixed | [a Java handler used the locale of its node](n43-java-locale.md) |
+| N44 | Fixed | [A transitive wait ignored the effects of a mailbox on itself](n44-own-effects.md) |
+| N45 | Fixed | [Five calls that did not do what they said](n45-control-calls.md) |
+| N46 | Fixed | [`send --resume` saved a truncated number](n46-truncated-number.md) |
+| N47 | Fixed | [A snapshot restored one controller copy per mailbox](n47-controller-copies.md) |
+| N48 | Fixed | [The outbox limit ignored the params of effects](n48-effect-params.md) |
+| N49 | Fixed | [The results of detachGroup were encoded in one array](n49-detached-results.md) |
+| N50 | Fixed | [A bulk move of large mailboxes halted the replicas](n50-bulk-move.md) |
+| N51 | Fixed | [setParams had no heap check](n51-params-in-a-shortage.md) |
+| N52 | Fixed | [An HTTP read of a legal briefcase exhausted the heap](n52-http-briefcase.md) |
+| N53 | Fixed in part | [One large message to many subscribers halted its leader](n53-fan-out.md) |
+| N54 | Fixed | [A damaged record length was allocated](n54-unverified-record-length.md) |
+| N55 | Fixed in part | [A full destination left a departed mailbox without an owner](n55-departed-to-a-full-disk.md) |
+| N56 | Fixed | [Groups stalled after the upgrade from format 1](n56-stalled-backlog.md) |
+| N57 | Fixed | [A node that could not start workers kept its shards](n57-node-without-workers.md) |
+| N58 | Fixed | [A blocked standard error stopped a node at its next log line](n58-blocked-log.md) |
+| N59 | Fixed | [setParams read its params once per mailbox](n59-params-read-per-mailbox.md) |
+| N60 | Fixed | [`/healthz` was 200 on an empty disk](n60-healthz-on-empty-disk.md) |
+| N61 | Fixed | [A recovered catalog had lower versions than its nodes](n61-catalog-versions.md) |
+| N62 | Fixed | [Requests without a token blocked all HTTP sends](n62-bodies-without-token.md) |
+| N63 | Fixed | [A token could not be revoked after a restore](n63-token-after-restore.md) |
+| N64 | Fixed | [A poll ignored the owner and a revocation](n64-unchecked-poll.md) |
+| N65 | Fixed | [A closed operator sender locked a device out](n65-unreleased-sender-name.md) |
+| N66 | Fixed | [Python's `poll` failed after the main thread had returned](n66-poll-in-reader-thread.md) |
+| N67 | Fixed | [The retry of a proxy fenced a Python sender](n67-proxy-retry.md) |
+| N68 | Fixed | [One Python body discarded other mailboxes' messages](n68-unparsable-body.md) |
+| N69 | Fixed | [The flush at exit failed on Python 3.12.2](n69-thread-at-exit.md) |
+| N70 | Fixed | [Python could not connect to a seed by its short name](n70-seed-names.md) |
+| N71 | Fixed | [`cluster stop` succeeded without stopping anything](n71-stop-without-pid-files.md) |
+| N72 | Fixed | [A failed Python channel took the sequences of its successor](n72-reopened-channel.md) |
+| N73 | Fixed in part | [New bodies under saved sequences got a plain 200](n73-missing-ignored-count.md) |
+| N74 | Fixed | [Ctrl-C in the console's `poll` skipped a page](n74-cancelled-console-poll.md) |
+| N75 | Fixed | [Ctrl-C in Python's `flush` hid discarded messages](n75-interrupted-flush.md) |
+| N76 | Fixed | [A short stall hid a long silence](n76-stall-hides-silence.md) |
+| N77 | Fixed | [concurrent Java runs overwrote a static buffer](n77-shared-static-buffer.md) |
+| N78 | Fixed | [A queued replacement dropped a failed migration](n78-dropped-migration.md) |
+| N79 | Fixed | [an interrupt reached the runs of other groups](n79-interrupt-flag.md) |
+| N80 | Fixed | [A late open recreated a deleted subscription](n80-late-subscription-open.md) |
+| N81 | Fixed | [A dead letter of a delete could not be replayed](n81-letter-during-delete.md) |
+| N82 | Fixed in part | [Identifiers repeated after a restore](n82-restore-ids.md) |
+| N83 | Fixed | [A forced recovery overlooked the node with the longest log](n83-recovery-from-stale-topology.md) |
+| N84 | Fixed | [Sender generations repeated after a forced recovery](n84-repeated-generations.md) |
+| N85 | Fixed | [`defineGroup` dropped a function that the script had set in a module](n85-module-functions.md) |
+| N86 | Fixed in part | [A briefcase lost the content of a package's object](n86-package-objects.md) |
+| N87 | Fixed in part | [inherited and imported Java constants lost their identity](n87-inherited-java-constants.md) |
+| N88 | Fixed | [a jar's services and resources were invisible](n88-jar-resources.md) |
+| N89 | Fixed in part | [Java classes were initialized in alphabetical order](n89-initialization-order.md) |
+| N90 | Fixed | [the upgrade suspended Java groups of 0.4.0](n90-java-groups-of-format-1.md) |
+| N91 | Fixed | [The console shipped another variable than the handler used](n91-console-variables.md) |
+| N92 | Fixed | [a damaged scratch file changed an acknowledged message](n92-scratch-file-checksums.md) |
+| N93 | Fixed | A second path to [N18](n18-bulk-delete.md) |
+| N94 | Fixed | [A short stall hid a long silence in Python](n94-python-stall-hides-silence.md) |
+| N95 | Fixed in part | [Cyclic params of two groups, and the order of a `Set`](n95-params.md) |
+| N96 | Fixed | [N2](n2-quorum-on-one-machine.md) with sites as failure domains |
+| N97 | Fixed | [A replay repeated sends of 0.4.0](n97-old-dead-letters.md) |
+| N98 | Fixed | [a deposed leader redelivered messages and vetoed with a removed controller](n98-deposed-leader-answers.md) |
+| N99 | Fixed | [`status` was healthy while an outbox fell behind](n99-lagging-outbox.md) |
+| N100 | Fixed in part | [`status` missed a moving mailbox](n100-status-of-moving-mailbox.md) |
+| N101 | Fixed | [Open HTTP channels stopped in a cut-off site](n101-cut-off-http-channel.md) |
+| N102 | Fixed | [The archive did not run when unpacked over 0.4.0](n102-jars-of-earlier-release.md) |
+| N103 | Fixed in part | [A timed-out call applied after its repeat](n103-late-abandoned-call.md) |
+| N104 | Fixed | [Replacement machines took the ids of intact shards](n104-repeated-shard-ids.md) |
+| N105 | Fixed | [`status` was healthy although two followers could not reach each other](n105-link-between-followers.md) |
+| N106 | Fixed | [A failed connection made a live node count as down](n106-unrelayed-node-calls.md) |
+| N107 | Attempt failed | [Later effects overtake a detach](n107-detach-effect.md) |
+| N108 | Fixed | [An HTTP poll of a moving mailbox was empty](n108-empty-page-during-move.md) |
+| K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
+| K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
+| K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |
+| K4 | Fixed | [A stale counter got status 200 for ignored bodies](k4-stale-counter.md) |
+| K5 | Impossible, by argument | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K6 | Impossible, by argument | [Two faults that have no fix](k6-k31-indistinguishable-faults.md) |
+| K7 | Not attempted | Known issues |
+| K8 | Attempt failed | [A suspended relay raised a false alarm](k8-suspended-relay.md) |
+| K9 | Fixed in part | [Timers did not wait for an idle relay](k9-idle-relay.md) |
+| K10 | Not attempted | Known issues |
+| K11 | Attempt failed | [A backlog hid a silence](k11-backlog-hides-silence.md) |
+| K12 | Fixed in part | [A relay lost the end of a silence](k12-relay-loses-silence.md) |
+| K13 | Attempt failed | [A dead client hid the silence of senders that share a timer](k13-shared-timer.md) |
+| K14 | Fixed in part | [A change of leader shifted timers](k14-failover-shifts-timers.md) |
+| K15 | Not attempted | Inexact timers in overloaded runs on 100 machines |
+| K16 | Attempt failed | [A setting in a closure or a package's variable is lost](k16-hidden-settings.md) |
+| K17 | Fixed | [Changes to a package outlasted their run](k17-lasting-package-state.md) |
+| K18 | Not attempted | Known issues |
+| K19 | Attempt failed | [Commit timing decides whether a transient excess fails a JavaScript group](k19-transient-briefcase-size.md) |
+| K20 | Fixed in part | [A healthy backlog went to the replacement](k20-healthy-backlog.md) |
+| K21 | Not attempted | Known issues |
+| K22 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K23 | Fixed in part | [Late retries were taken for new requests](k23-late-retries.md) |
+| K24 | Fixed | [A forced delete left a handled send as a dead letter](k24-forced-delete.md) |
+| K25 | Fixed in part | [Names without mailboxes, and mailboxes without names](k25-k34-unreported-names.md) |
+| K26 | Impossible, by argument | [A late open without a generation fences its retry](k26-late-open.md) |
+| K27 | Impossible, by argument | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K28 | Not attempted | `planMoves` once lost its traffic |
+| K29 | Attempt failed | [A leader with a full disk refused sends although its followers had space](k29-full-leader.md) |
+| K30 | Not attempted | Known issues |
+| K31 | Impossible, by argument | [Two faults that have no fix](k6-k31-indistinguishable-faults.md) |
+| K32 | Fixed in part | [`status` omitted shards that never started](k32-unstarted-shards.md) |
+| K33 | Impossible if the cycle multiplies messages; otherwise not attempted | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K34 | Fixed | [Names without mailboxes, and mailboxes without names](k25-k34-unreported-names.md) |
+| K35 | Attempt failed | [a follower cannot refuse its leader's state](k35-follower-shortage.md) |
+| K36 | Fixed in part | [On a saturated core, a faulty group was suspended only after a minute](k36-slow-suspension.md) |
+| K37 | Not attempted | Known issues |
+| K38 | Not attempted | Throughput collapses under overload |
+| K39 | Not attempted | Known issues |
+| K40 | Fixed | [Two copies of a node displaced each other for ever](k40-displacing-copies.md) |
+| K41 | Not attempted | Known issues |
+| K42 | Fixed in part | [The node trusted the length of a worker's frame](k42-worker-frame-length.md) |
+| K43 | Not attempted | [The shared token can fence an operator's sender](k43-shared-token.md) |
+| K44 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K45 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K46 | Not attempted | Known issues |
+| K47 | Not attempted | Credentials cannot be rotated |
+| K48 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K49 | Not attempted | Known issues |
+| K50 | Not attempted | [`sendMessage` can fail after a recreation](k50-send-after-recreation.md) |
+| K51 | Not attempted | Known issues |
+| K52 | Not attempted | Known issues |
+| K53 | Not attempted | Repeated evictions after a worker crash |
+| K54 | Fixed | [an interrupt reached the runs of other groups](n79-interrupt-flag.md) |
+| K55 | Not attempted | Known issues |
+| K56 | Not attempted | Known issues |
+| K57 | Not attempted | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K58 | Fixed in part | [A node with a shortage still got new mailboxes](k58-shortage-probe.md) |
+| K59 | Not attempted | Known issues |
+| K60 | Fixed | [Half-closed and deeply pipelined HTTP connections were dropped](k60-half-close.md) |
+| K61 | Fixed in part | [A kill could leave a file in shared memory](k61-orphaned-request-memory.md) |
+| K62 | Not attempted | Known issues |
+| K63 | Fixed | [A short poll returned nothing although messages were saved](k63-short-poll.md) |
+| K64 | Fixed | [Draining a disk without a free byte sometimes stopped](k64-draining-without-a-free-byte.md) |
+| K65 | Not attempted | Stalled outputs on 300 and 1,000 machines |
+| K66 | Fixed in part | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K67 | Fixed in part | [A move repeated a sweep](k67-repeated-sweep.md) |
+| K68 | Not attempted | `MoveBetweenBatchesTest` would fail for 6 of 800 seeds |
+| K69 | Not attempted | Known issues |
+| K70 | Not attempted | Missing regression tests |
+| K71 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K72 | Not attempted | Known issues |
+| K73 | Not attempted | Waits that tests gained after failures |
+| K74 | Not attempted | Set-ups that changed after failures |
+| K75 | Not attempted | Cases that checkers dropped |
+| K76 | Not attempted | The benchmark gate tolerates late timers |
+| K77 | Fixed in part | The suite runs the scenarios, but not the history check |
+| K78 | Fixed in part | The suite runs the upgrade scenario; other conditional skips remain |
+| K79 | Not attempted | The full size ran only once |
+| | Fixed | [A dead client caused false alarms for others](deferred-client.md) |
+| | Fixed | [A wait threw although it was asked to report](paused-group-report.md) |
+| | Fixed | [`status` missed a slow disk](slow-disk-samples.md) |
+| | Fixed | [A move of 200,000 timers halted nodes](timers-in-one-array.md) |
+
+## Remainders without a test
+
+Most were read in the code, and not reproduced.
+
+- N1: data of 0.5.0 in which the group is gone and a slow subscription holds the events cannot be recognized. The next group repeats them.
+- N2: a shard whose reachable voters share one failure domain stops, and cannot repair itself. The single voter after a forced recovery acknowledges alone.
+- N5, N81: a detach or delete that began on 0.5.0 keeps the old behaviour.
+- N19: a caller that cannot reach a paused mailbox for 10 s loses the pause.
+- N60: `/healthz` of a new node can stay 503 while another voter is down.
+- N73: an equal body under a used sequence counts as a retry. An array of 10,000 items for one channel took 30 s and partly timed out; 0.5.0 took 0.6 s.
+- N75: an interrupt once made Python's `flush` raise `cannot release un-acquired lock`.
+- N86: a stored package cache of an unknown shape that gains a function fails the run.
+- N101: an HTTP subscription open or delete without `sessionId` needs the directory.
+- `safeParse` of zod 4 fails in handlers. `sendMessage` once bypassed a new `allowSender` veto through its open channel.
+- N19: a timer that makes its mailbox's first send during a bulk delete can find the destination deleted (6 of 24 runs, and 2 of 24 on 0.5.0).
