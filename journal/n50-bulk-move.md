@@ -10,3 +10,7 @@ The destination refuses chunks during a shortage until the mailbox has departed,
 **Tests.** `HeapLimitsTest.largeMailboxesOfABulkMoveAreCopiedOneAtATime` and `shortageThatBeginsDuringTheCopyAbortsTheMove`.
 
 **Cost.** Large moves run one after another. One whose destination is silent delays the next by up to 15 s.
+
+**Regression.** A tester (a model) found that a 20 MB mailbox whose move waited for a handler used the whole quota of a 512 MiB heap, and delayed a 100 KB move by 119 s.
+A mailbox that exceeds the quota by itself is now counted separately (`MoveQuotaTest`), which admits up to another 32nd of the heap. Releasing the quota during the wait
+would leave the copies unbounded. Still open, by the code: such a move delays others that exceed the quota, and several smaller waiting moves can fill the quota together.

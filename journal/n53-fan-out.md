@@ -13,3 +13,9 @@ without the fix until it checked that all nodes were alive, because the next lea
 
 **Cost.** Readers that stop reading can delay other readers' large results on that node until their connections close.
 Responses through a relay are bounded only per connection.
+
+**Open regressions from 0.5.0.** A tester (a model) found both with a 512 MiB heap. The errors are retryable. Neither has a test yet.
+
+- Six connections polled a 3.8 MB `Int16Array` and stopped reading. For the 100 s of the run, a poll of a 20 KB message in another mailbox and a read of
+  a 20 KB briefcase got 503. By the code, only the idle timeout of 120 s releases their `ReplyLease`.
+- Without any fault, 10 parallel readers of a 2 MB briefcase got 503 for 6 of 20 requests. `QueryEndpoints.getBriefcase` refuses at once, whereas a poll waits.

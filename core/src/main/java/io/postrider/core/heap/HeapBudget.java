@@ -42,6 +42,7 @@ public final class HeapBudget {
     private final AtomicLong ordinaryResponseBytes = new AtomicLong();
     private final AtomicLong bulkResponseBytes = new AtomicLong();
     private final AtomicLong movingBytes = new AtomicLong();
+    private final AtomicLong oversizedMovingBytes = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
     private final long maxHeapBytes;
     private final LongSupplier liveBytesEstimator;
@@ -171,13 +172,22 @@ public final class HeapBudget {
 
     /** Returns false if the move must wait, because a node may hold both the source's and the destination's copy. */
     public boolean tryReserveMove(long byteCount) {
-        long maxBytes = maxHeapBytes / 32;
-        return movingBytes.getAndUpdate(usedBytes -> usedBytes <= maxBytes ? usedBytes + byteCount : usedBytes)
+        long maxBytes = getMaxMovingBytes();
+        return selectMoveCounter(byteCount).getAndUpdate(usedBytes -> usedBytes <= maxBytes ? usedBytes + byteCount : usedBytes)
                 <= maxBytes;
     }
 
     public void releaseMove(long byteCount) {
-        movingBytes.addAndGet(-byteCount);
+        selectMoveCounter(byteCount).addAndGet(-byteCount);
+    }
+
+    /** A move that exceeds the quota by itself is counted separately, so that it does not block smaller moves. */
+    private AtomicLong selectMoveCounter(long byteCount) {
+        return byteCount > getMaxMovingBytes() ? oversizedMovingBytes : movingBytes;
+    }
+
+    private long getMaxMovingBytes() {
+        return maxHeapBytes / 32;
     }
 
     /** Returns the limit of the code and params of one mailbox. */
