@@ -5,8 +5,9 @@
 | Found by | An earlier check by a model |
 | Symptom | `DISK_FULL` until space was freed |
 | Cause | Nothing made it resign. |
-| Fix | `EligibilityCheck` transfers leadership once two voters confirm that they can work. The preferred node declines its return while it is full. `status` now also names a full follower. |
-| Test | `IneligibleNodeTest.leaderWithFullDiskResignsUntilItHasSpace` |
-| Cost | A creation that names the full machine fails with `DISK_FULL`, as a move does. |
+| Status | Open. `status` now also names a full follower. |
+| Test | `IneligibleNodeTest.leaderWithFullDiskResignsUntilItHasSpace`, an expected failure |
 
-The leader waits about 7 s because idle followers read their free space only every 5 s. An election among disks without a free byte could leave the shard with no leader.
+**Failed attempt.** `EligibilityCheck` transferred leadership after 7 s, and the full node declined its return. A tester (a model) showed that this
+removed the only backpressure: the new leader accepted sends, and the full node stored them as a follower. Its 300 MiB disk went from 90 MiB free to 0 bytes,
+and its log was still stalled 75 s after the backlog had drained. The handover was undone. A fix must first stop replication to a full follower.

@@ -9,4 +9,4 @@
 | Test | `IneligibleNodeTest.departedMailboxArrivesOnFullDisks` |
 | Cost | One more field in `CopyChunk` |
 
-Without the bound, a new source leader, which sends the whole backlog again, could use up the reserve of all mailboxes there. Such a mailbox still waits for space, unless the destination can [hand its shard over](k29-full-leader.md).
+Without the bound, a new source leader, which sends the whole backlog again, could use up the reserve of all mailboxes there. Such a mailbox still waits for space.

@@ -173,7 +173,8 @@ public final class HeapBudget {
     /** Returns false if the move must wait, because a node may hold both the source's and the destination's copy. */
     public boolean tryReserveMove(long byteCount) {
         long maxBytes = getMaxMovingBytes();
-        return selectMoveCounter(byteCount).getAndUpdate(usedBytes -> usedBytes <= maxBytes ? usedBytes + byteCount : usedBytes)
+        return selectMoveCounter(byteCount)
+                        .getAndUpdate(usedBytes -> usedBytes <= maxBytes ? usedBytes + byteCount : usedBytes)
                 <= maxBytes;
     }
 

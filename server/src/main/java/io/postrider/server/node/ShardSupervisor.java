@@ -301,7 +301,7 @@ final class ShardSupervisor {
 
     private boolean acceptsLeadership(ClusterRequest.OfferLeadership offer) {
         return !loop.isStopping()
-                && loop.checkEligibility() == null
+                && loop.checkLeaderEligibility() == null
                 && !SlowLeaderCheck.isTooSlowToLead(
                         loop.getHost().getDelayMonitor().getDelay(), offer.highDelayMs())
                 && (plan == null

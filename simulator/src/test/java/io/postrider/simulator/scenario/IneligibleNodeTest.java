@@ -31,6 +31,7 @@ class IneligibleNodeTest {
     private final SendStream stream = scenario.openStream("rig");
 
     @Test
+    @ExpectedToFail(value = "K29", withExceptions = AssertionError.class)
     void leaderWithFullDiskResignsUntilItHasSpace() {
         fillDisk(machine);
         assertResignation(ErrorCode.DISK_FULL, "machine-0 is full");
