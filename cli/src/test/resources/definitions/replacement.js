@@ -1,4 +1,4 @@
-import { assertEqual, assertMatches, assertThrows, compileGroup, formatHandler, readResult } from './support.js';
+import { assertEqual, assertMatches, assertThrows, compileGroup, formatHandler, readResult, replaceItems } from './support.js';
 
 const classes = 'class Lower { get kind() { return "lower"; } } class Upper { get kind() { return "upper"; } }';
 const files = {
@@ -42,18 +42,6 @@ assertEqual(readResult(mailbox), 'upper');
 mailbox.replaceGroup(await compileGroup(classes, `migrateBriefcase() {}, ${members}`));
 assertEqual(readResult(mailbox), 'Object');
 
-/** @param {string} expression @param {string} previousItems @param {string} items */
-async function replaceItems(expression, previousItems, items) {
-  const compileItems = (/** @type {string} */ text) =>
-    compileGroup(`import { ITEMS } from './items.js'`, formatHandler(expression), {
-      'items.js': `const createRule = (max) => (value) => value > max; export const ITEMS = ${text};`,
-    });
-  const mailbox = createTestMailbox('m', { groups: await compileItems(previousItems), timeoutMs: 60_000 });
-  readResult(mailbox);
-  mailbox.replaceGroup(await compileItems(items));
-  return readResult(mailbox);
-}
-
 const callRule = '(b.rule ??= [...ITEMS][0])(90)';
 for (const [expression, template] of [
   [callRule, '(value) => value > MAX'],
@@ -69,3 +57,18 @@ for (const [expression, template] of [
 assertEqual(await replaceItems(callRule, '[(value) => value > 85]', '[(value) => value > 95]'), false);
 assertEqual(await replaceItems(callRule, '[function isHot() { return 1; }]', '[() => 2, function isHot() { return 3; }]'), 3);
 assertMatches(await replaceItems(callRule, '[createRule(85)]', '[createRule(250), createRule(85)]').then(String, String), /which the new code lacks/);
+
+const callSecondRule = '(b.rule ??= ITEMS[1])(100)';
+const formatRules = (/** @type {number[]} */ limits) => `[${limits.map((max) => `(value) => value > ${max}`)}]`;
+assertEqual(await replaceItems(callSecondRule, formatRules([85, 95]), formatRules([96, 105])), false);
+assertEqual(await replaceItems(callSecondRule, formatRules([250, 95]), formatRules([95, 250])), true);
+assertEqual(await replaceItems(callSecondRule, formatRules([250, 95, 300]), formatRules([95, 300])), true);
+for (const [previousItems, items] of [
+  [formatRules([85, 95]), formatRules([95, 105])],
+  [formatRules([85, 95, 105]), formatRules([95, 105, 115])],
+  [formatRules([85, 95]), formatRules([95, 105, 115])],
+  ['[85, 95].map(createRule)', '[85, 250, 95].map(createRule)'],
+]) {
+  assertMatches(await replaceItems(callSecondRule, previousItems, items).then(String, String), /ambiguous index/);
+}
+assertEqual(await replaceItems(`(b.pattern ??= ITEMS[0]).test('FATAL')`, '[/FATAL/]', '[/WARN/, /FATAL/]'), true);

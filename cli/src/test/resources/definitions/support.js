@@ -39,3 +39,15 @@ export const runProject = async (files) => runTwice((await importProject(files))
 
 /** @param {Record<string, string>} files @returns {Promise<string>} */
 export const findProjectError = (files) => runProject(files).then(JSON.stringify, (error) => error.message);
+
+/** @param {string} expression @param {string} previousItems @param {string} items */
+export async function replaceItems(expression, previousItems, items) {
+  const compileItems = (/** @type {string} */ text) =>
+    compileGroup(`import { ITEMS } from './items.js'`, formatHandler(expression), {
+      'items.js': `const createRule = (max) => (value) => value > max; export const ITEMS = ${text};`,
+    });
+  const mailbox = createTestMailbox('m', { groups: await compileItems(previousItems), timeoutMs: 60_000 });
+  readResult(mailbox);
+  mailbox.replaceGroup(await compileItems(items));
+  return readResult(mailbox);
+}

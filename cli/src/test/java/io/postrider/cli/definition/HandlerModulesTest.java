@@ -64,6 +64,18 @@ class HandlerModulesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N30", withExceptions = AssertionError.class)
+    void storedClosureIsMatchedAfterAnAppend(@TempDir Path directory) {
+        scriptPassesItsAssertions("appended-closure", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N30", withExceptions = AssertionError.class)
+    void storedClosureIsMatchedAfterASwap(@TempDir Path directory) {
+        scriptPassesItsAssertions("swapped-closures", directory);
+    }
+
+    @Test
     void manualExamplesProduceTheirOutput(@TempDir Path directory) throws IOException {
         String pages = Files.readString(Path.of("../docs/shared-code.md"))
                 + Files.readString(Path.of("../docs/testing-handlers.md"));

@@ -75,7 +75,8 @@ export class ConstantConverter {
     if (builtInObjects.has(prototype)) return prototype;
     const className = prototype.constructor?.name;
     const match = this.listCandidates(prototype).find((candidate) => candidate.constructor?.name === className);
-    if (match === undefined) this.requireMigration(`an instance of ${className || 'an anonymous class'}`);
+    if (match === undefined)
+      this.requireMigration(`an instance of ${className || 'an anonymous class'}`, prototype.constructor);
     return match;
   }
 
@@ -96,7 +97,7 @@ export class ConstantConverter {
   /** Returns a copy without the members that can lead back to `constant`. @param {any} constant */
   createCopy(constant) {
     if (typeof constant === 'function' || constant instanceof RegExp) {
-      this.requireMigration(displayValue(constant));
+      this.requireMigration(displayValue(constant), constant);
       return displayValue(constant);
     }
     let base = Object.getPrototypeOf(constant);
@@ -129,9 +130,15 @@ export class ConstantConverter {
       Object.setPrototypeOf(copy, this.convertPrototype(prototype) ?? Object.getPrototypeOf(copy));
   }
 
-  /** @param {string} description A stored value that loses its class or its code. */
-  requireMigration(description) {
+  /** @param {string} description A stored value that loses its class or its code. @param {unknown} [code] That class or function. */
+  requireMigration(description, code) {
     if (this.skipsMigration || this.replacement.code.handlers[Handler.REPLACE] !== undefined) return;
+    if (isObject(code) && this.counterparts.unmatchedValues.has(code)) {
+      throw new Refusal(
+        `the briefcase holds ${description}, which the new code lacks or has at an ambiguous index of an array, Set or Map; ` +
+          'add migrateBriefcase and assign it again there',
+      );
+    }
     throw new Refusal(
       `the briefcase holds ${description}, which the new code lacks; keep it in the definition, or add migrateBriefcase`,
     );

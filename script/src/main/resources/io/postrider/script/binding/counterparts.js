@@ -56,6 +56,8 @@ export class Counterparts {
   indexedPairs = [];
   /** @type {Map<object, unknown[]>} */
   signatureValues = new Map();
+  /** @type {Set<unknown>} The list elements without a unique counterpart, and their members. */
+  unmatchedValues = new Set();
 
   /** @param {Code} previous @param {Code} replacement */
   addCode(previous, replacement) {
@@ -108,6 +110,7 @@ export class Counterparts {
         Array.from(previous),
         Array.from(replacement),
         this.signatureValues,
+        this.unmatchedValues,
       ))
         this.indexedPairs.push([previous[previousIndex], replacement[index]]);
     }
@@ -129,7 +132,12 @@ export class Counterparts {
     for (const [key, value] of previousEntries) if (!isObject(key)) this.namedPairs.push([value, valuesByKey.get(key)]);
     const previousValuesByKey = new Map(previousEntries);
     const [previousKeys, keys] = [previousValuesByKey, valuesByKey].map((map) => [...map.keys()].filter(isObject));
-    for (const [previousIndex, index] of matchElements(previousKeys, keys, this.signatureValues)) {
+    for (const [previousIndex, index] of matchElements(
+      previousKeys,
+      keys,
+      this.signatureValues,
+      this.unmatchedValues,
+    )) {
       const [previousKey, key] = [previousKeys[previousIndex], keys[index]];
       this.indexedPairs.push([previousKey, key], [previousValuesByKey.get(previousKey), valuesByKey.get(key)]);
     }

@@ -6,7 +6,7 @@ import { listContent } from './package-snapshot.js';
 /** Keeps the search linear if each element can reach all others. */
 const MAX_SIGNATURE_VALUE_COUNT = 256;
 
-/** @typedef {{value: any, index: number, signature: string, name: string, mayHaveCode: boolean}} ListElement */
+/** @typedef {{value: any, index: number, parts: unknown[], signature: string, name: string, mayHaveCode: boolean}} ListElement */
 
 /** @type {(value: Function) => string} Omits the numbers that depend on the rest of the bundle. */
 export const getStableText = (value) => Function.prototype.toString.call(value).replace(/__(m|shared)\d+/g, '');
@@ -40,24 +40,37 @@ const describeElements = (values, valuesByObject) =>
     return {
       value,
       index,
+      parts,
       signature: parts.map((part) => (isObject(part) ? '' : String(part))).join('\0'),
       name: typeof value === 'function' ? value.name : '',
       mayHaveCode: parts.length === MAX_SIGNATURE_VALUE_COUNT || parts.some((part) => typeof part === 'function'),
     };
   });
 
+/** @type {(element: ListElement, elementsBySignature: Map<string, ListElement[]>) => number} For an element without functions. */
+function findDataIndex({ index, parts, signature }, elementsBySignature) {
+  // Other data can become a copy if it has moved, but a regular expression cannot.
+  const matches = parts.some((part) => part instanceof RegExp) ? elementsBySignature.get(signature) : [];
+  return matches?.length === 1 ? matches[0].index : index;
+}
+
 /**
  * Omits an element with code whose counterpart is ambiguous.
  * @param {unknown[]} previousValues @param {unknown[]} values @param {Map<object, unknown[]>} valuesByObject A cache.
+ * @param {Set<unknown>} unmatchedValues Receives the omitted elements and their members.
  * @returns {Map<number, number>} The index in `values` for an index in `previousValues`.
  */
-export function matchElements(previousValues, values, valuesByObject) {
+export function matchElements(previousValues, values, valuesByObject, unmatchedValues) {
   const indexes = new Map();
   if (!previousValues.some(isObject)) return indexes;
   let [previous, elements] = [previousValues, values].map((list) => describeElements(list, valuesByObject));
-  for (const { index, mayHaveCode } of previous) if (!mayHaveCode) indexes.set(index, index);
+  const elementsBySignature = Map.groupBy(elements, ({ signature }) => signature);
+  for (const element of previous) {
+    if (!element.mayHaveCode) indexes.set(element.index, findDataIndex(element, elementsBySignature));
+  }
   let isShifted = previous.length !== elements.length;
-  previous = previous.filter(({ mayHaveCode }) => mayHaveCode);
+  const previousWithCode = previous.filter(({ mayHaveCode }) => mayHaveCode);
+  previous = previousWithCode;
   const usedIndexes = new Set();
   for (const property of /** @type {const} */ (['signature', 'name'])) {
     const elementsByKey = Map.groupBy(elements, (element) => element[property]);
@@ -75,5 +88,11 @@ export function matchElements(previousValues, values, valuesByObject) {
   }
   // The remaining elements were edited in place.
   if (!isShifted) for (const { index } of previous) indexes.set(index, index);
+  // From [a, b] to [b, c] is either a move of b or two edits in place, and only a function name decides which.
+  const hasEdits = previous.length > 0 && elements.some(({ mayHaveCode }) => mayHaveCode);
+  for (const { index, name, parts } of previousWithCode) {
+    if (hasEdits && !name && indexes.get(index) !== index) indexes.delete(index);
+    if (!indexes.has(index)) for (const part of parts) unmatchedValues.add(part);
+  }
   return indexes;
 }
