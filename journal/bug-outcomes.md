@@ -23,7 +23,7 @@ Models found these bugs. N rows were reproduced on real processes; K rows come f
 | N16 | Fixed | [Python's `get_last_sequence` was stale](n16-stale-last-sequence.md) |
 | N17 | Fixed | [commands exited with 0 when their output could not be written](n17-output-errors.md) |
 | N18 | Fixed in part | [A failed bulk delete removed later stages](n18-bulk-delete.md) |
-| N19 | Fixed | [A delete made outputs undeliverable](n19-undeliverable-outputs.md) |
+| N19 | Fixed in part | [A delete made outputs undeliverable](n19-undeliverable-outputs.md) |
 | N20 | Fixed | [A subscription of format 1 kept messages from the first group](n20-old-subscription.md) |
 | N21 | Fixed | [A rollback erased an expiration](n21-rollback-erases-alarm.md) |
 | N22 | Fixed in part | [The end of a silence raised another device's alarm](n22-fan-in-false-alarm.md) |
@@ -34,7 +34,7 @@ Models found these bugs. N rows were reproduced on real processes; K rows come f
 | N27 | Fixed | [Move effects and timers waited for each other](n27-moves-and-timers-deadlock.md) |
 | N28 | Fixed in part | [Timers in a ring took 45 s](n28-timers-in-a-ring.md) |
 | N29 | Fixed | [Ticks filled the backlog behind a subscription](n29-ticks-fill-backlog.md) |
-| N30 | Fixed | [A replacement gave stored instances another class](n30-stored-classes.md) |
+| N30 | Fixed in part | [A replacement gave stored instances another class](n30-stored-classes.md) |
 | N31 | Fixed | [a Java group read the params of another mailbox](n31-params-of-another-group.md) |
 | N32 | Fixed | [a preemption in a static initializer broke a correct group](n32-preempted-initializer.md) |
 | N33 | Fixed | [a preemption left a cache partly filled](n33-partial-cache.md) |
@@ -54,7 +54,7 @@ Models found these bugs. N rows were reproduced on real processes; K rows come f
 | N47 | Fixed | [A snapshot restored one controller copy per mailbox](n47-controller-copies.md) |
 | N48 | Fixed | [The outbox limit ignored the params of effects](n48-effect-params.md) |
 | N49 | Fixed | [The results of detachGroup were encoded in one array](n49-detached-results.md) |
-| N50 | Fixed | [A bulk move of large mailboxes halted the replicas](n50-bulk-move.md) |
+| N50 | Fixed in part | [A bulk move of large mailboxes halted the replicas](n50-bulk-move.md) |
 | N51 | Fixed | [setParams had no heap check](n51-params-in-a-shortage.md) |
 | N52 | Fixed | [An HTTP read of a legal briefcase exhausted the heap](n52-http-briefcase.md) |
 | N53 | Fixed in part | [One large message to many subscribers halted its leader](n53-fan-out.md) |
@@ -212,3 +212,4 @@ Most were read in the code, and not reproduced.
 - N101: an HTTP subscription open or delete without `sessionId` needs the directory.
 - `safeParse` of zod 4 fails in handlers. `sendMessage` once bypassed a new `allowSender` veto through its open channel.
 - N19: a timer that makes its mailbox's first send during a bulk delete can find the destination deleted (6 of 24 runs, and 2 of 24 on 0.5.0).
+- N50: a waiting move above a 32nd of the heap blocks the other moves of that size from its node.

@@ -40,12 +40,14 @@ class ClientQueryTest {
                 "POST /v1/messages?",
                 "POST /v1/channels?sender=other&mailbox=" + mailbox + "&")) {
             String request = requestLine + "timeoutMs=2000&clientId=";
+            // An open refuses the handle of another sender, which the message contains.
+            String body = requestLine.startsWith("POST /v1/channels") ? "{}" : message;
             for (String text :
                     List.of("", "..", "9", "9.1", "4000.1", "4000.1" + signature, "9.-1.a", "0" + clientId)) {
-                assertRefused(callAsDevice(request + text, message), "clientId is not");
+                assertRefused(callAsDevice(request + text, body), "clientId is not");
             }
-            assertRefused(cluster.sendRequest(0, cluster.file.token(), request + clientId, message), "clientId is not");
-            assertThat(callAsDevice(request + clientId, message).status()).isEqualTo(200);
+            assertRefused(cluster.sendRequest(0, cluster.file.token(), request + clientId, body), "clientId is not");
+            assertThat(callAsDevice(request + clientId, body).status()).isEqualTo(200);
         }
     }
 
