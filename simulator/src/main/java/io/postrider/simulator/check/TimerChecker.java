@@ -68,7 +68,7 @@ final class TimerChecker extends Checker {
     @Override
     void onRunExecuted(Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        if (message != null) {
+        if (message != null && !run.hasFailed() && hasOnlyTimerEffects(run)) {
             firstRunTimesMs.putIfAbsent(RunKey.of(run, message), run.getStartMs());
         }
     }
@@ -79,10 +79,7 @@ final class TimerChecker extends Checker {
      */
     private long findStartMs(GroupHistory group, Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        if (message == null
-                || !run.getEffects().stream()
-                        .allMatch(
-                                effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer)) {
+        if (message == null || !hasOnlyTimerEffects(run)) {
             return run.getStartMs();
         }
         Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox, message.offset()));
@@ -90,6 +87,11 @@ final class TimerChecker extends Checker {
         return acceptance != null && acceptance.shardId() == shardId && acceptance.term() < term
                 ? acceptance.sendTimeMs()
                 : firstRunMs;
+    }
+
+    private static boolean hasOnlyTimerEffects(Run run) {
+        return run.getEffects().stream()
+                .allMatch(effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer);
     }
 
     @Override
