@@ -1,7 +1,6 @@
 package io.postrider.script.v8;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.postrider.script.Fixtures;
 import io.postrider.script.TestGroup;
@@ -17,7 +16,7 @@ class RequestMemoryTest {
     @Test
     void requestsStayIntactWhileTheMemoryGrowsAndNothingOutlastsTheConnection() throws IOException {
         try (RequestMemory probe = RequestMemory.tryCreate(1 << 16)) {
-            assumeTrue(probe != null, "/dev/shm is missing or small");
+            assertThat(probe).as("memory in /dev/shm").isNotNull();
         }
         List<String> earlierMappings = listMappings();
         try (TestGroup group = new TestGroup(
@@ -43,7 +42,7 @@ class RequestMemoryTest {
     @Test
     void memoryThatTheWorkerHasClosedCannotBeOpened() {
         RequestMemory memory = RequestMemory.tryCreate(1 << 16);
-        assumeTrue(memory != null, "/dev/shm is missing or small");
+        assertThat(memory).as("memory in /dev/shm").isNotNull();
         memory.close();
         assertThat(RequestMemory.getPath(memory.id)).doesNotExist();
         assertThat(RequestMemory.tryOpen(memory.id)).isNull();
