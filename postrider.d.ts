@@ -49,7 +49,7 @@ declare function defineGroup(name: string, definition: (GroupDefinition & ThisTy
 
 /**
  * Attaches groups, which start after the last accepted message.
- * The first group of a mailbox also gets the retained messages that no subscriber has acknowledged.
+ * The first group of a mailbox also gets the retained messages, including those that a subscriber has acknowledged.
  * Attaching the same group again changes nothing;
  * different code or params under an attached name throw GROUP_CONFLICT.
  * If retained messages were discarded after a subscriber acknowledged them, it returns their numbers by mailbox name.
@@ -121,6 +121,7 @@ declare function openSender(nameOrOptions?: string | SenderOptions | null, optio
 /**
  * Opens a durable cursor for reading a mailbox's messages.
  * A new subscription starts after the last accepted message; an existing one, after its last acknowledged offset.
+ * The first subscription of a mailbox without a group also gets the retained messages.
  * `reader` is the name of a device token that may also open and acknowledge it.
  */
 declare function openSubscription(
@@ -366,7 +367,7 @@ interface GroupDefinition {
   onArrival?(ctx: HandlerContext): void;
   /** Runs after the owner restarted or changed without a move, before overdue timers. */
   onFailover?(ctx: HandlerContext): void;
-  /** Runs once, at detach or delete. */
+  /** Runs once, at a detach or delete without `force`. */
   onDetach?(ctx: HandlerContext): void;
   [constantOrHelper: string]: any;
 }
