@@ -380,4 +380,4 @@ components:
             message: { type: string }
             retryable: { type: boolean }
             outcome: { type: string, enum: [notApplied, unknown] }
-            lastSequence: { type: integer, description: Only with the code SEQUENCE_GAP. }
+            lastSequence: { type: integer, description: Only with the codes that start with SEQUENCE. }

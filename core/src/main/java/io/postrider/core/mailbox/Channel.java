@@ -2,11 +2,16 @@ package io.postrider.core.mailbox;
 
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult.SavedDigest;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The receiving end of one sender's messages to one mailbox. */
 public final class Channel {
+    /** After this idle time, a channel recognizes only its last 32 HTTP items. */
+    private static final int HISTORY_IDLE_MINUTES = 15;
+
     public final int id;
     public final Sender sender;
     /** A closed channel remains until its traffic has left the statistics, or for a named sender to keep its numbering. */
@@ -80,7 +85,19 @@ public final class Channel {
     }
 
     public static int measureClaims(@Nullable SequenceClaims claims) {
-        return claims == null ? 0 : claims.hashes().length + claims.earlierBases().length;
+        return claims == null ? 0 : claims.hashes().length + claims.history().getByteCount();
+    }
+
+    /** Returns at least the size of the claims after {@code claim}, apart from a constant. */
+    public int measureClaimsAfter(Operation.ClaimSequences claim) {
+        return (claims == null ? 0 : claims.history().getByteCount())
+                + claim.hashes().length
+                + BitSet.valueOf(claim.itemEnds()).cardinality() * DigestHistory.ENTRY_BYTES;
+    }
+
+    /** Keeps the items since the last sweep but one, all of which may still be unanswered. */
+    public void storeClaims(SequenceClaims value) {
+        claims = value.dropHistory(earlierSweptSequence);
     }
 
     /** Returns whether only the numbering of this named channel remains. */
@@ -145,6 +162,9 @@ public final class Channel {
         idleMinutes = getLastSequence() == sweptSequence ? idleMinutes + 1 : 0;
         earlierSweptSequence = sweptSequence;
         sweptSequence = getLastSequence();
+        if (claims != null && idleMinutes > HISTORY_IDLE_MINUTES) {
+            claims = claims.dropHistory(sweptSequence);
+        }
         return idleMinutes > (closed ? 0 : maxIdleMinutes)
                 && (sender.identity().kind() != SenderIdentity.Kind.OUTBOX || getLastSequence() == 0);
     }

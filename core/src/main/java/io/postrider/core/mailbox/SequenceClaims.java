@@ -2,19 +2,21 @@ package io.postrider.core.mailbox;
 
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.rpc.OperationResult.ClaimVerdict;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalInt;
 
 /**
  * The bodies to which HTTP requests have bound the latest sequences of a channel, as hashes.
  *
  * <p>The digest at a sequence is the sum of the hashes up to it, so two digests verify the bodies between them. It is known at
- * every sequence of the latest request, and at the start of some earlier ones.
+ * every sequence of the latest request, and at the boundaries of some earlier items.
  *
  * @param baseSequence the sequence before the latest request
  * @param baseDigest the digest at {@code baseSequence}
  * @param hashes the int32 hash of each body of the latest request
- * @param earlierBases for each earlier request, the low 32 bits of its {@code baseSequence} and its {@code baseDigest}
  * @param unverifiedSequence the last sequence that was saved before format 3, or 0
  * @param hasConflict whether a request was refused while the latest one was unsaved
  */
@@ -22,17 +24,15 @@ public record SequenceClaims(
         long baseSequence,
         int baseDigest,
         byte[] hashes,
-        byte[] earlierBases,
+        DigestHistory history,
         long unverifiedSequence,
         boolean hasConflict) {
-    private static final int BASE_BYTES = 2 * Integer.BYTES;
-    private static final int MAX_EARLIER_REQUEST_COUNT = 31;
     private static final byte[] NO_BYTES = {};
 
     public static final SequenceClaims NONE = createEmpty(0, 0);
 
     public static SequenceClaims createEmpty(long baseSequence, long unverifiedSequence) {
-        return new SequenceClaims(baseSequence, 0, NO_BYTES, NO_BYTES, unverifiedSequence, false);
+        return new SequenceClaims(baseSequence, 0, NO_BYTES, DigestHistory.EMPTY, unverifiedSequence, false);
     }
 
     public long getLastSequence() {
@@ -52,24 +52,35 @@ public record SequenceClaims(
                 : ClaimVerdict.DIFFERENT;
     }
 
-    /** Adds a request that {@link #compareHashes} has accepted. */
-    public SequenceClaims addRequest(long newBase, byte[] newHashes) {
-        if (newBase + newHashes.length / Integer.BYTES <= getLastSequence()) {
+    /** Adds a request that {@link #compareHashes} has accepted. {@code itemEnds} has the index of each item's last body. */
+    public SequenceClaims addRequest(long newBase, byte[] newHashes, BitSet itemEnds) {
+        int bodyCount = newHashes.length / Integer.BYTES;
+        if (newBase + bodyCount <= getLastSequence()) {
             return this;
         }
-        byte[] bases = earlierBases;
-        if (newBase > baseSequence) {
-            int start = bases.length < MAX_EARLIER_REQUEST_COUNT * BASE_BYTES ? 0 : BASE_BYTES;
-            bases = Arrays.copyOfRange(bases, start, bases.length + BASE_BYTES);
-            LittleEndian.putInt(bases, bases.length - BASE_BYTES, (int) baseSequence);
-            LittleEndian.putInt(bases, bases.length - Integer.BYTES, baseDigest);
+        int newDigest = findDigest(newBase).orElseThrow();
+        List<DigestHistory.Entry> boundaries = new ArrayList<>();
+        boundaries.add(new DigestHistory.Entry((int) newBase, newDigest));
+        for (int index = 0, digest = newDigest; index < bodyCount; index++) {
+            digest += LittleEndian.getInt(newHashes, index * Integer.BYTES);
+            if (itemEnds.get(index) || index == bodyCount - 1) {
+                boundaries.add(new DigestHistory.Entry((int) (newBase + index + 1), digest));
+            }
         }
         return new SequenceClaims(
-                newBase, findDigest(newBase).orElseThrow(), newHashes, bases, unverifiedSequence, false);
+                newBase, newDigest, newHashes, history.addEntries(boundaries), unverifiedSequence, false);
+    }
+
+    /** Forgets the items before {@code sequence}, except for the last 32. */
+    SequenceClaims dropHistory(long sequence) {
+        DigestHistory rest = history.dropBefore(sequence);
+        return rest.blocks().size() == history.blocks().size()
+                ? this
+                : new SequenceClaims(baseSequence, baseDigest, hashes, rest, unverifiedSequence, hasConflict);
     }
 
     public SequenceClaims markConflict() {
-        return new SequenceClaims(baseSequence, baseDigest, hashes, earlierBases, unverifiedSequence, true);
+        return new SequenceClaims(baseSequence, baseDigest, hashes, history, unverifiedSequence, true);
     }
 
     /** Returns whether a refused sender can continue after {@code savedSequence} only in a new channel. */
@@ -83,19 +94,15 @@ public record SequenceClaims(
             return savedSequence == getLastSequence() ? this : NONE;
         }
         byte[] savedHashes = Arrays.copyOf(hashes, (int) (savedSequence - baseSequence) * Integer.BYTES);
-        return new SequenceClaims(baseSequence, baseDigest, savedHashes, earlierBases, unverifiedSequence, false);
+        return new SequenceClaims(
+                baseSequence, baseDigest, savedHashes, history.dropAfter(savedSequence), unverifiedSequence, false);
     }
 
     private OptionalInt findDigest(long sequence) {
         if (sequence >= baseSequence) {
             return OptionalInt.of(baseDigest + sumHashes(hashes, sequence - baseSequence));
         }
-        for (int position = 0; position < earlierBases.length; position += BASE_BYTES) {
-            if (LittleEndian.getInt(earlierBases, position) == (int) sequence) {
-                return OptionalInt.of(LittleEndian.getInt(earlierBases, position + Integer.BYTES));
-            }
-        }
-        return OptionalInt.empty();
+        return history.findDigest(sequence);
     }
 
     private static int sumHashes(byte[] hashes, long count) {

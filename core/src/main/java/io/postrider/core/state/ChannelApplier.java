@@ -12,6 +12,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Principal;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and closes the channels of a mailbox. */
@@ -83,7 +84,7 @@ final class ChannelApplier {
         OperationResult.ClaimVerdict verdict = claims.compareHashes(baseSequence, claim.hashes());
         long lastSequence = baseSequence + claim.hashes().length / Integer.BYTES;
         if (verdict == OperationResult.ClaimVerdict.ACCEPTED && lastSequence > savedSequence) {
-            channel.claims = claims.addRequest(baseSequence, claim.hashes());
+            channel.storeClaims(claims.addRequest(baseSequence, claim.hashes(), BitSet.valueOf(claim.itemEnds())));
             mailbox.recordChannelChange(channel.id);
         } else if (verdict != OperationResult.ClaimVerdict.ACCEPTED && claims.getLastSequence() > savedSequence) {
             channel.claims = claims.markConflict();

@@ -33,7 +33,8 @@ class SequenceClaimTest {
 
     @Test
     void last32RequestsAreVerifiableAfterASnapshot() {
-        for (int sequence = 1; sequence < 80; sequence += 2) {
+        for (int sequence = 1; sequence < 160; sequence += 2) {
+            sweepMailbox(1);
             claimSequences(sequence, sequence, sequence + 1);
             shard.append(1, sequence, 2);
         }
@@ -42,9 +43,24 @@ class SequenceClaimTest {
         ShardFixture.drainSnapshot(new SnapshotWriter(shard.state, ShardFixture.CHUNK_BYTES), reader::writeChunk);
         reader.finish();
         shard = restored;
-        assertThat(claimSequences(17, 17, 18)).isEqualTo(new Claimed(ACCEPTED, 80, 0));
-        assertThat(claimSequences(17, 17, 99).verdict()).isEqualTo(DIFFERENT);
-        assertThat(claimSequences(15, 15, 16).verdict()).isEqualTo(UNVERIFIABLE);
+        assertThat(claimSequences(97, 97, 98)).isEqualTo(new Claimed(ACCEPTED, 160, 0));
+        assertThat(claimSequences(97, 97, 99).verdict()).isEqualTo(DIFFERENT);
+        assertThat(claimSequences(95, 95, 96).verdict()).isEqualTo(UNVERIFIABLE);
+    }
+
+    @Test
+    void last16384RequestsOfAMinuteAreVerifiableUntilTheChannelIsIdle() {
+        for (int sequence = 1; sequence <= 16_400; sequence++) {
+            sweepMailbox(sequence == 16_000 ? 1 : 0);
+            claimSequences(sequence, sequence);
+            shard.append(1, sequence, 1);
+        }
+        assertThat(claimSequences(16, 16).verdict()).isEqualTo(UNVERIFIABLE);
+        sweepMailbox(16);
+        assertThat(claimSequences(17, 17).verdict()).isEqualTo(ACCEPTED);
+        sweepMailbox(1);
+        assertThat(claimSequences(17, 17).verdict()).isEqualTo(UNVERIFIABLE);
+        assertThat(claimSequences(16_369, 16_369).verdict()).isEqualTo(ACCEPTED);
     }
 
     @Test
@@ -80,6 +96,12 @@ class SequenceClaimTest {
         assertThat(claimSequences(1, 11, 12)).isEqualTo(new Claimed(ACCEPTED, 3, 3));
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(claimSequences(3, 13, 14)).isEqualTo(new Claimed(ACCEPTED, 3, 3));
+        }
+    }
+
+    private void sweepMailbox(int minuteCount) {
+        for (int minute = 0; minute < minuteCount; minute++) {
+            shard.apply(new Command.Sweep(Sweeper.getBucket(1)));
         }
     }
 

@@ -50,10 +50,15 @@ public sealed interface Operation {
      * {@code SENDER_EXPIRED} unless the channel is the current one of {@code sender} and has saved all earlier sequences.
      *
      * @param hashes the int32 {@code MessageHash} of each body
+     * @param itemEnds a {@code BitSet} of the indexes of the bodies with which an item ends. Each item can later be repeated alone.
      */
     @Tag(60)
-    record ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes)
-            implements Operation {}
+    record ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes, byte[] itemEnds)
+            implements Operation {
+        public ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes) {
+            this(sender, channelId, firstSequence, hashes, new byte[0]);
+        }
+    }
 
     @Tag(2)
     record CloseChannel(int channelId, String owner) implements Operation {

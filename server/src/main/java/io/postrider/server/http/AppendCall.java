@@ -9,7 +9,6 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MessageHash;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -17,27 +16,26 @@ import io.postrider.protocol.rpc.OperationResult.ClaimVerdict;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.sending.SendChannel;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Claims the sequences of one HTTP item and sends its bodies. It ends its call when the last is saved or the channel is refused. */
+/** Claims the sequences of a run of HTTP items and sends their bodies. It ends its call when the last is saved or the channel is refused. */
 final class AppendCall implements ClusterAccess.ChannelListener {
     private static final int MAX_DEFERRED_ATTEMPTS = 5;
 
+    private final Gateway gateway;
+    private final LocationHandles locations;
     private final Router router;
-    private final Call<Saved> call;
+    private final Call<Void> call;
+    private final AppendRun run;
     private final ChannelHandle handle;
     private final Principal principal;
     private final long firstSequence;
-    private final List<byte[]> bodies;
-    private final @Nullable ClientId client;
-    private final Map<Long, Silence> silences;
-    private final Supplier<String> locationUpdate;
     private long savedSequence;
-    private long ignoredCount;
+    private long unverifiedSequence;
+    private int savedItemCount;
     private boolean partlySaved;
     private boolean isCancelled;
     private @Nullable Cancellable claimCall;
@@ -55,44 +53,58 @@ final class AppendCall implements ClusterAccess.ChannelListener {
 
     record Silence(int durationMs, long endMs) {}
 
-    AppendCall(
-            Router router,
-            Call<Saved> call,
-            ChannelHandle handle,
-            Principal principal,
-            long firstSequence,
-            List<byte[]> bodies,
-            @Nullable ClientId client,
-            Map<Long, Silence> silences,
-            Supplier<String> locationUpdate) {
-        this.router = router;
+    private AppendCall(Gateway gateway, LocationHandles locations, Call<Void> call, AppendRun run) {
+        this.gateway = gateway;
+        this.locations = locations;
         this.call = call;
-        this.handle = handle;
-        this.principal = principal;
-        this.firstSequence = firstSequence;
-        this.bodies = bodies;
-        this.client = client;
-        this.silences = silences;
-        this.locationUpdate = locationUpdate;
+        this.run = run;
+        router = gateway.getRouter();
+        handle = run.key().handle();
+        principal = run.key().principal();
+        firstSequence = run.getFirstSequence();
     }
 
-    /** The claim follows the end of {@code predecessor}. Timers wait for the bodies meanwhile. */
-    void sendBodies(CompletableFuture<?> predecessor) {
+    /** Completes the result of each item. The claim follows the end of {@code predecessor}. Timers wait for the bodies meanwhile. */
+    static void startRun(Gateway gateway, LocationHandles locations, AppendRun run, CompletableFuture<?> predecessor) {
+        var _ = gateway.<Void>runCall(
+                        "sendMessages",
+                        run.key().getCallOptions(),
+                        call -> new AppendCall(gateway, locations, call, run).sendBodies(predecessor))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        run.items().forEach(item -> item.result().completeExceptionally(failure));
+                    }
+                });
+    }
+
+    private void sendBodies(CompletableFuture<?> predecessor) {
+        String location = run.items().getFirst().location();
+        locations.adoptLocation(
+                handle.mailbox(), handle.mailboxId(), location.isEmpty() ? handle.location() : location);
         SendChannel channel = SendChannel.resumePaused(
                 router.getSendContext(), handle.mailbox(), handle.mailboxId(), handle.channelId(), firstSequence, this);
-        channel.registerClient(client);
-        ByteWriter hashes = new ByteWriter(bodies.size() * Integer.BYTES);
-        for (int index = 0; index < bodies.size(); index++) {
-            Silence silence = silences.isEmpty() ? null : silences.get(firstSequence + index);
-            if (silence != null) {
-                channel.markSilence(silence.durationMs(), silence.endMs());
+        channel.registerClient(run.key().client());
+        ByteWriter hashes = new ByteWriter();
+        BitSet itemEnds = new BitSet();
+        long sequence = firstSequence;
+        for (AppendRun.Item item : run.items()) {
+            for (byte[] body : item.bodies()) {
+                Silence silence =
+                        item.silences().isEmpty() ? null : item.silences().get(sequence);
+                if (silence != null) {
+                    channel.markSilence(silence.durationMs(), silence.endMs());
+                }
+                channel.send(body);
+                hashes.writeInt(MessageHash.computeHash(sequence++, body, 0, body.length));
             }
-            byte[] body = bodies.get(index);
-            channel.send(body);
-            hashes.writeInt(MessageHash.computeHash(firstSequence + index, body, 0, body.length));
+            itemEnds.set((int) (item.getLastSequence() - firstSequence));
         }
         Operation claim = new Operation.ClaimSequences(
-                handle.createIdentity(principal), handle.channelId(), firstSequence, hashes.toByteArray());
+                handle.createIdentity(principal),
+                handle.channelId(),
+                firstSequence,
+                hashes.toByteArray(),
+                itemEnds.toByteArray());
         call.setAbortHandler(failure -> new PostriderException(failure, true));
         call.setStep(() -> {
             isCancelled = true;
@@ -125,16 +137,40 @@ final class AppendCall implements ClusterAccess.ChannelListener {
             onClaimFailed((Failure) result);
         } else if (claimed.verdict() == ClaimVerdict.ACCEPTED) {
             savedSequence = claimed.lastSequence();
-            ignoredCount = Math.clamp(claimed.unverifiedSequence() - firstSequence + 1, 0, bodies.size());
+            unverifiedSequence = claimed.unverifiedSequence();
             channel.startSending();
+        } else if (run.items().size() > 1) {
+            splitRun(claimed.lastSequence());
         } else {
-            boolean isUnknown = claimed.verdict() == ClaimVerdict.UNVERIFIABLE;
-            String message = "sequences from firstSequence " + firstSequence + " were used for "
-                    + (isUnknown ? "bodies that can no longer be compared with these" : "other bodies")
-                    + "; open the channel again, and continue after its lastSequence";
-            call.fail(new HttpError(409, "SEQUENCE_CONFLICT", message, false, isUnknown)
-                    .addField("lastSequence", claimed.lastSequence()));
+            call.fail(createRefusal(claimed.verdict()).addField("lastSequence", claimed.lastSequence()));
         }
+    }
+
+    /** Each item must get its own verdict, because some may be repeats. */
+    private void splitRun(long lastSavedSequence) {
+        int itemCount = run.items().size();
+        AppendRun first = run.sliceItems(0, itemCount / 2);
+        AppendRun second = run.sliceItems(itemCount / 2, itemCount);
+        CompletableFuture<?> completed = CompletableFuture.completedFuture(true);
+        call.complete(null);
+        startRun(gateway, locations, first, completed);
+        startRun(
+                gateway,
+                locations,
+                second,
+                second.getFirstSequence() <= lastSavedSequence + 1 ? completed : first.getLastResult());
+    }
+
+    private HttpError createRefusal(ClaimVerdict verdict) {
+        if (verdict == ClaimVerdict.UNVERIFIABLE) {
+            String message =
+                    "firstSequence " + firstSequence + " is saved, but too old to compare its bodies with these."
+                            + " A repeat must omit the bodies up to lastSequence, which are saved. A first attempt has a stale counter";
+            return new HttpError(409, "SEQUENCE_UNVERIFIABLE", message, false, true);
+        }
+        String message = "sequences from firstSequence " + firstSequence
+                + " were used for other bodies; open the channel again, and continue after its lastSequence";
+        return new HttpError(409, "SEQUENCE_CONFLICT", message);
     }
 
     private void onClaimFailed(Failure failure) {
@@ -156,10 +192,22 @@ final class AppendCall implements ClusterAccess.ChannelListener {
 
     @Override
     public void onAcknowledged(long sequence) {
-        partlySaved = true;
-        savedSequence = Math.max(savedSequence, sequence);
-        if (sequence - firstSequence + 1 >= bodies.size()) {
-            call.complete(new Saved(savedSequence, ignoredCount, locationUpdate.get()));
+        List<AppendRun.Item> items = run.items();
+        while (savedItemCount < items.size() && items.get(savedItemCount).getLastSequence() <= sequence) {
+            AppendRun.Item item = items.get(savedItemCount++);
+            item.result()
+                    .complete(new Saved(
+                            Math.max(savedSequence, item.getLastSequence()),
+                            Math.clamp(
+                                    unverifiedSequence - item.firstSequence() + 1,
+                                    0,
+                                    item.bodies().size()),
+                            locations.formatUpdate(handle.mailbox(), handle.mailboxId(), item.location())));
+        }
+        if (savedItemCount == items.size()) {
+            call.complete(null);
+        } else {
+            partlySaved = items.get(savedItemCount).firstSequence() <= Math.max(sequence, savedSequence);
         }
     }
 

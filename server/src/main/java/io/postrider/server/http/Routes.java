@@ -51,8 +51,8 @@ final class Routes {
         TokenSigner signer = new TokenSigner(cluster);
         SendingEndpoints sending = new SendingEndpoints(gateway, signer, maxRequestBytes);
         addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
-        addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(sending::openChannel));
-        addRoute("DELETE", "/v1/channels", Access.DEVICE, allowBulk(sending::closeChannel));
+        addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(items -> startEach(items, sending::openChannel)));
+        addRoute("DELETE", "/v1/channels", Access.DEVICE, allowBulk(items -> startEach(items, sending::closeChannel)));
         addRoute("POST", "/v1/messages", Access.DEVICE, allowBulk(sending::sendMessages));
 
         ClientEndpoints clients = new ClientEndpoints(gateway, new ClientHandles(signer));
@@ -163,30 +163,41 @@ final class Routes {
         return Reply.ofJson(serving ? 200 : 503, Map.of("serving", serving));
     }
 
+    /** The refusal of one item becomes its result. */
+    static List<CompletableFuture<?>> startEach(
+            List<Parameters> items, Function<Parameters, CompletableFuture<?>> starter) {
+        List<CompletableFuture<?>> results = new ArrayList<>(items.size());
+        for (Parameters item : items) {
+            try {
+                results.add(starter.apply(item));
+            } catch (PostriderException exception) {
+                results.add(CompletableFuture.failedFuture(exception));
+            }
+        }
+        return results;
+    }
+
     /** For an array body, runs all items concurrently and answers with a result or an error for each. */
-    private static Endpoint allowBulk(Function<Parameters, CompletableFuture<?>> single) {
+    private static Endpoint allowBulk(Function<List<Parameters>, List<CompletableFuture<?>>> starter) {
         return parameters -> {
             if (!parameters.body().isArray()) {
-                return single.apply(parameters)::join;
+                return starter.apply(List.of(parameters)).getFirst()::join;
             }
             if (parameters.body().size() > MAX_BULK_ITEMS) {
                 throw new PostriderException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "the request has " + parameters.body().size() + " items; the limit is " + MAX_BULK_ITEMS);
             }
-            List<CompletableFuture<?>> results = new ArrayList<>();
+            List<Parameters> items = new ArrayList<>();
             for (JsonNode item : parameters.body()) {
-                try {
-                    results.add(single.apply(new Parameters(
-                            parameters.query(),
-                            item,
-                            parameters.principal(),
-                            parameters.isConnected(),
-                            parameters.lease())));
-                } catch (PostriderException exception) {
-                    results.add(CompletableFuture.failedFuture(exception));
-                }
+                items.add(new Parameters(
+                        parameters.query(),
+                        item,
+                        parameters.principal(),
+                        parameters.isConnected(),
+                        parameters.lease()));
             }
+            List<CompletableFuture<?>> results = starter.apply(items);
             return () -> results.stream()
                     .map(result -> result.handle((value, failure) -> failure == null
                                     ? value

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /** Opens senders and channels, and appends messages. */
 final class SendingEndpoints {
@@ -159,34 +158,35 @@ final class SendingEndpoints {
         }
     }
 
-    CompletableFuture<AppendCall.Saved> sendMessages(Parameters parameters) {
-        ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
-        Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
-        long firstSequence = parameters.getInteger("firstSequence", 1, Parameters.MAX_INTEGER);
-        List<byte[]> bodies = encodeBodies(parameters.body().path("bodies"));
-        ClientId client = clients.parseOptionalClientId(parameters);
-        Map<Long, AppendCall.Silence> silences = parseSilences(parameters);
-        String location = parameters.getText("location", "");
-        return appends.startAppend(
-                handle,
-                firstSequence,
-                predecessor -> gateway.runCall("sendMessages", parameters.getCallOptions(), call -> {
-                    locations.adoptLocation(
-                            handle.mailbox(), handle.mailboxId(), location.isEmpty() ? handle.location() : location);
-                    Supplier<String> update =
-                            () -> locations.formatUpdate(handle.mailbox(), handle.mailboxId(), location);
-                    new AppendCall(
-                                    gateway.getRouter(),
-                                    call,
-                                    handle,
-                                    parameters.principal(),
-                                    firstSequence,
-                                    bodies,
-                                    client,
-                                    silences,
-                                    update)
-                            .sendBodies(predecessor);
-                }));
+    /** Returns the result of each item. */
+    List<CompletableFuture<?>> sendMessages(List<Parameters> items) {
+        List<AppendRun> runs = new ArrayList<>();
+        Map<AppendRun.Key, AppendRun> latestRuns = new HashMap<>();
+        List<CompletableFuture<?>> results = Routes.startEach(items, parameters -> {
+            ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
+            Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
+            AppendRun.Item item = new AppendRun.Item(
+                    parameters.getInteger("firstSequence", 1, Parameters.MAX_INTEGER),
+                    encodeBodies(parameters.body().path("bodies")),
+                    parseSilences(parameters),
+                    parameters.getText("location", ""),
+                    new CompletableFuture<>());
+            AppendRun.Key key = new AppendRun.Key(
+                    handle,
+                    parameters.principal(),
+                    clients.parseOptionalClientId(parameters),
+                    parameters.getCallOptions().timeoutMs());
+            AppendRun run = latestRuns.get(key);
+            if (run == null || run.items().getLast().getLastSequence() + 1 != item.firstSequence()) {
+                run = new AppendRun(key, new ArrayList<>(1));
+                latestRuns.put(key, run);
+                runs.add(run);
+            }
+            run.items().add(item);
+            return item.result();
+        });
+        runs.forEach(run -> AppendCall.startRun(gateway, locations, run, appends.addRun(run)));
+        return results;
     }
 
     CompletableFuture<Object> closeChannel(Parameters parameters) {

@@ -61,23 +61,64 @@ class RepeatedRequestTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N73", withExceptions = AssertionError.class)
     void arrayWithOver32ItemsOfOneChannelCanBeRepeated() throws Exception {
         assertRepeatedArrayIsSavedOnce(40);
+    }
+
+    @Test
+    void largestArrayAndItsItemsCanBeRepeatedAfterLaterRequests() throws Exception {
+        String channel = openChannel("");
+        Result first = sendItems(channel, 1, 10_000, 0);
+        assertThat(first.text()).doesNotContain("error").startsWith("[{\"lastSequence\":1},{\"lastSequence\":2},");
+        for (int sequence = 10_001; sequence <= 10_040; sequence++) {
+            sendBodies(channel, sequence, Integer.toString(sequence));
+        }
+        assertThat(sendItems(channel, 1, 10_000, 0).text()).doesNotContain("error");
+        for (int sequence : List.of(77, 10_001)) {
+            assertThat(sendBodies(channel, sequence, Integer.toString(sequence)).text())
+                    .isEqualTo("{\"lastSequence\":10040}");
+            assertThat(sendBodies(channel, sequence, "0").text()).contains("SEQUENCE_CONFLICT");
+        }
+    }
+
+    @Test
+    void onlyTheChangedItemOfAnArrayIsRefused() throws Exception {
+        String channel = openChannel("");
+        sendItems(channel, 1, 5, 0);
+        Result result = sendItems(channel, 1, 9, 3);
+        assertThat(result.readField("").findValuesAsText("code")).containsExactly("SEQUENCE_CONFLICT");
+        assertThat(result.readField("/2/error/outcome").asText()).isEqualTo("notApplied");
+        sendRequest("POST /v1/subscriptions", "");
+        assertThat(pollBodies()).containsExactly("1", "2", "3", "4", "5", "6", "7", "8", "9");
+    }
+
+    @Test
+    void overlapThatCannotBeComparedIsNoConflict() throws Exception {
+        String channel = openChannel("");
+        sendBodies(channel, 1, "1, 2, 3");
+        sendBodies(channel, 4, "4");
+        Result refusal = sendBodies(channel, 2, "2");
+        assertThat(refusal.text()).contains("SEQUENCE_UNVERIFIABLE", "unknown", "\"lastSequence\":4");
+        assertThat(refusal.status()).isEqualTo(409);
+    }
+
+    /** Each item's body is its sequence, except that of {@code changedSequence}. */
+    private Result sendItems(String channel, int firstSequence, int lastSequence, int changedSequence)
+            throws Exception {
+        String items = IntStream.rangeClosed(firstSequence, lastSequence)
+                .mapToObj(sequence -> "{\"channel\": \"%s\", \"firstSequence\": %s, \"bodies\": [%s]}"
+                        .formatted(channel, sequence, sequence == changedSequence ? 0 : sequence))
+                .toList()
+                .toString();
+        return cluster.sendRequest(1, cluster.file.deriveToken(Role.DEVICE), "POST /v1/messages", items);
     }
 
     private void assertRepeatedArrayIsSavedOnce(int itemCount) throws Exception {
         String channel = openChannel("");
         List<String> sequences =
                 IntStream.rangeClosed(1, itemCount).mapToObj(Integer::toString).toList();
-        String items = sequences.stream()
-                .map(sequence -> "{\"channel\": \"%s\", \"firstSequence\": %s, \"bodies\": [%s]}"
-                        .formatted(channel, sequence, sequence))
-                .toList()
-                .toString();
         for (int attempt = 0; attempt < 2; attempt++) {
-            Result result = cluster.sendRequest(1, cluster.file.deriveToken(Role.DEVICE), "POST /v1/messages", items);
-            assertThat(result.text()).doesNotContain("error");
+            assertThat(sendItems(channel, 1, itemCount, 0).text()).doesNotContain("error");
         }
         sendRequest("POST /v1/subscriptions", "");
         assertThat(pollBodies()).isEqualTo(sequences);

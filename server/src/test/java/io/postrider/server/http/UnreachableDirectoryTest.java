@@ -23,6 +23,7 @@ import io.postrider.server.http.TestCluster.Result;
 import io.postrider.transport.TokenSigner;
 import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -175,10 +176,11 @@ class UnreachableDirectoryTest {
     }
 
     private long sendMessage(String query) throws Exception {
-        return new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0)
-                .sendMessages(createParameters(query))
-                .join()
-                .lastSequence();
+        Object saved = new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0)
+                .sendMessages(List.of(createParameters(query)))
+                .getFirst()
+                .join();
+        return ((AppendCall.Saved) saved).lastSequence();
     }
 
     private static Parameters createParameters(String query) throws Exception {

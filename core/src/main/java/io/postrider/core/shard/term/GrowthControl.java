@@ -59,7 +59,8 @@ public final class GrowthControl {
         if (operation instanceof Operation.ClaimSequences claim && claim.hashes().length > CHANNEL_BYTES) {
             Channel channel = mailbox.channels.findById(claim.channelId());
             int previousBytes = channel == null ? 0 : Channel.measureClaims(channel.claims);
-            String reason = budget.reserveSpace(previousBytes, Math.max(previousBytes, claim.hashes().length));
+            String reason = budget.reserveSpace(
+                    previousBytes, Math.max(previousBytes, channel == null ? 0 : channel.measureClaimsAfter(claim)));
             return reason == null
                     ? null
                     : new Failure(
