@@ -25,6 +25,25 @@ def compute_wait_ms(history, interval):
     return interval["endMs"] - interval["startMs"] - compute_overlap_ms(interval, history.calls["outage"])
 
 
+def list_restart_intervals(history, sender):
+    """Yields the intervals from the kill of an instance until the next one is about to call the cluster."""
+    ready_times = {
+        call["instance"]: call.get("readyAtMs") for call in history.calls["open"] if call["sender"] == sender
+    }
+    for kill in history.calls["killSender"]:
+        if kill["sender"] == sender and (ready_ms := ready_times.get(kill["instance"] + 1)):
+            yield {"startMs": kill["startMs"], "endMs": ready_ms}
+
+
+def list_common_restart_intervals(history, senders):
+    """Returns the intervals in which none of the senders could receive an acknowledgement."""
+    intervals = (
+        {"startMs": max(part["startMs"] for part in parts), "endMs": min(part["endMs"] for part in parts)}
+        for parts in product(*(list_restart_intervals(history, sender) for sender in senders))
+    )
+    return [interval for interval in intervals if interval["startMs"] < interval["endMs"]]
+
+
 def list_acknowledgement_waits(history):
     """Yields the interval from each send to the mailbox's next acknowledgement to a sender of the same language."""
     for mailbox, language in product(history.sent, ("script", "python")):
@@ -42,7 +61,11 @@ def check_availability(history):
             yield f"a flush of {call['sender']} waited {wait_ms} ms outside an outage, from {call['startMs']}"
     # A sender that is killed while it waits leaves no record of its flush.
     for (mailbox, language), waits in group_by(list_acknowledgement_waits(history), "mailbox", "language").items():
-        gap_ms, start_ms = max((compute_wait_ms(history, wait), wait["startMs"]) for wait in waits)
+        senders = [sender for sender in history.sent[mailbox] if sender.startswith(language)]
+        restarts = list_common_restart_intervals(history, senders)
+        gap_ms, start_ms = max(
+            (compute_wait_ms(history, wait) - compute_overlap_ms(wait, restarts), wait["startMs"]) for wait in waits
+        )
         history.coverage["longest gap in ms"] = max(history.coverage["longest gap in ms"], gap_ms)
         if gap_ms > MAX_ACKNOWLEDGEMENT_GAP_MS:
             yield f"{mailbox} acknowledged no {language} sender for {gap_ms} ms outside an outage, from {start_ms}"

@@ -139,8 +139,8 @@ function createApplication() {
 
 function sendMessages() {
   const { name, instance, mailboxes, batchSize } = settings;
+  const identity = { sender: name, instance, readyAtMs: Date.now() };
   const sender = openSender(name, CALL_OPTIONS);
-  const identity = { sender: name, instance };
   const sequences = {};
   for (const mailbox of mailboxes) {
     sequences[mailbox] = retryCall('open', { ...identity, mailbox }, () => sender.getLastSequence(mailbox));

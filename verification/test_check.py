@@ -288,6 +288,23 @@ class CheckTest(unittest.TestCase):
         for expected_text in ("a flush of", "acknowledged no"):
             self.assert_violation(cluster_checks.check_availability, expected_text)
 
+    def test_accepts_a_gap_only_while_all_senders_restart(self):
+        def list_violations(restarted_senders):
+            records = []
+            for sender in ("script-a", "script-b"):
+                fields = {"sender": sender, "lastSequences": {"rig": 1}}
+                records += [
+                    {"operation": "send", **fields, "endMs": 0},
+                    {"operation": "open", "sender": sender, "instance": 1, "readyAtMs": 30_000},
+                    {"operation": "flush", **fields, "startMs": 31_000, "endMs": 32_000},
+                ]
+                if sender in restarted_senders:
+                    records.append({"operation": "killSender", "sender": sender, "instance": 0, "startMs": 1000})
+            return list(cluster_checks.check_availability(History(SETTINGS, records)))
+
+        self.assertEqual(list_violations(["script-a", "script-b"]), [])
+        self.assertIn("acknowledged no script sender for 32000 ms", "".join(list_violations(["script-a"])))
+
     def test_rejects_an_incomplete_drain(self):
         call = next(call for call in self.find_calls("drain") if call["arguments"][0] == "--machine")
         node = next(node for node in call["statusAfter"]["nodes"] if node["machine"] == call["arguments"][-1])

@@ -94,6 +94,8 @@ class Workload:
             # An instance without a record may not have its generation yet, and could fence its successor.
             if path.stat().st_size == 0 or random.random() < 0.6:
                 process.kill()
+                fields = {"sender": name, "instance": instance, "startMs": get_time_ms()}
+                save_record(self.options.output_directory, "killSender", **fields)
                 process.wait()
 
     def run_subscriber(self, language, name, mailbox):
