@@ -14,9 +14,32 @@ mailboxes of that name.
 did not record recoveries in the state. Only recovery numbers from 2^16, which earlier releases do not reach, suspend a shard now
 (`RecoveryApplierTest`).
 
-**Limits.** While any shard stays without a leader, no comparison is possible, and the command resumes the others without one.
-What the survivor lacks exists nowhere else, so no fix can return it.
+**Second fix: a shard is down.** The command used to resume the recovered shards without a comparison, and the next run discarded what a
+stale copy had accepted meanwhile. Three rules replace that:
 
-**Test.** `LostHistoryTest.staleCopyRunsNoHandler`.
+1. The reconciliation runs without the leaderless shards. A copy on a recovered shard whose directory shard or listed shard is among them becomes a
+   `SuspendedCopy`. It does not serve, and `status` names it.
+2. The catalog remembers the shards that missed the reconciliation, including those of a lost join. When one returns, `ReturningShards` has
+   all data shards compare their copies again.
+3. No comparison discards a copy that has accepted a message since its shard's recovery. It is suspended, and gets the name once the operator has
+   read and deleted the listed mailbox and repeated the command.
 
-**Cost.** An interrupted command leaves the recovered shards suspended until it is repeated, which `status` says.
+**Rejected.** Keeping the whole shard suspended is simpler, but three adjacent machines that are lost take one shard with them for good, and two
+recovered shards would never serve again.
+
+**Wrong guess.** The first version of the new test destroyed the source right after the move, and the stale copy accepted a message. The directory
+had not learned the move yet. That is the case of rule 3.
+
+**What no fix can do.** Take two runs that differ only in an entry that two replicas stored while the third was down, and then destroy those two.
+All surviving disks are equal in both runs, so every recovery acts alike in both:
+
+- It cannot return a message that was accepted in that entry (`LostHistoryTest.messagesThatTheSurvivorLacksRemain`, an expected failure). No document
+  promises that; the option's name says the opposite.
+- If the entry is a departure that only stopped machines know of, the copy must serve as it does in the run without the move, or no mailbox could
+  serve while any machine is missing. It is a second owner until those machines return. Rule 3 keeps its messages, but cannot merge two histories.
+
+**Test.** `LostHistoryTest.staleCopyRunsNoHandler`, `IncompleteRecoveryTest`, and in `LostJoinTest` `mailboxOfAShardThatMissedTheReconciliationHasOneOwner` and
+`messageThatAStaleCopyAcceptedSurvivesTheNextRecovery`.
+
+**Cost.** An interrupted command leaves the recovered shards suspended until it is repeated, which `status` says. While a directory shard is down
+during the command, its mailboxes on recovered shards wait for it. A mailbox cannot move to a shard that has a suspended copy of it.

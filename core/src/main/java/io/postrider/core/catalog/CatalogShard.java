@@ -15,7 +15,6 @@ import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
-import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
@@ -29,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,7 +50,7 @@ public final class CatalogShard implements ShardService {
     private final Router router;
     private final ControllerEvaluator evaluator;
     private final Supplier<CatalogCommand.@Nullable Initialize> initialization;
-    private final Map<Integer, Cancellable> reclaimCallsByShardId = new TreeMap<>();
+    private final ReturningShards returningShards;
     private CatalogState state = new CatalogState(this::onAssignmentChanged);
     private boolean isRestoring;
     private @Nullable ReplicatedLog log;
@@ -78,6 +76,7 @@ public final class CatalogShard implements ShardService {
             Supplier<CatalogCommand.@Nullable Initialize> initialization) {
         this.context = context;
         this.router = router;
+        returningShards = new ReturningShards(router);
         this.evaluator = evaluator;
         this.initialization = initialization;
     }
@@ -132,12 +131,17 @@ public final class CatalogShard implements ShardService {
                         "the membership of shard " + report.membership().shardId() + " has no voter"));
             case ClusterRequest.RestoreShard restore ->
                 enqueueUpdate(restore, () -> {
-                    reclaimNames();
+                    returningShards.awaitShards(state);
+                    responder.accept(Response.DONE);
+                });
+            case ClusterRequest.RecordReconciliation reconciliation ->
+                enqueueUpdate(reconciliation, () -> {
+                    returningShards.cancelCalls();
+                    returningShards.awaitShards(state);
                     responder.accept(Response.DONE);
                 });
             case ClusterRequest.ReportMembership _,
                     ClusterRequest.RecreateShard _,
-                    ClusterRequest.RecordReconciliation _,
                     ClusterRequest.RestoreRevocations _ ->
                 enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
         }
@@ -346,7 +350,7 @@ public final class CatalogShard implements ShardService {
                 null);
         publisher = new AssignmentPublisher(context.loop(), router, state, command -> proposeCommand(command, null));
         publisher.start();
-        reclaimNames();
+        returningShards.awaitShards(state);
         applyRebalancing(state.getRebalancing().policy());
         scheduleBatch(0);
         digestTimer = new DigestTimer(
@@ -360,20 +364,11 @@ public final class CatalogShard implements ShardService {
     public void onLeadershipLost() {
         Objects.requireNonNull(publisher).stop();
         publisher = null;
-        reclaimCallsByShardId.values().forEach(Cancellable::cancel);
-        reclaimCallsByShardId.clear();
+        returningShards.cancelCalls();
         applyRebalancing(null);
         batchTimer.cancel();
         digestTimer.cancel();
         queuedUpdates = new ArrayList<>();
-    }
-
-    /** The other rounds of a reconciliation discard copies that may have accepted messages, so only an operator starts them. */
-    private void reclaimNames() {
-        for (int shardId : state.getReconciliations().pendingShardIds) {
-            reclaimCallsByShardId.computeIfAbsent(
-                    shardId, _ -> router.callUntilAvailable(shardId, new DataRequest.ReclaimNames(), _ -> {}));
-        }
     }
 
     @Override
@@ -381,8 +376,7 @@ public final class CatalogShard implements ShardService {
         return state.getReconciliations().pendingShardIds.stream()
                 .map(
                         shardId -> "shard " + shardId
-                                + " missed the reconciliation of a forced recovery, so stale copies of its mailboxes may"
-                                + " accept messages: repeat 'postrider recover --accept-data-loss', which discards those copies")
+                                + " missed the reconciliation of a forced recovery: repeat 'postrider recover --accept-data-loss' once it has a leader")
                 .toList();
     }
 

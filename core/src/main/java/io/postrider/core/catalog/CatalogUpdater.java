@@ -98,8 +98,7 @@ final class CatalogUpdater {
             case ClusterRequest.RecreateShard recreation ->
                 needsPlacement |= allocator.recreateShard(recreation.shardId(), recreation.followerIds());
             case ClusterRequest.RestoreShard restore -> restoreShard(restore);
-            case ClusterRequest.RecordReconciliation reconciliation ->
-                reconciliation.shardIds().forEach(this::recordReconciliation);
+            case ClusterRequest.RecordReconciliation reconciliation -> recordReconciliation(reconciliation);
             case ClusterRequest.AddTokens add -> add.tokens().forEach(state.getTokens()::addToken);
             case ClusterRequest.RevokeTokens revoke -> state.revokeTokens(revoke.tokenIds());
             case ClusterRequest.RestoreRevocations restore -> state.revokeTokens(restore.tokenIds());
@@ -207,8 +206,15 @@ final class CatalogUpdater {
         needsPlacement = true;
     }
 
-    private void recordReconciliation(int shardId) {
-        state.getReconciliations().recordReconciliation(shardId, state.findShard(shardId) != null);
+    private void recordReconciliation(ClusterRequest.RecordReconciliation reconciliation) {
+        for (int shardId : reconciliation.shardIds()) {
+            boolean isListed = state.findShard(shardId) != null;
+            if (!reconciliation.leaderlessIds().contains(shardId)) {
+                state.getReconciliations().recordReconciliation(shardId, isListed);
+            } else if (isListed) {
+                state.getReconciliations().pendingShardIds.add(shardId);
+            }
+        }
     }
 
     private void drainNodes(List<Long> nodeIds) {

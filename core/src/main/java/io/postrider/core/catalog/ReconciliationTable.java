@@ -3,9 +3,9 @@ package io.postrider.core.catalog;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Tracks which of the shards that a recovered catalog had lost have been compared with the directory. */
+/** Tracks the shards that missed a reconciliation, because they had no leader or a recovered catalog had lost them. */
 final class ReconciliationTable {
-    /** Shards that are listed again and that no reconciliation has included. */
+    /** Listed shards that no later reconciliation has included. */
     final Set<Integer> pendingShardIds = new TreeSet<>();
 
     /** Shards that a reconciliation included before they were listed again. */

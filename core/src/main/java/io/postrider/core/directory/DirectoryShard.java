@@ -117,7 +117,7 @@ public final class DirectoryShard implements ShardService {
                         () -> responder.accept(Response.DONE));
             case DirectoryRequest.ReconcileLocations reconcile -> reconcileLocations(reconcile.entries(), responder);
             case DirectoryRequest.RestoreNames restore ->
-                getLog().confirmLeadership(() -> restoreNames(restore.entries(), responder));
+                getLog().confirmLeadership(() -> restoreNames(restore, responder));
             case DirectoryRequest.UpdateLocations update -> {
                 Objects.requireNonNull(restorer).withdrawCandidates(update.deleted());
                 if (isSuspended()) {
@@ -170,9 +170,9 @@ public final class DirectoryShard implements ShardService {
     }
 
     /** A directory that has lost nothing lacks only the names of deleted mailboxes. */
-    private void restoreNames(List<DirectoryRequest.NamedLocation> entries, Consumer<Response> responder) {
-        if (getLog().hasAcceptedDataLoss()) {
-            Objects.requireNonNull(restorer).restoreNames(entries, responder);
+    private void restoreNames(DirectoryRequest.RestoreNames request, Consumer<Response> responder) {
+        if (request.isUnconditional() || getLog().hasAcceptedDataLoss()) {
+            Objects.requireNonNull(restorer).restoreNames(request.entries(), responder);
         } else {
             responder.accept(Response.DONE);
         }

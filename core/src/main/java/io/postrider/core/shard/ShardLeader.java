@@ -159,6 +159,7 @@ final class ShardLeader implements ShardListener {
             case DataRequest.QueryMailbox _,
                     DataRequest.ReclaimNames _,
                     DataRequest.Reconcile _,
+                    DataRequest.CompareCopies _,
                     DataRequest.ResumeShard _ -> throw new IllegalArgumentException("RecoveryServer serves " + request);
         }
     }

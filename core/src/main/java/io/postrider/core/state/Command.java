@@ -163,6 +163,13 @@ public sealed interface Command {
     @Tag(10)
     record RaiseEpoch(long mailboxId, long epoch, long newEpoch) implements Command {}
 
+    /** Stops a copy that cannot be compared with the directory, or with the copy that the directory lists. */
+    @Tag(116)
+    record SuspendCopy(long mailboxId, long epoch) implements Command {}
+
+    @Tag(117)
+    record ResumeCopy(long mailboxId, long epoch) implements Command {}
+
     /** The committed state from which handlers ran. */
     record RunId(long mailboxId, long epoch, int groupId, long version) {}
 

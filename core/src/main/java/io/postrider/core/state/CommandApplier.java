@@ -19,6 +19,7 @@ public final class CommandApplier {
     private final CommitApplier commits;
     private final OutboxApplier outboxes;
     private final MoveApplier moves;
+    private final CopyApplier copies;
     private final OperationApplier operations;
     private final ObjLongConsumer<Command.Sweep> sweepListener;
 
@@ -35,6 +36,7 @@ public final class CommandApplier {
         outboxes = new OutboxApplier(state);
         commits = new CommitApplier(state, groups, appends, outboxes);
         moves = new MoveApplier(state);
+        copies = new CopyApplier(state);
         operations = new OperationApplier(state, groups, moves, outboxes);
     }
 
@@ -108,8 +110,10 @@ public final class CommandApplier {
                 state.deletionNotices.remove(forget.mailboxId());
             }
             case Command.ForgetClosure forget -> state.closures.remove(forget.closure());
-            case Command.DiscardCopy discard -> discardCopy(discard);
-            case Command.RaiseEpoch raise -> raiseEpoch(raise);
+            case Command.DiscardCopy discard -> copies.discardCopy(discard);
+            case Command.RaiseEpoch raise -> copies.raiseEpoch(raise);
+            case Command.SuspendCopy suspend -> copies.suspendCopy(suspend.mailboxId(), suspend.epoch());
+            case Command.ResumeCopy resume -> copies.resumeCopy(resume);
             case Command.RunCommand _ -> throw new IllegalArgumentException("run commands need the term check");
         }
         return Response.DONE;
@@ -153,21 +157,5 @@ public final class CommandApplier {
             }
         }
         state.lastInstalledIds[request.directoryShardId()] = highestId;
-    }
-
-    private void discardCopy(Command.DiscardCopy command) {
-        Mailbox mailbox = state.findForUpdate(command.mailboxId());
-        if (mailbox != null && mailbox.epoch == command.epoch()) {
-            state.removeMailbox(mailbox);
-            mailbox.inbox.clear();
-        }
-    }
-
-    private void raiseEpoch(Command.RaiseEpoch command) {
-        Mailbox mailbox = state.findForUpdate(command.mailboxId());
-        if (mailbox != null && mailbox.epoch == command.epoch()) {
-            mailbox.epoch = command.newEpoch();
-            state.listener.onEpochRaised(mailbox);
-        }
     }
 }

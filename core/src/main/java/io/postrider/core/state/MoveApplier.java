@@ -101,6 +101,12 @@ final class MoveApplier {
             return new Failure(
                     ErrorCode.MOVE_ABORTED, "move " + command.moveId() + " of '" + command.name() + "' has ended");
         }
+        if (state.recovery.suspendedCopies.containsKey(command.mailboxId())) {
+            return new Failure(
+                    ErrorCode.MOVE_ABORTED,
+                    "shard " + state.shardId + " has a suspended copy of '" + command.name()
+                            + "' from a forced recovery; see 'postrider status'");
+        }
         if (existing != null && existing.header().moveId() == command.moveId()) {
             return new DataResponse.Reserved(existing.header().id());
         }
@@ -126,14 +132,16 @@ final class MoveApplier {
     private void restoreReservation(DataRequest.RestoreReservation request) {
         state.recovery.addLostReservations(state.lastReservationId + 1, request.reservationId());
         state.lastReservationId = Math.max(state.lastReservationId, request.reservationId());
+        Mailbox copy = state.findCopy(request.mailboxId());
         Mailbox served = state.findForUpdate(request.mailboxId());
         Reservation existing = state.reservations.get(request.mailboxId());
         if (!state.recovery.removeLostReservation(request.reservationId())
-                || (served != null && served.epoch > request.epoch())
+                || (copy != null && copy.epoch > request.epoch())
                 || (existing != null && existing.header().moveId() > request.moveId())
                 || state.hasLeft(request.mailboxId(), request.moveId() + 1)) {
             return;
         }
+        state.recovery.discardSuspendedCopy(request.mailboxId());
         if (served != null) {
             state.removeMailbox(served);
             served.inbox.clear();

@@ -21,6 +21,9 @@ final class RecoveryApplier {
             return;
         }
         state.recoveryCount = count;
+        state.recovery.clockMs = state.clockMs;
+        state.recovery.timeMs = state.timeMs;
+        state.recovery.suspendedCopies.values().forEach(copy -> skipLostIdentifiers(state, copy.mailbox()));
         for (long mailboxId : state.copyMailboxIds()) {
             skipLostIdentifiers(state, Objects.requireNonNull(state.findForUpdate(mailboxId)));
         }
@@ -38,6 +41,7 @@ final class RecoveryApplier {
         List<Mailbox> mailboxes = new ArrayList<>(state.getMailboxes());
         mailboxes.forEach(state::prepareUpdate);
         state.departures.values().forEach(departure -> mailboxes.add(departure.mailbox()));
+        state.recovery.suspendedCopies.values().forEach(copy -> mailboxes.add(copy.mailbox()));
         for (Mailbox mailbox : mailboxes) {
             mailbox.skipLostIdentifiers(state.timeMs);
             mailbox.lastChannelId += command.channelIdGap() & CHANNEL_ID_MASK;

@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Mailbox;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,6 +16,15 @@ public final class RecoveryState {
     /** The mailboxes that the directory did not list at the last reconciliation. */
     public final Set<Long> unnamedMailboxIds = new TreeSet<>();
 
+    /** By mailbox id. The shard has no other copy or reservation of these mailboxes. */
+    public final Map<Long, SuspendedCopy> suspendedCopies = new TreeMap<>();
+
+    /** The shard's monotonic clock at the latest recovery, or 0. */
+    long clockMs;
+
+    /** The wall clock at the latest recovery, or 0. */
+    long timeMs;
+
     /** The latest start on a copied directory that the mailboxes have accounted for. */
     public long copyTimeMs;
 
@@ -24,6 +34,21 @@ public final class RecoveryState {
     private final NavigableMap<Long, IdRange> lostReservationsByFirstId = new TreeMap<>();
 
     record IdRange(long firstId, long lastId) {}
+
+    /** Returns whether a served mailbox has accepted a message since the latest recovery. A move resets its monotonic time. */
+    boolean hasNewMessages(Mailbox mailbox) {
+        return !isSuspended
+                && (mailbox.lastMessageClockMs == 0
+                        ? mailbox.lastMessageAtMs > timeMs
+                        : mailbox.lastMessageClockMs > clockMs);
+    }
+
+    void discardSuspendedCopy(long mailboxId) {
+        SuspendedCopy copy = suspendedCopies.remove(mailboxId);
+        if (copy != null) {
+            copy.mailbox().inbox.clear();
+        }
+    }
 
     boolean isReservationLost(long reservationId) {
         Map.Entry<Long, IdRange> entry = lostReservationsByFirstId.floorEntry(reservationId);
@@ -55,12 +80,16 @@ public final class RecoveryState {
                 List.copyOf(unnamedMailboxIds),
                 maxLostReservationId,
                 List.copyOf(lostReservationsByFirstId.values()),
-                copyTimeMs);
+                copyTimeMs,
+                clockMs,
+                timeMs);
     }
 
     void restoreItem(SnapshotItem.Recovery item) {
         isSuspended = item.isSuspended();
         copyTimeMs = item.copyTimeMs();
+        clockMs = item.clockMs();
+        timeMs = item.timeMs();
         unnamedMailboxIds.addAll(item.unnamedMailboxIds());
         maxLostReservationId = item.maxLostReservationId();
         item.lostReservations().forEach(range -> addLostReservations(range.firstId(), range.lastId()));

@@ -114,8 +114,14 @@ public final class ShardState {
         return hints.get(mailboxId);
     }
 
+    /** Returns the mailbox if this shard serves it or has a suspended copy of it. */
+    public @Nullable Mailbox findCopy(long mailboxId) {
+        SuspendedCopy copy = recovery.suspendedCopies.get(mailboxId);
+        return copy == null ? findMailbox(mailboxId) : copy.mailbox();
+    }
+
     public DataResponse.Presence getPresence(long mailboxId) {
-        if (findMailbox(mailboxId) != null) {
+        if (findCopy(mailboxId) != null) {
             return DataResponse.Presence.SERVED;
         }
         return reservations.containsKey(mailboxId) || hasLeft(mailboxId, Long.MIN_VALUE)

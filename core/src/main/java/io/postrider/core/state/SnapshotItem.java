@@ -51,6 +51,12 @@ sealed interface SnapshotItem {
             List<Long> unnamedMailboxIds,
             long maxLostReservationId,
             List<RecoveryState.IdRange> lostReservations,
-            long copyTimeMs)
+            long copyTimeMs,
+            long clockMs,
+            long timeMs)
             implements SnapshotItem {}
+
+    /** Marks the preceding mailbox as a suspended copy. */
+    @Tag(111)
+    record Suspension(boolean hasNewMessages) implements SnapshotItem {}
 }

@@ -34,6 +34,11 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
                     state.codes.addCode(code);
                     assembler.addCode(code);
                 }
+                case SnapshotItem.Suspension(boolean hasNewMessages) -> {
+                    Mailbox copy = Objects.requireNonNull(mailbox);
+                    state.recovery.suspendedCopies.put(copy.id, new SuspendedCopy(copy, hasNewMessages));
+                    mailbox = null;
+                }
                 case SnapshotItem.Begin next -> {
                     finish();
                     begin = next;

@@ -78,6 +78,11 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
         state.departures
                 .values()
                 .forEach(departure -> capture(departure.mailbox(), null, departure.reservationId(), null));
+        for (SuspendedCopy copy : state.recovery.suspendedCopies.values()) {
+            copy.mailbox().snapshotNumber = state.snapshotNumber;
+            capture(copy.mailbox(), null, null, null);
+            addItem(new SnapshotItem.Suspension(copy.hasNewMessages()));
+        }
     }
 
     @Override

@@ -43,26 +43,25 @@ final class ClusterReconciliation implements Cancellable {
     }
 
     Cancellable start() {
-        Request reclaim = new DataRequest.ReclaimNames();
-        Request announce = new DataRequest.Reconcile(false);
-        Request resolve = new DataRequest.Reconcile(true);
-        Request resume = new DataRequest.ResumeShard();
-        Request resumeDirectory = new DirectoryRequest.ResumeDirectory();
-        // A comparison would wait for the shards without a leader.
-        runRounds(
-                leaderlessIds.isEmpty()
-                        ? List.of(
-                                reclaim,
-                                announce,
-                                resolve,
-                                resume,
-                                reclaim,
-                                announce,
-                                resumeDirectory,
-                                resolve,
-                                new DirectoryRequest.FindLostNames(),
-                                new ClusterRequest.RecordReconciliation(List.copyOf(reports.listShardIds())))
-                        : List.of(resume, resumeDirectory));
+        List<Integer> skippedIds = List.copyOf(leaderlessIds);
+        Request reclaim = new DataRequest.ReclaimNames(skippedIds);
+        Request announce = new DataRequest.Reconcile(false, skippedIds);
+        Request resolve = new DataRequest.Reconcile(true, skippedIds);
+        List<Request> rounds = new ArrayList<>(List.of(
+                reclaim,
+                announce,
+                resolve,
+                new DataRequest.ResumeShard(),
+                reclaim,
+                announce,
+                new DirectoryRequest.ResumeDirectory(),
+                resolve));
+        // This scan would wait for the shards without a leader.
+        if (leaderlessIds.isEmpty()) {
+            rounds.add(new DirectoryRequest.FindLostNames());
+        }
+        rounds.add(new ClusterRequest.RecordReconciliation(List.copyOf(reports.listShardIds()), skippedIds));
+        runRounds(rounds);
         return this;
     }
 

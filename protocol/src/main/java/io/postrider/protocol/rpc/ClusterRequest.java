@@ -188,7 +188,7 @@ public sealed interface ClusterRequest extends Request {
     @Tag(135)
     record RestoreShard(Membership membership, long ownerId) implements CatalogRequest {}
 
-    /** Reports that the mailboxes of {@code shardIds} have been compared with the directory. Answered with {@code Done}. */
+    /** Reports that the mailboxes of {@code shardIds} have been compared with the directory, except for {@code leaderlessIds}. Answered with {@code Done}. */
     @Tag(137)
-    record RecordReconciliation(List<Integer> shardIds) implements CatalogRequest {}
+    record RecordReconciliation(List<Integer> shardIds, List<Integer> leaderlessIds) implements CatalogRequest {}
 }

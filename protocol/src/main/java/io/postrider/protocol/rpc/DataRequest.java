@@ -162,13 +162,18 @@ public sealed interface DataRequest extends Request {
      *
      * @param resolvesConflicts whether to also discard or restore the mailboxes that the directory does not list here. Set it
      *     only after every data shard has answered without it.
+     * @param leaderlessIds the shards that must not be awaited
      */
     @Tag(9)
-    record Reconcile(boolean resolvesConflicts) implements DataRequest {}
+    record Reconcile(boolean resolvesConflicts, List<Integer> leaderlessIds) implements DataRequest {}
+
+    /** Leaves each mailbox one owner after the return of a shard that missed a reconciliation. Answered with {@code Done}. */
+    @Tag(139)
+    record CompareCopies(int returnedShardId) implements DataRequest {}
 
     /** Sends the shard's mailboxes to the directory in {@code RestoreNames}, and is then answered with {@code Done}. */
     @Tag(10)
-    record ReclaimNames() implements DataRequest {}
+    record ReclaimNames(List<Integer> leaderlessIds) implements DataRequest {}
 
     /** Ends the suspension that follows a forced recovery. Answered with {@code Done} once the shard's departures have arrived. */
     @Tag(133)

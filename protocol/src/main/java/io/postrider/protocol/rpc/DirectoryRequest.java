@@ -59,9 +59,13 @@ public sealed interface DirectoryRequest extends Request {
     @Tag(46)
     record ReconcileLocations(List<NamedLocation> entries) implements DirectoryRequest {}
 
-    /** Nodes only. After a forced recovery of this shard, lists each served mailbox whose name is free. Answered with {@code Done}. */
+    /**
+     * Nodes only. Lists each served mailbox whose name is free. Answered with {@code Done}.
+     *
+     * @param isUnconditional whether to do so although this shard has never had a forced recovery
+     */
     @Tag(47)
-    record RestoreNames(List<NamedLocation> entries) implements DirectoryRequest {}
+    record RestoreNames(List<NamedLocation> entries, boolean isUnconditional) implements DirectoryRequest {}
 
     /** Removes {@code name} if its shard has lost the mailbox in a forced recovery. Answered with {@code Done} either way. */
     @Tag(48)

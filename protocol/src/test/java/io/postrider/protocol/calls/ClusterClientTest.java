@@ -52,7 +52,7 @@ class ClusterClientTest {
 
         for (int count = 1; count <= 2; count++) {
             int expectedCount = count;
-            cluster.router.callShard(getDataShard(0), new DataRequest.Reconcile(false), responses::add);
+            cluster.router.callShard(getDataShard(0), new DataRequest.Reconcile(false, List.of()), responses::add);
             cluster.loop.runUntil(() -> responses.size() == expectedCount);
         }
 

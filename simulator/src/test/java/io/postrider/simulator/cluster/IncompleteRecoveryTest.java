@@ -2,32 +2,95 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.sending.SendChannel;
+import io.postrider.protocol.value.Values;
 import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced recovery during which a shard has no running replica. */
 class IncompleteRecoveryTest extends RecoveryTestBase {
     @Test
-    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
     void mailboxHasOneOwnerAfterItsShardReturns() {
-        fixture.runFor(1000);
-        SimulatedMachine staleMachine = getStaleMachine(sourceShardId);
-        List<SimulatedMachine> lostMachines = listLostMachines(sourceShardId);
-        List<SimulatedMachine> stoppedMachines = fixture.listReplicaMachines(destinationShardId);
-        staleMachine.kill();
-        moveMailbox(destinationShardId);
-        lostMachines.forEach(SimulatedMachine::destroy);
-        stoppedMachines.forEach(SimulatedMachine::kill);
-        staleMachine.start();
-        fixture.await(
-                fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS).exceptionally(_ -> List.of()));
+        List<SimulatedMachine> stoppedMachines =
+                recoverSourceWithout(destinationShardId, () -> moveMailbox(destinationShardId));
 
         stoppedMachines.forEach(SimulatedMachine::start);
         fixture.runFor(15_000);
 
         assertThat(countMailboxes()).isEqualTo(1);
+    }
+
+    @Test
+    void staleCopyAcceptsNoMessageWhileOtherMailboxesServe() {
+        createMailbox(OTHER_NAME, sourceShardId);
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        SendChannel channel = openChannel(2, saved);
+        channel.send(Values.encode(1));
+        ClusterClient otherClient = fixture.cluster.addClient(Role.OPERATOR).operations();
+        List<SimulatedMachine> stoppedMachines = recoverSourceWithout(destinationShardId, () -> {
+            fixture.await(otherClient.moveMailbox(Selector.of(NAME), getTarget(destinationShardId)));
+            // The directory learns the location after the arrival.
+            fixture.runFor(1000);
+        });
+
+        channel.send(Values.encode(2));
+        fixture.runFor(10_000);
+
+        assertThat(saved).isNotDone();
+        assertThat(fixture.describeMailbox(OTHER_NAME).location().shardId()).isEqualTo(sourceShardId);
+        assertThat(fixture.getStatus().reasons().toString()).contains("suspended copies of mailboxes", "'box'");
+        stoppedMachines.forEach(SimulatedMachine::start);
+        fixture.await(saved);
+        fixture.runFor(15_000);
+        assertThat(channel.getShardId()).isEqualTo(destinationShardId);
+        assertThat(fixture.getStatus().reasons().toString()).doesNotContain("suspended copies");
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+        fixture.waitUntilSettled();
+    }
+
+    @Test
+    void mailboxResumesWhenItsDirectoryShardReturns() {
+        Subscription reader = fixture.await(fixture.getOperator().openSubscription(NAME, "reader"));
+        sendMessages(3);
+        List<SimulatedMachine> stoppedMachines = recoverSourceWithout(DIRECTORY_SHARD_ID, () -> {});
+        assertThat(countMailboxes()).isZero();
+
+        // The new replicas receive the suspended copy in a snapshot.
+        fixture.runFor(40_000);
+        getLeaderMachine(sourceShardId).destroy();
+        stoppedMachines.forEach(SimulatedMachine::start);
+        fixture.runFor(15_000);
+        fixture.await(fixture.getOperator().recover(RecoveryMode.TRUST_DISKS));
+        sendMessages(2);
+
+        List<Message> messages = new ArrayList<>(fixture.await(reader.poll(60_000)));
+        messages.addAll(fixture.await(reader.poll(1000)));
+        assertThat(messages).hasSize(5);
+        fixture.await(fixture.getOperator().waitUntilHandled(Selector.of(NAME)));
+    }
+
+    /** Loses {@code changes} on the source shard, and returns the machines of {@code stoppedShardId}, which are down. */
+    private List<SimulatedMachine> recoverSourceWithout(int stoppedShardId, Runnable changes) {
+        fixture.runFor(1000);
+        SimulatedMachine staleMachine = getStaleMachine(sourceShardId);
+        List<SimulatedMachine> lostMachines = listLostMachines(sourceShardId);
+        List<SimulatedMachine> stoppedMachines = fixture.listReplicaMachines(stoppedShardId);
+        staleMachine.kill();
+        changes.run();
+        lostMachines.forEach(SimulatedMachine::destroy);
+        stoppedMachines.forEach(SimulatedMachine::kill);
+        staleMachine.start();
+        fixture.await(
+                fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS).exceptionally(_ -> List.of()));
+        return stoppedMachines;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.ShardReport;
@@ -12,12 +13,15 @@ import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.sending.SenderSession;
+import io.postrider.protocol.value.Values;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced recovery that involves a machine which was down while another joined. */
 class LostJoinTest {
@@ -88,13 +92,37 @@ class LostJoinTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
     void mailboxOfAShardThatMissedTheReconciliationHasOneOwner() {
         ClusterFixture fixture = recoverWithoutSecondSite();
 
         startSecondSite(fixture);
 
         assertThat(fixture.getStatus().sumReports(ShardReport::mailboxCount)).isEqualTo(2);
+    }
+
+    @Test
+    void messageThatAStaleCopyAcceptedSurvivesTheNextRecovery() {
+        ClusterFixture fixture = recoverWithoutSecondSite();
+        SimulatedClient client = fixture.cluster.addClient(Role.OPERATOR);
+        ClusterClient operator = client.operations();
+        AtomicLong acknowledgedSequence = new AtomicLong();
+        SenderSession.createUnnamed(client.router().getSendContext(), "")
+                .openChannel("moved", ClusterFixture.createListener(acknowledgedSequence::set))
+                .send(Values.encode("new"));
+        fixture.cluster.waitUntil("the message is acknowledged", () -> acknowledgedSequence.get() == 1);
+        startSecondSite(fixture);
+
+        fixture.await(operator.recover(RecoveryMode.ACCEPT_DATA_LOSS));
+
+        assertThat(fixture.getStatus().sumReports(ShardReport::mailboxCount)).isEqualTo(2);
+        assertThat(fixture.getStatus().reasons().toString()).contains("suspended second copies", "'moved'");
+        fixture.await(operator.deleteMailbox(Selector.of("moved"), false));
+        fixture.await(operator.recover(RecoveryMode.ACCEPT_DATA_LOSS));
+        Subscription reader = fixture.await(operator.openSubscription("moved", "reader"));
+        assertThat(fixture.await(reader.poll(60_000)))
+                .map(message -> message.body().decode())
+                .containsExactly("new");
+        assertThat(fixture.getStatus().reasons().toString()).doesNotContain("suspended");
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
+import io.postrider.core.state.SuspendedCopy;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataRequest;
@@ -37,6 +38,7 @@ public final class Reconciler {
 
     private final Leadership leadership;
     private final Round round;
+    private final List<Integer> leaderlessIds;
     private final Set<Consumer<Response>> responders = new LinkedHashSet<>();
     private final ArrayDeque<List<NamedLocation>> batches = new ArrayDeque<>();
     /** For a mailbox id, a location in the directory whose shard has answered that it lacks the mailbox. */
@@ -50,10 +52,13 @@ public final class Reconciler {
     public enum Round {
         RECLAIM_NAMES,
         ANNOUNCE_LOCATIONS,
-        RESOLVE_CONFLICTS
+        RESOLVE_CONFLICTS,
+        /** Takes only the decisions that do not depend on the announcements of all other shards. */
+        COMPARE_COPIES
     }
 
-    public Reconciler(Leadership leadership, Round round) {
+    public Reconciler(Leadership leadership, Round round, List<Integer> leaderlessIds) {
+        this.leaderlessIds = leaderlessIds;
         this.leadership = leadership;
         this.round = round;
     }
@@ -76,6 +81,10 @@ public final class Reconciler {
             sendNextBatch();
             return;
         }
+        if (leaderlessIds.contains(directoryShardId)) {
+            skipInstalledIds(directoryShardId + 1);
+            return;
+        }
         leadership.callShard(
                 directoryShardId,
                 new DirectoryRequest.SkipMailboxIds(leadership.state.lastInstalledIds[directoryShardId]),
@@ -90,20 +99,28 @@ public final class Reconciler {
 
     /** Includes departures, because their destination may have made its announcement before the arrival. */
     private void createBatches() {
+        addBatches(Stream.concat(
+                leadership.state.getMailboxes().stream(),
+                leadership.state.departures.values().stream().map(Departure::mailbox)));
+        for (boolean hasNewMessages : new boolean[] {false, true}) {
+            addBatches(leadership.state.recovery.suspendedCopies.values().stream()
+                    .filter(copy -> copy.hasNewMessages() == hasNewMessages)
+                    .map(SuspendedCopy::mailbox));
+        }
+    }
+
+    private void addBatches(Stream<Mailbox> mailboxes) {
         Map<Integer, List<NamedLocation>> openBatches = new TreeMap<>();
-        Stream.concat(
-                        leadership.state.getMailboxes().stream(),
-                        leadership.state.departures.values().stream().map(Departure::mailbox))
-                .forEach(mailbox -> {
-                    int shardId = ShardIds.getDirectoryShard(mailbox.name);
-                    List<NamedLocation> batch = openBatches.get(shardId);
-                    if (batch == null || batch.size() == MAX_BATCH_SIZE) {
-                        batch = new ArrayList<>();
-                        openBatches.put(shardId, batch);
-                        batches.add(batch);
-                    }
-                    batch.add(new NamedLocation(mailbox.name, leadership.state.getLocation(mailbox)));
-                });
+        mailboxes.forEach(mailbox -> {
+            int shardId = ShardIds.getDirectoryShard(mailbox.name);
+            List<NamedLocation> batch = openBatches.get(shardId);
+            if (batch == null || batch.size() == MAX_BATCH_SIZE) {
+                batch = new ArrayList<>();
+                openBatches.put(shardId, batch);
+                batches.add(batch);
+            }
+            batch.add(new NamedLocation(mailbox.name, leadership.state.getLocation(mailbox)));
+        });
     }
 
     private void sendNextBatch() {
@@ -125,13 +142,18 @@ public final class Reconciler {
 
     private void sendBatch(List<NamedLocation> entries) {
         int shardId = ShardIds.getDirectoryShard(entries.getFirst().name());
+        if (leaderlessIds.contains(shardId)) {
+            pendingEntryCount = entries.size();
+            entries.forEach(entry -> postponeDecision(entry.location()));
+            return;
+        }
         DirectoryRequest request = round == Round.RECLAIM_NAMES
-                ? new DirectoryRequest.RestoreNames(entries)
+                ? new DirectoryRequest.RestoreNames(entries, entries.stream().allMatch(this::hasNewMessages))
                 : new DirectoryRequest.ReconcileLocations(entries);
         leadership.callShard(shardId, request, response -> {
             if (response instanceof Failure) {
                 leadership.schedule(RETRY_DELAY_MS, () -> sendBatch(entries));
-            } else if (round == Round.RESOLVE_CONFLICTS
+            } else if (round != Round.ANNOUNCE_LOCATIONS
                     && response instanceof DirectoryResponse.ReconciledLocations locations) {
                 pendingEntryCount = entries.size();
                 for (int index = 0; index < entries.size(); index++) {
@@ -144,28 +166,43 @@ public final class Reconciler {
         });
     }
 
+    private boolean hasNewMessages(NamedLocation entry) {
+        SuspendedCopy copy =
+                leadership.state.recovery.suspendedCopies.get(entry.location().mailboxId());
+        return copy != null && copy.hasNewMessages();
+    }
+
     private void resolveEntry(NamedLocation entry, @Nullable MailboxLocation listed, boolean mayLackNames) {
         MailboxLocation copy = entry.location();
-        Mailbox mailbox = leadership.state.findMailbox(copy.mailboxId());
-        if (mailbox == null || mailbox.epoch != copy.epoch() || copy.equals(listed)) {
+        Mailbox mailbox = leadership.state.findCopy(copy.mailboxId());
+        if (mailbox == null || mailbox.epoch != copy.epoch()) {
             finishEntry(null);
-        } else if (listed == null || listed.mailboxId() != copy.mailboxId()) {
-            // A deletion that this shard lost looks like a creation that the directory lost.
-            if (leadership.log.hasAcceptedDataLoss() && !mayLackNames) {
-                discardCopy(copy);
-            } else {
-                unnamedMailboxIds.add(copy.mailboxId());
-                finishEntry(null);
-            }
-        } else if (listed.shardId() == copy.shardId() || listed.equals(vacantLocations.get(copy.mailboxId()))) {
-            restoreCopy(entry, listed.epoch() + 1);
-        } else {
+        } else if (copy.equals(listed) && (round == Round.RESOLVE_CONFLICTS || !mayLackNames)) {
+            resumeCopy(copy);
+        } else if (listed != null
+                && listed.mailboxId() == copy.mailboxId()
+                && listed.shardId() != copy.shardId()
+                && !listed.equals(vacantLocations.get(copy.mailboxId()))) {
             queryListedShard(entry, listed);
+        } else if (round == Round.COMPARE_COPIES) {
+            finishEntry(null);
+        } else if (listed != null && listed.mailboxId() == copy.mailboxId()) {
+            restoreCopy(entry, listed.epoch() + 1);
+        } else if (leadership.log.hasAcceptedDataLoss() && !mayLackNames) {
+            // A deletion that this shard lost looks like a creation that the directory lost.
+            discardCopy(copy);
+        } else {
+            unnamedMailboxIds.add(copy.mailboxId());
+            resumeCopy(copy);
         }
     }
 
     /** A vacant location counts only if the directory still lists it afterwards, since the mailbox may have moved on. */
     private void queryListedShard(NamedLocation entry, MailboxLocation listed) {
+        if (leaderlessIds.contains(listed.shardId())) {
+            postponeDecision(entry.location());
+            return;
+        }
         leadership.callShard(listed.shardId(), new DataRequest.QueryMailbox(listed.mailboxId()), response -> {
             DataResponse.Presence presence = response instanceof DataResponse.MailboxPresence answer
                     ? answer.presence()
@@ -173,13 +210,16 @@ public final class Reconciler {
             switch (presence) {
                 case SERVED -> discardCopy(entry.location());
                 case TRANSIENT -> {
-                    // A move or a deletion may itself be waiting for this shard to resume.
-                    if (!leadership.state.recovery.isSuspended) {
+                    // A move or a deletion may itself be waiting for this shard to resume, or for one without a leader.
+                    if (!leadership.state.recovery.isSuspended && leaderlessIds.isEmpty()) {
                         finishEntry(entry);
-                    } else if (response instanceof DataResponse.MailboxPresence answer && answer.hasLeft()) {
+                    } else if (response instanceof DataResponse.MailboxPresence answer
+                            && answer.hasLeft()
+                            && round == Round.RESOLVE_CONFLICTS
+                            && leadership.state.recovery.isSuspended) {
                         discardCopy(entry.location());
                     } else {
-                        finishEntry(null);
+                        postponeDecision(entry.location());
                     }
                 }
                 case ABSENT -> {
@@ -190,6 +230,23 @@ public final class Reconciler {
         });
     }
 
+    /** Keeps a copy that may be stale from serving when its shard resumes. */
+    private void postponeDecision(MailboxLocation copy) {
+        if (round == Round.RESOLVE_CONFLICTS && leadership.state.recovery.isSuspended) {
+            leadership.propose(new Command.SuspendCopy(copy.mailboxId(), copy.epoch()), 0, _ -> finishEntry(null));
+        } else {
+            finishEntry(null);
+        }
+    }
+
+    private void resumeCopy(MailboxLocation copy) {
+        if (leadership.state.recovery.suspendedCopies.containsKey(copy.mailboxId())) {
+            leadership.propose(new Command.ResumeCopy(copy.mailboxId(), copy.epoch()), 0, _ -> finishEntry(null));
+        } else {
+            finishEntry(null);
+        }
+    }
+
     private void discardCopy(MailboxLocation copy) {
         leadership.propose(new Command.DiscardCopy(copy.mailboxId(), copy.epoch()), 0, _ -> finishEntry(null));
     }
@@ -198,7 +255,7 @@ public final class Reconciler {
     private void restoreCopy(NamedLocation entry, long newEpoch) {
         MailboxLocation copy = entry.location();
         leadership.propose(new Command.RaiseEpoch(copy.mailboxId(), copy.epoch(), newEpoch), 0, _ -> {
-            Mailbox mailbox = leadership.state.findMailbox(copy.mailboxId());
+            Mailbox mailbox = leadership.state.findCopy(copy.mailboxId());
             finishEntry(
                     mailbox == null ? null : new NamedLocation(entry.name(), leadership.state.getLocation(mailbox)));
         });

@@ -1,10 +1,12 @@
 package io.postrider.core.shard.cleanup;
 
 import io.postrider.core.log.ShardService;
+import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
 import io.postrider.core.state.ShardState;
+import io.postrider.core.state.SuspendedCopy;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -13,7 +15,10 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -30,17 +35,13 @@ public final class RecoveryServer {
     /** The wall clock of the last entry before this term. */
     private final long termStartTimeMs;
 
-    private final Reconciler reclaimer;
-    private final Reconciler announcer;
-    private final Reconciler resolver;
+    /** A run may wait for a shard that a later request excludes, so only equal requests share one. */
+    private final Map<Request, Reconciler> reconcilersByRequest = new HashMap<>();
 
     public RecoveryServer(Leadership leadership) {
         this.leadership = leadership;
         state = leadership.state;
         termStartTimeMs = state.timeMs;
-        reclaimer = new Reconciler(leadership, Reconciler.Round.RECLAIM_NAMES);
-        announcer = new Reconciler(leadership, Reconciler.Round.ANNOUNCE_LOCATIONS);
-        resolver = new Reconciler(leadership, Reconciler.Round.RESOLVE_CONFLICTS);
     }
 
     public boolean isSuspended() {
@@ -70,9 +71,18 @@ public final class RecoveryServer {
     public boolean tryServeRequest(Request request, Role role, Consumer<Response> responder) {
         Runnable action = switch (request) {
             case DataRequest.QueryMailbox query -> () -> answerQuery(query.mailboxId(), responder);
-            case DataRequest.ReclaimNames _ -> () -> reclaimer.reconcileMailboxes(responder);
+            case DataRequest.ReclaimNames reclaim ->
+                () -> runRound(request, Reconciler.Round.RECLAIM_NAMES, reclaim.leaderlessIds(), responder);
             case DataRequest.Reconcile reconcile ->
-                () -> (reconcile.resolvesConflicts() ? resolver : announcer).reconcileMailboxes(responder);
+                () -> runRound(
+                        request,
+                        reconcile.resolvesConflicts()
+                                ? Reconciler.Round.RESOLVE_CONFLICTS
+                                : Reconciler.Round.ANNOUNCE_LOCATIONS,
+                        reconcile.leaderlessIds(),
+                        responder);
+            case DataRequest.CompareCopies _ ->
+                () -> runRound(request, Reconciler.Round.COMPARE_COPIES, List.of(), responder);
             case DataRequest.ResumeShard _ -> () -> resumeShard(responder);
             default -> null;
         };
@@ -93,16 +103,47 @@ public final class RecoveryServer {
         if (isSuspended()) {
             return List.of(ShardService.describeSuspension(state.shardId));
         }
-        List<String> names = state.recovery.unnamedMailboxIds.stream()
-                .map(state::findMailbox)
-                .filter(Objects::nonNull)
-                .map(mailbox -> mailbox.name)
+        List<String> problems = new ArrayList<>();
+        addProblem(
+                problems,
+                state.recovery.unnamedMailboxIds.stream()
+                        .map(state::findMailbox)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                "mailboxes whose names belong to others",
+                "delete those, and repeat");
+        addProblem(
+                problems,
+                listSuspendedCopies(false),
+                "suspended copies of mailboxes that a forced recovery could not compare",
+                "start the missing shards, and repeat");
+        addProblem(
+                problems,
+                listSuspendedCopies(true),
+                "suspended second copies of mailboxes with messages that the first may lack",
+                "to get them, read and delete the first, and repeat");
+        return problems;
+    }
+
+    private List<Mailbox> listSuspendedCopies(boolean hasNewMessages) {
+        return state.recovery.suspendedCopies.values().stream()
+                .filter(copy -> copy.hasNewMessages() == hasNewMessages)
+                .map(SuspendedCopy::mailbox)
                 .toList();
-        return names.isEmpty()
-                ? List.of()
-                : List.of("shard " + state.shardId + " has " + names.size()
-                        + " mailboxes whose names belong to others, such as '" + names.getFirst()
-                        + "': delete those, and repeat 'postrider recover --accept-data-loss'");
+    }
+
+    private void addProblem(List<String> problems, List<Mailbox> mailboxes, String description, String remedy) {
+        if (!mailboxes.isEmpty()) {
+            problems.add("shard " + state.shardId + " has " + mailboxes.size() + " " + description + ", such as '"
+                    + mailboxes.getFirst().name + "': " + remedy + " 'postrider recover --accept-data-loss'");
+        }
+    }
+
+    private void runRound(
+            Request request, Reconciler.Round round, List<Integer> leaderlessIds, Consumer<Response> responder) {
+        reconcilersByRequest
+                .computeIfAbsent(request, _ -> new Reconciler(leadership, round, leaderlessIds))
+                .reconcileMailboxes(responder);
     }
 
     /** A negative answer lets the directory remove the name, so it must come from current state. */
