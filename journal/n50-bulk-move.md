@@ -12,5 +12,11 @@ The destination refuses chunks during a shortage until the mailbox has departed,
 **Cost.** Large moves run one after another. One whose destination is silent delays the next by up to 15 s.
 
 **Regression.** A tester (a model) found that a 20 MB mailbox whose move waited for a handler used the whole quota of a 512 MiB heap, and delayed a 100 KB move by 119 s.
-A mailbox that exceeds the quota by itself is now counted separately (`MoveQuotaTest`), which admits up to another 32nd of the heap. Releasing the quota during the wait
-would leave the copies unbounded. Still open, by the code: such a move delays others that exceed the quota, and several smaller waiting moves can fill the quota together.
+A mailbox that exceeds the quota by itself is now counted separately (`MoveQuotaTest`), which admits up to another 32nd of the heap.
+
+That left moves of the same size blocked. Only releasing the quota during the wait would leave the copies unbounded. A move that has waited 1 to 3 s for a handler or a timer
+therefore discards the destination's copy, with an empty first chunk of a new stream, and then releases its part. When the wait ends, it goes to the head of the queue and copies again.
+A move whose reservation has no answer after 2 s also releases its part. `MoveQuotaTest` shows both, and a failover of either side.
+The cost is a second copy, during which the mailbox's slow groups stay stopped. Waiting for the handlers before the copy would not have covered a run that starts during it.
+
+**A queued move never counts as stalled.** That lead is no bug now: each move ahead of it copies, releases its part, or is aborted and reported after 15 s without progress.

@@ -63,8 +63,11 @@ class DeletionTest {
         assertThat(cluster.await(operator.listNames("job", 1))).hasSize(1);
         CompletableFuture<?> deletion = operator.deleteMailbox(Selector.of("job"), true);
         scenario.scheduler.runFor(10_000);
+        assertThat(deletion).isNotDone();
+        assertThat(cluster.await(operator.listNames("job", 1))).hasSize(1);
         cluster.getNetwork().removeFilter(filter);
         cluster.await(deletion);
+        assertThat(cluster.await(operator.listNames("job", 1))).isEmpty();
         scenario.moveMailbox("source", scenario.getMachine(2));
         scenario.finishAndCheck();
         assertThat(source.state.getDeadLetters()).isEmpty();

@@ -2,14 +2,23 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.state.Reservation;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.ClusterSpec;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The heap quota that the outgoing moves of a node share. */
 class MoveQuotaTest {
@@ -37,6 +46,79 @@ class MoveQuotaTest {
         assertThat(largeMove).isNotDone();
         assertThat(smallMove).isCompleted();
         scenario.cluster.await(largeMove);
+    }
+
+    @Test
+    void moveThatWaitsForHandlerDoesNotBlockMoveOfTheSameSize() {
+        List.of("slow", "idle").forEach(name -> createMailbox(name, 300_000));
+        CompletableFuture<?> slowMove = startMoveDuringRun("slow");
+
+        CompletableFuture<?> idleMove = scenario.startMove("idle", scenario.getMachine(2));
+        scenario.scheduler.runFor(5000);
+
+        assertThat(slowMove).isNotDone();
+        assertThat(idleMove).isCompleted();
+        assertThat(listReservedMailboxes()).singleElement().matches(copy -> !copy.hasGroups());
+        scenario.cluster.await(slowMove);
+        scenario.finishAndCheck();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void moveWhoseCopyWasDiscardedSurvivesAFailover(int machineIndex) {
+        createMailbox("slow", 300_000);
+        CompletableFuture<?> move = startMoveDuringRun("slow");
+        scenario.scheduler.runFor(4000);
+
+        scenario.getMachine(machineIndex).kill();
+        scenario.scheduler.runFor(1000);
+        scenario.getMachine(machineIndex).start();
+
+        scenario.cluster.await(move);
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void moveThatWaitsForItsReservationDoesNotBlockMoveOfTheSameSize() {
+        List.of("delayed", "idle").forEach(name -> createMailbox(name, 300_000));
+        long endMs = scenario.scheduler.getNowMs() + 10_000;
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || scenario.scheduler.getNowMs() > endMs
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve reserve
+                                && reserve.name().equals("delayed")));
+        CompletableFuture<?> delayedMove = scenario.startMove("delayed", scenario.getMachine(1));
+        scenario.scheduler.runFor(500);
+
+        CompletableFuture<?> idleMove = scenario.startMove("idle", scenario.getMachine(2));
+        scenario.scheduler.runFor(5000);
+
+        assertThat(delayedMove).isNotDone();
+        assertThat(idleMove).isCompleted();
+        scenario.cluster.await(delayedMove);
+        scenario.finishAndCheck();
+    }
+
+    private CompletableFuture<?> startMoveDuringRun(String name) {
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.setDurationMs(15_000);
+            }
+        });
+        scenario.openStream(name);
+        scenario.scheduler.runFor(700);
+        CompletableFuture<?> move = scenario.startMove(name, scenario.getMachine(1));
+        scenario.scheduler.runFor(1000);
+        return move;
+    }
+
+    private List<Mailbox> listReservedMailboxes() {
+        return scenario.cluster.groupReplicasByShard().keySet().stream()
+                .filter(ShardIds::isDataShard)
+                .flatMap(shardId -> scenario.history.getShadow(shardId).getState().reservations.values().stream())
+                .map(Reservation::mailbox)
+                .toList();
     }
 
     private void createMailbox(String name, int paramsByteCount) {

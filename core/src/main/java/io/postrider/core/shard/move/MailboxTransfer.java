@@ -108,7 +108,16 @@ final class MailboxTransfer {
             copiedOutboxBytes = mailbox.getUndeliveredBytes();
         }
         onRefused = onFailure;
-        startRound(onCopied);
+        startRound(mailbox.inbox.getNextOffset(), onCopied);
+    }
+
+    /** Frees the destination's copy with an empty first chunk of a new stream. The next round copies everything. */
+    void discardCopy(Runnable onDiscarded, Consumer<Failure> onFailure) {
+        beginStream();
+        mailbox.changeTracker = null;
+        copiedOutboxBytes = 0;
+        onRefused = onFailure;
+        startRound(0, onDiscarded);
     }
 
     /** Completes the copy of the departed mailbox. This cannot fail, and is retried until the mailbox has arrived. */
@@ -116,7 +125,7 @@ final class MailboxTransfer {
         captureChanges().writeRemainder(mailbox);
         mailbox.changeTracker = null;
         onRefused = null;
-        startRound(onArrived);
+        startRound(mailbox.inbox.getNextOffset(), onArrived);
     }
 
     void cancel() {
@@ -126,12 +135,16 @@ final class MailboxTransfer {
     }
 
     private void restartStream() {
+        beginStream();
+        copyRemainder(onRoundCopied);
+    }
+
+    private void beginStream() {
         streamId++;
         nextChunkIndex = 0;
         copiedOffset = 0;
         parts.clear();
         headerCodes.clear();
-        copyRemainder(onRoundCopied);
     }
 
     private MailboxWriter captureChanges() {
@@ -148,9 +161,9 @@ final class MailboxTransfer {
         return writer;
     }
 
-    private void startRound(Runnable onCopied) {
+    private void startRound(long endOffset, Runnable onCopied) {
         onRoundCopied = onCopied;
-        roundEndOffset = mailbox.inbox.getNextOffset();
+        roundEndOffset = endOffset;
         roundBytes = 0;
         hasUnsentData = true;
         sendChunks();

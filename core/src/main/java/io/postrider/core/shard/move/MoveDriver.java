@@ -30,11 +30,11 @@ public final class MoveDriver {
 
     final HandlerScheduler scheduler;
     final OutboxDriver outboxes;
+    final MovePacer pacer;
     public final HeldAppendQueue heldAppends;
 
     private final Leadership leadership;
     private final CleanupDriver cleanup;
-    private final MovePacer pacer;
     private final Long2ObjectLinkedOpenHashMap<OutgoingMove> servedMoves = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<OutgoingMove> departedMoves = new LinkedHashSet<>();
 

@@ -51,6 +51,12 @@ final class MovePacer {
         }
     }
 
+    /** Queues a move that has released its part of the heap quota. It goes first, because its groups may be stopped. */
+    void requeueMove(OutgoingMove move) {
+        movesAwaitingSpace.addFirst(move);
+        spaceCheck.request();
+    }
+
     private void admitWaitingMoves() {
         while (!movesAwaitingSpace.isEmpty()) {
             OutgoingMove move = movesAwaitingSpace.getFirst();

@@ -35,6 +35,9 @@ public final class OutgoingMove {
     private static final long SLOW_ROUND_MS = 50;
 
     private static final long MAX_TIMER_WAIT_MS = 15_000;
+    /** After this wait for handlers or timers, repeating the copy costs less than blocking the node's other moves. */
+    private static final long MAX_WAIT_WITH_COPY_MS = 1000;
+
     private static final long MAX_DRAIN_MS = 50;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
 
@@ -60,7 +63,12 @@ public final class OutgoingMove {
     /** The size of the mailbox's messages that are proposed and not yet applied. They would join the remainder. */
     private long proposedBytes;
 
+    private long firstHandlerWaitMs = Long.MAX_VALUE;
     private long lastHandlerWaitMs;
+    /** Whether the move has released its part of the heap quota, and must queue again before it copies. */
+    private boolean isHeapReleased;
+
+    private boolean wasCopyDiscarded;
     private boolean isBusy;
     private boolean hasAwaitedGap;
     private boolean areAppendsApplied;
@@ -101,7 +109,7 @@ public final class OutgoingMove {
 
     public long getLastProgressMs() {
         if (isQueued()) {
-            // The queue advances with time alone.
+            // The queue advances with time alone, because a move that waits releases its part of the heap quota.
             return leadership.getMonotonicMs();
         }
         return transfer == null ? startMs : Math.max(lastHandlerWaitMs, transfer.getLastProgressMs());
@@ -112,6 +120,12 @@ public final class OutgoingMove {
     }
 
     void start() {
+        if (transfer != null) {
+            phase = Phase.COPYING;
+            lastHandlerWaitMs = leadership.getMonotonicMs();
+            advance();
+            return;
+        }
         phase = Phase.RESERVING;
         startMs = leadership.getMonotonicMs();
         for (Group group : mailbox.groups) {
@@ -160,6 +174,10 @@ public final class OutgoingMove {
             departIfDrained();
             return;
         }
+        if (isHeapReleased) {
+            requeueAfterWait();
+            return;
+        }
         // A wait for a gap ends with a proposed batch, and another round for that batch would miss the gap.
         long remainingBytes = transfer.estimateRemainingBytes() + (hasAwaitedGap ? 0 : proposedBytes);
         int chunkBytes = leadership.context.settings().chunkBytes();
@@ -173,18 +191,53 @@ public final class OutgoingMove {
             roundBytes = remainingBytes;
             roundStartMs = leadership.getMonotonicMs();
             transfer.copyRound(this::advance, this::abortMove);
-        } else if (driver.scheduler.timers.hasStarvedTimer(mailbox) && getElapsedMs() < MAX_TIMER_WAIT_MS) {
-            lastHandlerWaitMs = leadership.getMonotonicMs();
+        } else if (awaitsTimer()) {
+            recordHandlerWait(transfer);
         } else if (isBusy && !hasAwaitedGap && !driver.throttledMailboxIds.contains(mailbox.id)) {
             hasAwaitedGap = true;
             streamWait.awaitGap(this::advance);
         } else if (!handlerWait.tryStopGroups(getElapsedMs())) {
-            lastHandlerWaitMs = leadership.getMonotonicMs();
+            recordHandlerWait(transfer);
         } else if (mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES
                 && (isLinkSlow() || (isBusy && hasOnlyFastGroups()))) {
             startDraining();
         } else {
             proposeDeparture();
+        }
+    }
+
+    private boolean awaitsTimer() {
+        return driver.scheduler.timers.hasStarvedTimer(mailbox) && getElapsedMs() < MAX_TIMER_WAIT_MS;
+    }
+
+    private void recordHandlerWait(MailboxTransfer copy) {
+        lastHandlerWaitMs = leadership.getMonotonicMs();
+        firstHandlerWaitMs = Math.min(firstHandlerWaitMs, lastHandlerWaitMs);
+        if (heapReservation != Cancellable.NONE
+                && !wasCopyDiscarded
+                && lastHandlerWaitMs - firstHandlerWaitMs >= MAX_WAIT_WITH_COPY_MS) {
+            wasCopyDiscarded = true;
+            roundCount = 0;
+            roundBytes = Long.MAX_VALUE;
+            hasAwaitedGap = false;
+            driver.throttledMailboxIds.remove(mailbox.id);
+            copy.discardCopy(this::releaseHeap, this::abortMove);
+        }
+    }
+
+    private void releaseHeap() {
+        isHeapReleased |= heapReservation != Cancellable.NONE;
+        heapReservation.cancel();
+        heapReservation = Cancellable.NONE;
+    }
+
+    private void requeueAfterWait() {
+        if (wasCopyDiscarded && (awaitsTimer() || !handlerWait.tryStopGroups(getElapsedMs()))) {
+            lastHandlerWaitMs = leadership.getMonotonicMs();
+        } else {
+            isHeapReleased = false;
+            phase = Phase.QUEUED;
+            driver.pacer.requeueMove(this);
         }
     }
 
@@ -312,6 +365,9 @@ public final class OutgoingMove {
         advance();
         if (phase == Phase.DEPARTING) {
             return;
+        }
+        if (phase == Phase.RESERVING) {
+            releaseHeap();
         }
         if (getIdleMs() < STALL_TIMEOUT_MS) {
             stallCheck = leadership.schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkProgress);
