@@ -20,10 +20,12 @@ In format 3 it now skips only `migrateBriefcase`, and accepts the loss of a clas
 
 **Shifted elements.** A tester (a model) inserted a rule before a stored one in an array, and the briefcase got the inserted rule, because elements were paired by index and functions compared by name.
 Elements with code are now paired by content and source text, then by function name, and by index only if the length and all other positions are unchanged. An ambiguous one counts as missing.
-Two closures of one factory that swap positions still look unchanged. `definitions/replacement.js` has the cases.
+`definitions/replacement.js` has the cases.
 
 **Regressions of that matching.** A tester (a model) found two. Editing `[v > 85, v > 95]` to `[v > 95, v > 105]` silently moved the stored rule to index 0, because equal text outranked the index.
 A move of an anonymous element is now refused if the list also has edits, and the error says that the index is ambiguous. A moved regular expression, which was refused, is now found. `definitions/replacement.js` has the cases.
 
-The second is still open: appending to `[85, 95].map(createRule)` is refused, although 0.5.0 kept the stored rule. The matcher cannot read the values that a closure has captured, so an append looks like an insertion,
-for which matching by index silently selects another rule. `definitions/appended-closure.js` and `definitions/swapped-closures.js` are expected failures.
+**Closures of one factory.** The second was that appending to `[85, 95].map(createRule)` was refused, although 0.5.0 kept the stored rule, and a swap silently swapped it. The closures have the same text.
+The worker now reads their scopes through V8's debug interface, and adds the captured values to the text. Bound arguments and private fields count too. Instrumenting the bundle was rejected: it would change
+the code hash, and would not help code that 0.5.0 stored. The first version still moved a rule in `[85, 95]` to `[95, 105]`, because the closures shared a name; a name now counts only if it is unique in its list.
+It costs one host call for each function in a list at a replacement, and a wrapper around `bind`. Neither was measured. The test is `definitions/stored-closures.js`.

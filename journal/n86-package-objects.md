@@ -14,5 +14,8 @@ Refusing all such objects was not built, because packages put shared empty value
 **A regression.** A tester (a model) found that storing `moment.utc('05 Jan 2027', 'DD MMM YYYY')` now failed. Parsing caches regular expressions in moment's shared locale, and a copy cannot hold them.
 Additions to the `_` members of an instance that holds code now count as a cache, so the instance stays a constant. The same test covers it.
 
-**Still open.** That rule is a heuristic. Data that a package adds in the same way is dropped as in 0.5.0 (expected failure `HandlerModulesTest.addedPrivatePropertyOfAPackageInstanceIsStored`),
-and a stored cache of another shape that gains a function or regular expression fails the run.
+**Narrower rule.** That rule also dropped data, such as `this._name = name`. A new `_` property now counts as a cache only if it is code, or an array or plain object of strings and objects
+(`HandlerModulesTest.addedPrivatePropertyOfAPackageInstanceIsStored`). A first version required code or an array of strings, and failed for the real moment, which also adds an object of formats.
+
+**Still open.** A new `_` array of strings is dropped as in 0.5.0, because moment's cache of month names has that shape. A stored cache of another shape that gains a function or regular expression fails the run,
+as does a stored moment after a format with an era (`N`), which rewrites the locale.

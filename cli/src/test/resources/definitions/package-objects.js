@@ -33,6 +33,7 @@ const timeGroup = await compileGroup(
         parse(text) {
           this._locale._patterns.push((this._locale._lastPattern = new RegExp(text)));
           this._locale._formats[text] = text;
+          this._locale._lastFormats = { text };
           return this;
         }
       }`,

@@ -56,7 +56,7 @@ for (const [expression, template] of [
 }
 assertEqual(await replaceItems(callRule, '[(value) => value > 85]', '[(value) => value > 95]'), false);
 assertEqual(await replaceItems(callRule, '[function isHot() { return 1; }]', '[() => 2, function isHot() { return 3; }]'), 3);
-assertMatches(await replaceItems(callRule, '[createRule(85)]', '[createRule(250), createRule(85)]').then(String, String), /which the new code lacks/);
+assertEqual(await replaceItems(callRule, '[createRule(85)]', '[createRule(250), createRule(85)]'), true);
 
 const callSecondRule = '(b.rule ??= ITEMS[1])(100)';
 const formatRules = (/** @type {number[]} */ limits) => `[${limits.map((max) => `(value) => value > ${max}`)}]`;
@@ -67,7 +67,7 @@ for (const [previousItems, items] of [
   [formatRules([85, 95]), formatRules([95, 105])],
   [formatRules([85, 95, 105]), formatRules([95, 105, 115])],
   [formatRules([85, 95]), formatRules([95, 105, 115])],
-  ['[85, 95].map(createRule)', '[85, 250, 95].map(createRule)'],
+  ['[85, 95].map(createRule)', '[85, 250, 96].map(createRule)'],
 ]) {
   assertMatches(await replaceItems(callSecondRule, previousItems, items).then(String, String), /ambiguous index/);
 }

@@ -26,12 +26,14 @@ class HandlerModulesTest {
                 "module-state",
                 "test-mailbox",
                 "replacement",
+                "stored-closures",
                 "params-aliases",
                 "member-aliases",
                 "constants",
                 "unicode",
                 "module-settings",
                 "package-objects",
+                "lazy-prototypes",
                 "cyclic-params"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
@@ -52,7 +54,6 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N86", withExceptions = AssertionError.class)
     void addedPrivatePropertyOfAPackageInstanceIsStored(@TempDir Path directory) {
         scriptPassesItsAssertions("private-package-state", directory);
     }
@@ -61,18 +62,6 @@ class HandlerModulesTest {
     @ExpectedToFail(value = "N95", withExceptions = AssertionError.class)
     void paramsWithAnotherSetOrderConflict(@TempDir Path directory) {
         scriptPassesItsAssertions("params-order", directory);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N30", withExceptions = AssertionError.class)
-    void storedClosureIsMatchedAfterAnAppend(@TempDir Path directory) {
-        scriptPassesItsAssertions("appended-closure", directory);
-    }
-
-    @Test
-    @ExpectedToFail(value = "N30", withExceptions = AssertionError.class)
-    void storedClosureIsMatchedAfterASwap(@TempDir Path directory) {
-        scriptPassesItsAssertions("swapped-closures", directory);
     }
 
     @Test

@@ -5,6 +5,9 @@ import com.caoccao.javet.interop.callback.IJavetDirectCallable;
 import com.caoccao.javet.interop.callback.JavetCallbackContext;
 import com.caoccao.javet.interop.callback.JavetCallbackType;
 import com.caoccao.javet.values.V8Value;
+import com.caoccao.javet.values.reference.IV8ValueFunction;
+import com.caoccao.javet.values.reference.V8ValueArray;
+import com.caoccao.javet.values.reference.V8ValueFunction;
 import com.caoccao.javet.values.reference.V8ValueObject;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.MalformedDataException;
@@ -35,6 +38,7 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener, IntF
                     "decodeText",
                     "instrumentSource",
                     "callUnicodeFunction",
+                    "collectScopes",
                     "getTracedFrame")) {
                 IJavetDirectCallable.NoThisAndResult<JavetException> function = arguments -> {
                     String result = callFunction(name, arguments);
@@ -70,6 +74,10 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener, IntF
                 }
                 yield isolate.unicode.callFunction(texts.removeFirst(), texts);
             }
+            case "collectScopes" -> {
+                collectScopes((V8ValueFunction) arguments[0], (V8ValueArray) arguments[1]);
+                yield null;
+            }
             case "getTracedFrame" -> isolate.tracer.getFrame(isolate.control);
             case "encodeText" ->
                 new String(arguments[0].asString().getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
@@ -84,6 +92,15 @@ record HostFunctions(Isolate isolate, Limits limits, Runnable taskListener, IntF
                 yield null;
             }
         };
+    }
+
+    /** Appends an object with the variables of each scope around {@code closure}, the innermost first. */
+    private static void collectScopes(V8ValueFunction closure, V8ValueArray scopes) throws JavetException {
+        try (IV8ValueFunction.ScopeInfos infos = closure.getScopeInfos()) {
+            for (int index = 0; index < infos.size(); index++) {
+                scopes.set(index, infos.get(index).getScopeObject());
+            }
+        }
     }
 
     /** Returns null, or the type and message of the error that the script gets. */

@@ -33,6 +33,8 @@ export function evaluateDeterministically(timeMs, evaluate) {
   return { result, readsClock };
 }
 
+export const isEvaluating = () => readSubstitute !== null;
+
 /** Must follow an evaluation that threw or was terminated. */
 export function restoreClock() {
   readSubstitute = null;

@@ -28,6 +28,7 @@ export const controlWords = words;
  *   announceTask(): void,
  *   instrumentSource(source: string): string,
  *   callUnicodeFunction(name: string, ...values: string[]): string,
+ *   collectScopes(closure: Function, scopes: object[]): void,
  *   getTracedFrame(): string,
  *   admitResult(byteCount: number): string,
  *   encodeText(text: string): string,

@@ -71,8 +71,8 @@ export class Counterparts {
           ...new Set(members.map(({ value }) => value)),
         ]);
         if (previousValues.length !== values.length) continue;
-        const pairs = values.length === 1 ? this.namedPairs : this.indexedPairs;
-        for (const [index, value] of values.entries()) pairs.push([previousValues[index], value]);
+        if (values.length === 1) this.namedPairs.push([previousValues[0], values[0]]);
+        else this.addElements(previousValues, values);
       }
     }
   }
@@ -105,15 +105,8 @@ export class Counterparts {
       return;
     }
     if (isCollection(previous) && isCollection(replacement)) this.addEntries(previous, replacement);
-    if (Array.isArray(previous) && Array.isArray(replacement)) {
-      for (const [previousIndex, index] of matchElements(
-        Array.from(previous),
-        Array.from(replacement),
-        this.signatureValues,
-        this.unmatchedValues,
-      ))
-        this.indexedPairs.push([previous[previousIndex], replacement[index]]);
-    }
+    if (Array.isArray(previous) && Array.isArray(replacement))
+      this.addElements(Array.from(previous), Array.from(replacement));
     for (const key of Reflect.ownKeys(previous)) {
       if (Array.isArray(previous) && parseIndex(key) >= 0) continue;
       const [first, second] = [previous, replacement].map((owner) => Object.getOwnPropertyDescriptor(owner, key) ?? {});
@@ -121,6 +114,17 @@ export class Counterparts {
         if (isObject(first[part])) this.namedPairs.push([first[part], second[part]]);
       }
     }
+  }
+
+  /** @param {unknown[]} previousValues @param {unknown[]} values */
+  addElements(previousValues, values) {
+    for (const [previousIndex, index] of matchElements(
+      previousValues,
+      values,
+      this.signatureValues,
+      this.unmatchedValues,
+    ))
+      this.indexedPairs.push([previousValues[previousIndex], values[index]]);
   }
 
   /** @param {Map<any, any> | Set<any>} previous @param {Map<any, any> | Set<any>} replacement */

@@ -9,7 +9,7 @@ import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
 import { builtInObjects, DEFINITION_FILE } from './intrinsics.js';
 import { PackageSnapshot } from './package-snapshot.js';
-import { codesByMutableObject } from './package-state.js';
+import { codesByMutableObject, interceptSealing } from './package-state.js';
 import { findProjection, WHOLE_MESSAGE } from './projection.js';
 import { expandUnicodeProperties } from './unicode.js';
 
@@ -78,6 +78,10 @@ export class Code {
   readsSender = true;
   /** Whether a run has made a change to a package that only another evaluation can remove. */
   hasLastingChange = false;
+  /** Whether a package adds members to its prototypes at their first use, as zod does. Each run then compares them. */
+  extendsPrototypes = false;
+  /** Whether the current run found a prototype sealed that the next evaluation leaves extensible. */
+  mustRepeatRun = false;
   /** @type {PackageSnapshot | null} Null if the code has no package with mutable data. */
   packageSnapshot = null;
   /** Whether the changes to packages are those of the current run. */
@@ -152,7 +156,7 @@ export class Code {
     const names = this.isController ? [] : GROUP_MEMBERS.names.filter((name) => typeof definition[name] === 'function');
     const handlers = names.map((name) => [name, addPackageCheck(definition[name], name.endsWith('Briefcase'))]);
     bundle.definition = { ...definition, ...Object.fromEntries(handlers) };
-    const guarded = callGuard();
+    const guarded = interceptSealing(this, callGuard);
     bundle.definition = definition;
     return guarded;
   }

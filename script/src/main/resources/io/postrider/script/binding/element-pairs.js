@@ -1,4 +1,5 @@
-// Matches the elements of a list with those of its replacement. Code is matched by its text, because an insertion shifts indexes.
+// Matches the elements of a list with those of its replacement. Code is matched by its text and captured values, because an insertion shifts indexes.
+import { listCapturedValues } from './closures.js';
 import { isObject } from './format.js';
 import { builtInObjects, opaqueObjects } from './intrinsics.js';
 import { listContent } from './package-snapshot.js';
@@ -11,10 +12,21 @@ const MAX_SIGNATURE_VALUE_COUNT = 256;
 /** @type {(value: Function) => string} Omits the numbers that depend on the rest of the bundle. */
 export const getStableText = (value) => Function.prototype.toString.call(value).replace(/__(m|shared)\d+/g, '');
 
+/** @type {(object: any) => unknown[]} Includes the method of StateTracker.java, because such an instance cannot be copied either. */
+function readPrivateFields(object) {
+  try {
+    return '__readPrivate' in object ? [object.__readPrivate, object.__readPrivate()] : [];
+  } catch {
+    return []; // An object can inherit the method without the fields.
+  }
+}
+
 /** @type {(object: any) => unknown[]} */
 function listSignatureValues(object) {
-  if (typeof object === 'function') return [object.name, getStableText(object)];
-  if (builtInObjects.has(object) || opaqueObjects.has(object)) return [];
+  const isOpaque = builtInObjects.has(object) || opaqueObjects.has(object);
+  if (typeof object === 'function')
+    return [object.name, getStableText(object), ...(isOpaque ? [] : listCapturedValues(object))];
+  if (isOpaque) return [];
   if (Object.hasOwn(object, 'constructor')) return [object.constructor?.name || object.constructor];
   if (object instanceof RegExp) return [String(object)];
   const prototype = Object.getPrototypeOf(object);
@@ -22,7 +34,7 @@ function listSignatureValues(object) {
     prototype === Object.prototype
       ? Object.values(Object.getOwnPropertyDescriptors(object)).flatMap(({ get }) => get ?? [])
       : [];
-  return [prototype, ...getters, ...listContent(object)];
+  return [prototype, ...getters, ...listContent(object), ...readPrivateFields(object)];
 }
 
 /** @type {(values: unknown[], valuesByObject: Map<object, unknown[]>) => ListElement[]} */
@@ -64,6 +76,11 @@ export function matchElements(previousValues, values, valuesByObject, unmatchedV
   const indexes = new Map();
   if (!previousValues.some(isObject)) return indexes;
   let [previous, elements] = [previousValues, values].map((list) => describeElements(list, valuesByObject));
+  // The closures of one factory share a name, which then identifies none of them.
+  for (const list of [previous, elements]) {
+    for (const group of Map.groupBy(list, ({ name }) => name).values())
+      if (group.length > 1) for (const element of group) element.name = '';
+  }
   const elementsBySignature = Map.groupBy(elements, ({ signature }) => signature);
   for (const element of previous) {
     if (!element.mayHaveCode) indexes.set(element.index, findDataIndex(element, elementsBySignature));
@@ -76,7 +93,7 @@ export function matchElements(previousValues, values, valuesByObject, unmatchedV
     const elementsByKey = Map.groupBy(elements, (element) => element[property]);
     for (const [key, group] of Map.groupBy(previous, (element) => element[property])) {
       const matches = elementsByKey.get(key);
-      if (!key || matches?.length !== group.length || (property === 'name' && group.length > 1)) continue;
+      if (!key || matches?.length !== group.length) continue;
       for (const [rank, { index }] of matches.entries()) {
         indexes.set(group[rank].index, index);
         usedIndexes.add(index);

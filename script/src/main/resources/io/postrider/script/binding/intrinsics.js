@@ -1,6 +1,7 @@
 // Removes the globals that handlers must not use, and makes all other built-in objects immutable.
 import { hidePools } from './byte-pool.js';
 import { replaceClock } from './clock.js';
+import { recordBoundValues } from './closures.js';
 import { checkMutable, replaceCollectionMethods, replaceMembers } from './collections.js';
 import { Decoder } from './decoder.js';
 import { Encoder } from './encoder.js';
@@ -173,6 +174,7 @@ export function restrictGlobals() {
   refuseTypedArrays('freeze');
   refusePrimitiveTargets();
   replaceClock();
+  recordBoundValues();
   replaceUnicodeFunctions();
   replaceLocaleFunctions();
   const formatFunction = Function.prototype.toString;

@@ -7,7 +7,7 @@ import { Code, Definition, Handler, Refusal } from './definitions.js';
 import { mayHaveNewGetter } from './field-prefetch.js';
 import { restrictGlobals } from './intrinsics.js';
 import { localeMode } from './locales.js';
-import { restoreWeakCollections } from './package-state.js';
+import { endInterception, restoreWeakCollections } from './package-state.js';
 import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
@@ -160,10 +160,12 @@ function abortTask(item, message, stack) {
     slot.closeBriefcase();
     slot.store = null;
     slot.definition.code.isEndingRun = false;
+    slot.definition.code.mustRepeatRun = false;
     slots[slotIndex] = null;
   }
   resetEncoders();
   restoreClock();
+  endInterception();
   restoreWeakCollections();
   output.position = batch.resultsEnd;
   writeResult(item);
@@ -239,7 +241,7 @@ function runRemainingTasks() {
       try {
         runTask(slot, taskPosition);
       } catch (thrown) {
-        if (thrown === REPEAT_RUNS) abortTask(Item.EVICTED, '', '');
+        if (thrown === REPEAT_RUNS || slot.definition.code.mustRepeatRun) abortTask(Item.EVICTED, '', '');
         else failTask(thrown);
       }
       beginStep(RUNTIME);

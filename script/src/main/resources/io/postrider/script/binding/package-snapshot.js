@@ -36,8 +36,17 @@ function isCacheOwner(object) {
     object instanceof Error
   )
     return false;
-  return listContent(object).some((value) => typeof value === 'function' || value instanceof RegExp);
+  return listContent(object).some(isCode);
 }
+
+/** @type {(value: unknown) => boolean} */
+const isCode = (value) => typeof value === 'function' || value instanceof RegExp;
+
+/** @type {(value: unknown) => boolean} Besides patterns, moment caches names and formats in arrays and objects of strings. */
+const isCacheValue = (value) =>
+  isCode(value) ||
+  ((Array.isArray(value) || (isObject(value) && Object.getPrototypeOf(value) === Object.prototype)) &&
+    listProperties(value).every(([, member]) => typeof member === 'string' || isObject(member)));
 
 /** The content that the mutable objects of a bundle have between runs. */
 export class PackageSnapshot {
@@ -50,15 +59,12 @@ export class PackageSnapshot {
   constructor(mutableObjects) {
     this.contents = new Map(mutableObjects.map((object) => [object, listContent(object)]));
     for (const owner of mutableObjects.filter(isCacheOwner)) {
-      this.addCache(owner, (key) => key.startsWith('_'));
+      this.addCache(owner, (key, value) => key.startsWith('_') && isCacheValue(value));
       for (const [key, member] of listProperties(owner)) {
         if (!key.startsWith('_') || !isObject(member) || !this.contents.has(member)) continue;
         if (Array.isArray(member)) this.addCache(member, (_, value) => value instanceof RegExp);
         else if (Object.getPrototypeOf(member) === Object.prototype)
-          this.addCache(
-            member,
-            (_, value) => typeof value === 'string' || typeof value === 'function' || value instanceof RegExp,
-          );
+          this.addCache(member, (_, value) => typeof value === 'string' || isCode(value));
       }
     }
   }

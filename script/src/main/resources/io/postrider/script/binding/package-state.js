@@ -6,6 +6,46 @@ import { replaceMembers } from './collections.js';
 /** @type {WeakMap<object, Code>} The objects of bundles that are not read-only. */
 export const codesByMutableObject = new WeakMap();
 
+/** @type {WeakMap<object, Code>} The prototypes of packages that state-guard.js has sealed, so that it need not compare them. */
+const codesBySealedPrototype = new WeakMap();
+
+/** @type {Code | null} The code whose state-guard.js is running. */
+let guardedCode = null;
+
+/** Leaves the prototypes of packages extensible if a run of `code` has tried to extend one. @template T @param {Code} code @param {() => T} callGuard */
+export function interceptSealing(code, callGuard) {
+  guardedCode = code;
+  const result = callGuard();
+  endInterception();
+  return result;
+}
+
+/** Must follow a guard that threw or was terminated. */
+export function endInterception() {
+  guardedCode = null;
+}
+
+function observeSealedPrototypes() {
+  const { seal, defineProperty } = Object;
+  replaceMembers(Object, {
+    seal(/** @type {any} */ object) {
+      if (guardedCode === null || typeof object === 'function' || !Object.isExtensible(object)) return seal(object);
+      if (guardedCode.extendsPrototypes) return object;
+      codesBySealedPrototype.set(object, guardedCode);
+      return seal(object);
+    },
+    defineProperty(/** @type {any} */ object, /** @type {PropertyKey} */ key, /** @type {any} */ descriptor) {
+      const code = codesBySealedPrototype.get(object);
+      if (code !== undefined && !code.extendsPrototypes && !Object.hasOwn(object, key)) {
+        code.extendsPrototypes = true;
+        code.hasLastingChange = true;
+        code.mustRepeatRun = true;
+      }
+      return defineProperty(object, key, descriptor);
+    },
+  });
+}
+
 /** @type {(() => void)[]} */
 const undoLog = [];
 
@@ -55,6 +95,7 @@ function changesAttributes(object, key, descriptor) {
 export function observePackageState() {
   observeWeakCollections(WeakMap.prototype, 'set');
   observeWeakCollections(WeakSet.prototype, 'add');
+  observeSealedPrototypes();
   observeLastingChanges(Object, 'freeze', (object) => !Object.isFrozen(object));
   observeLastingChanges(Object, 'seal', (object) => !Object.isSealed(object));
   observeLastingChanges(Object, 'defineProperties', (object, descriptors) =>

@@ -7,6 +7,7 @@ import { Handler, Refusal } from './definitions.js';
 import { isObject } from './format.js';
 import { checkIntrinsics, structuredClone } from './intrinsics.js';
 import { restoreWeakCollections } from './package-state.js';
+import { REPEAT_RUNS } from './page-store.js';
 import { decodeUtf8 } from './text-encoding.js';
 
 /** @import { BodyReader } from './body-reader.js' */
@@ -43,6 +44,7 @@ function endRun(endTick) {
   checkIntrinsics();
   restoreWeakCollections();
   const { code } = task.slot.definition;
+  if (code.mustRepeatRun) throw REPEAT_RUNS;
   if (code.mayCreateUnstorableValue && code.packageSnapshot === null) checkBriefcase();
   words[COMPLETED_COUNT]++;
   task.runStartEffectBytes = task.effectBytes;
