@@ -14,8 +14,11 @@ without the fix until it checked that all nodes were alive, because the next lea
 **Cost.** Readers that stop reading can delay other readers' large results on that node until their connections close.
 Responses through a relay are bounded only per connection.
 
-**Open regressions from 0.5.0.** A tester (a model) found both with a 512 MiB heap. The errors are retryable. Neither has a test yet.
+**Regressions from 0.5.0.** A tester (a model) found both with a 512 MiB heap.
 
-- Six connections polled a 3.8 MB `Int16Array` and stopped reading. For the 100 s of the run, a poll of a 20 KB message in another mailbox and a read of
-  a 20 KB briefcase got 503. By the code, only the idle timeout of 120 s releases their `ReplyLease`.
-- Without any fault, 10 parallel readers of a 2 MB briefcase got 503 for 6 of 20 requests. `QueryEndpoints.getBriefcase` refuses at once, whereas a poll waits.
+| Symptom | Cause | Fix | Test in `LargeResponseTest` |
+|---|---|---|---|
+| Six connections polled a 3.8 MB `Int16Array` and stopped reading. For 100 s, reads of 20 KB values got 503. | Only the idle timeout of 120 s released their `ReplyLease`. | Small replies have their own pool. While a reader waits for a pool, `ReplyWriter` closes its connections that have made no progress for 5 s. | `stalledReadersDoNotFailOtherReaders` |
+| 10 parallel readers of a 2 MB briefcase got 503 for 6 of 20 requests. | A briefcase read was refused at once, as was any read whose JSON outgrew its reservation. | Both wait up to their `timeoutMs`. The second then runs again. | `parallelReadersReceiveALargeBriefcase` |
+
+Replies may now take a 32nd of the heap more. Slow readers that do progress keep their memory, so enough of them still make other large reads wait.

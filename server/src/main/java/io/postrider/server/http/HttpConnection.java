@@ -1,15 +1,15 @@
 package io.postrider.server.http;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -134,13 +134,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private Reply computeReply(Routes.Invocation request, Slice content) {
         try {
-            Object result = memory.parseBody(content, request.starter()).get();
-            return lease.adoptReply(result instanceof Reply reply ? reply : Reply.ofJson(200, result));
+            Reply reply = tryCreateReply(request, content);
+            while (reply == null) {
+                lease.awaitReservation(lease.getRefusedBytes());
+                reply = tryCreateReply(request, content);
+            }
+            return reply;
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
             return HttpError.convertFailure(failure).createReply();
         } finally {
             memory.releaseBytes(content.length());
         }
+    }
+
+    /** Returns null after dropping the reply of a read for lack of memory. */
+    private @Nullable Reply tryCreateReply(Routes.Invocation request, Slice content) {
+        Object result = memory.parseBody(content, request.starter()).get();
+        Reply reply = result instanceof Reply given ? given : Reply.ofJson(200, result);
+        return lease.tryAdopt(reply) ? reply : null;
     }
 
     private void discardRequest() {
@@ -151,10 +162,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void sendReply(ChannelHandlerContext context, Reply reply) {
         responding = true;
-        FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(reply.status()),
-                Unpooled.wrappedBuffer(reply.content()));
+        HttpResponse response =
+                new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.content().length)
@@ -168,7 +177,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (reply.status() == 401) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
-        context.writeAndFlush(response)
+        new ReplyWriter(context, lease)
+                .writeResponse(response, reply.content())
                 .addListener(result -> context.executor().execute(() -> {
                     lease.releaseBytes();
                     if (keepAlive && result.isSuccess()) {

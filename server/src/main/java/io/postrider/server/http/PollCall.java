@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 /** Fetches one page for an HTTP reader. It drops a page for which the node has no memory, and fetches it again later. */
 final class PollCall {
     private static final long MIN_WAIT_MS = 20;
-    private static final long RETRY_DELAY_MS = 20;
     /** The page, the JSON of its bodies as bytes and as text, and the reply. */
     private static final long COPY_COUNT = 5;
 
@@ -72,7 +71,8 @@ final class PollCall {
         if (lease.tryReserve(byteCount)) {
             fetchPage();
         } else {
-            fetch = router.getLoop().schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> awaitMemory(byteCount));
+            fetch = router.getLoop()
+                    .schedule(ReplyLease.RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> awaitMemory(byteCount));
         }
     }
 

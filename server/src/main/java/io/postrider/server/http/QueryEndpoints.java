@@ -47,6 +47,7 @@ record QueryEndpoints(Gateway gateway) {
         ClusterClient client = getClient(parameters);
         CompletableFuture<Optional<MailboxInfo>> info = client.describeMailbox(mailbox);
         ReplyLease lease = parameters.lease();
+        lease.beginRead(parameters.getCallOptions().timeoutMs());
         return () -> {
             long byteCount = BRIEFCASE_COPY_COUNT
                     * info.join().stream()
@@ -54,9 +55,7 @@ record QueryEndpoints(Gateway gateway) {
                             .filter(found -> found.name().equals(group))
                             .mapToLong(MailboxDescription.Group::briefcaseBytes)
                             .sum();
-            if (!lease.tryReserve(byteCount)) {
-                throw ReplyLease.createRefusal();
-            }
+            lease.awaitReservation(byteCount);
             lease.memory.requireHeap("the briefcase", byteCount);
             CompletableFuture<EncodedValue> briefcase = client.getBriefcase(mailbox, group);
             try {

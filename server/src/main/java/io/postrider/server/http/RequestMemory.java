@@ -18,10 +18,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/** Bounds the heap that HTTP requests take from the node: an eighth each for bodies and replies, and a quarter for JSON trees. */
+/** Bounds the heap that HTTP requests take from the node: an eighth each for bodies and large replies, and a quarter for JSON trees. */
 final class RequestMemory {
     private static final int TREE_BYTES_PER_BYTE = 4;
     private static final int TREE_BYTES_PER_VALUE = 120;
@@ -31,8 +30,8 @@ final class RequestMemory {
     private final int treeBudgetBytes;
     private final Semaphore bodyBudget;
     private final Semaphore treeBudget;
-    private final AtomicLong replyBytes = new AtomicLong();
-    private final long replyBudgetBytes;
+    private final ReplyPool smallReplies;
+    private final ReplyPool largeReplies;
     private final ObjectMapper parser;
 
     RequestMemory(Limits limits, long heapBytes) {
@@ -40,7 +39,8 @@ final class RequestMemory {
         // Escapes and base64 make JSON longer than the encoded message.
         maxRequestBytes = (int) Math.min(bodyBudgetBytes, 3L * limits.maxMessageBytes() + (8 << 20));
         treeBudgetBytes = (int) Math.min(heapBytes / 4, 1 << 30);
-        replyBudgetBytes = heapBytes / 8;
+        smallReplies = new ReplyPool(heapBytes / 32);
+        largeReplies = new ReplyPool(heapBytes / 8);
         bodyBudget = new Semaphore(bodyBudgetBytes);
         treeBudget = new Semaphore(treeBudgetBytes, true);
         StreamReadConstraints constraints =
@@ -97,7 +97,7 @@ final class RequestMemory {
     }
 
     ReplyLease createLease() {
-        return new ReplyLease(this, replyBytes, replyBudgetBytes);
+        return new ReplyLease(this, smallReplies, largeReplies);
     }
 
     /** Waits for memory, and returns the JSON text of {@code value} after {@code wrapper} has been applied to its tree. */

@@ -78,6 +78,7 @@ final class SubscriptionEndpoints {
         long waitMs = parameters.getInteger("waitMs", 0, options.timeoutMs() - 1, 0);
         Principal principal = parameters.principal();
         ReplyLease lease = parameters.lease();
+        lease.beginRead(options.timeoutMs());
         CompletableFuture<Polled> page =
                 gateway.runCall("poll", options, call -> startPoll(call, key, principal, lease, fromOffset, waitMs));
         return () -> convertPage(page.join(), lease.memory);

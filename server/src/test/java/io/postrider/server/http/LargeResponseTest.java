@@ -6,10 +6,16 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.runtime.Role;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -61,22 +67,83 @@ class LargeResponseTest {
     }
 
     @Test
+    void stalledReadersDoNotFailOtherReaders() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS)) {
+            String token = cluster.file.deriveToken(Role.DEVICE);
+            for (Map.Entry<String, Integer> entry :
+                    Map.of("large", 4_000_000, "small", 20_000).entrySet()) {
+                cluster.client.createMailbox(entry.getKey()).join();
+                cluster.client
+                        .sendMessage(entry.getKey(), new byte[entry.getValue()])
+                        .join();
+                cluster.sendRequest(0, token, "POST /v1/subscriptions?name=reader&mailbox=" + entry.getKey(), "");
+            }
+            String poll = "GET /v1/subscriptions/messages?name=reader&mailbox=";
+            // Seven replies of 5.3 MB exceed an eighth of the heap.
+            for (int index = 0; index < 7; index++) {
+                Socket socket = new Socket();
+                sockets.add(socket);
+                socket.setReceiveBufferSize(4096);
+                socket.connect(new InetSocketAddress(
+                        InetAddress.getLoopbackAddress(),
+                        cluster.local.listNodes().getFirst().port()));
+                String request = poll + "large HTTP/1.1\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+                socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+                assertThat(socket.getInputStream().readNBytes(12))
+                        .asString(StandardCharsets.US_ASCII)
+                        .endsWith("200");
+            }
+
+            assertThat(cluster.sendRequest(0, token, poll + "small&timeoutMs=3000", "")
+                            .status())
+                    .isEqualTo(200);
+            assertThat(cluster.sendRequest(0, token, poll + "large", "").status())
+                    .isEqualTo(200);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void parallelReadersReceiveALargeBriefcase() throws Exception {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            attachBriefcase(cluster, "new Int16Array(1e6).fill(1000)");
+            Callable<Integer> read = () -> readBriefcase(cluster).status();
+
+            assertThat(executor.invokeAll(Collections.nCopies(20, read)))
+                    .extracting(Future::resultNow)
+                    .containsOnly(200);
+        }
+    }
+
+    @Test
     void briefcaseWhoseJsonFormExceedsTheHeapIsRefused() throws Exception {
         try (TestCluster cluster = new TestCluster(JVM_OPTIONS)) {
-            byte[] source =
-                    "{ createBriefcase: () => new Int16Array(6e6).fill(1000) }".getBytes(StandardCharsets.UTF_8);
-            GroupCode code = new GroupCode(GroupCode.Language.JAVASCRIPT, source, "", 0);
-            cluster.client.createMailbox("rig").join();
-            cluster.client
-                    .attachGroup(Selector.of("rig"), new GroupSpec("trace", code, null, null, 60_000))
-                    .join();
-            cluster.client.getBriefcase("rig", "trace").join();
+            attachBriefcase(cluster, "new Int16Array(6e6).fill(1000)");
 
-            TestCluster.Result result = cluster.sendRequest(
-                    0, cluster.file.deriveToken(Role.OPERATOR), "GET /v1/briefcase?mailbox=rig&group=trace", "");
+            TestCluster.Result result = readBriefcase(cluster);
 
             assertThat(result.status()).isEqualTo(413);
             assertThat(result.text()).contains("bytes of heap");
         }
+    }
+
+    private static void attachBriefcase(TestCluster cluster, String expression) {
+        byte[] source = ("{ createBriefcase: () => " + expression + " }").getBytes(StandardCharsets.UTF_8);
+        GroupCode code = new GroupCode(GroupCode.Language.JAVASCRIPT, source, "", 0);
+        cluster.client.createMailbox("rig").join();
+        cluster.client
+                .attachGroup(Selector.of("rig"), new GroupSpec("trace", code, null, null, 60_000))
+                .join();
+        cluster.client.getBriefcase("rig", "trace").join();
+    }
+
+    private static TestCluster.Result readBriefcase(TestCluster cluster) throws Exception {
+        return cluster.sendRequest(
+                0, cluster.file.deriveToken(Role.OPERATOR), "GET /v1/briefcase?mailbox=rig&group=trace", "");
     }
 }
