@@ -16,3 +16,7 @@ still hid the failure, and that `completeOnTimeout` now did.
 
 **Test.** `SenderTest.failureThatNoCallerHasSeenIsReportedAgain`. It failed without the fix, as did the reproduction on node
 processes; both pass with it.
+
+**Remainder.** A third tester (a model) hid the failure with `flush().thenRun(...).orTimeout(...).exceptionally(...)`, whose handler gets only the timeout.
+Registering a handler had counted as a report. Now only a handler that receives that very failure does.
+Test: `SenderTest.handlerThatReceivesOnlyATimeoutIsNoReport`.

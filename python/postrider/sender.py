@@ -220,7 +220,7 @@ class Sender:
                 )
                 return PostriderError("TIMEOUT", message, retryable=True, outcome="unknown")
             wait_time = time.monotonic()
-            self._progress.wait(min(remaining_seconds, _MIN_STALL_SECONDS))
+            self._await_progress(min(remaining_seconds, _MIN_STALL_SECONDS))
             # A late wake-up follows a pause of this process, which is a silence.
             now = time.monotonic()
             if start_time + _MIN_STALL_SECONDS <= now < wait_time + 2 * _MIN_STALL_SECONDS:
@@ -235,6 +235,17 @@ class Sender:
                     channel.was_deferred = True
                 self._stall_time = now
         return None
+
+    def _await_progress(self, timeout_seconds: float) -> None:
+        try:
+            self._progress.wait(timeout_seconds)
+        except BaseException:
+            # A signal handler can raise inside `wait` before that has acquired the lock again.
+            try:
+                self._progress.notify(0)
+            except RuntimeError:
+                self._lock.acquire()
+            raise
 
     def _run_queue(self, queue: SendQueue) -> None:
         pool = self._pool

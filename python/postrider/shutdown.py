@@ -6,6 +6,7 @@ import io
 import multiprocessing.util
 import os
 import sys
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
@@ -28,10 +29,42 @@ def unregister_close(close: Callable[[], None]) -> None:
 def _prepare_process(process_id: int) -> None:
     _close_functions.clear()  # The threads of inherited senders do not survive a fork.
     if multiprocessing.parent_process():
-        # A multiprocessing child does not run atexit callbacks.
-        multiprocessing.util.Finalize(None, _ExitCallback(process_id), exitpriority=-100)
+        _prepare_child(process_id)
     else:
-        atexit.register(_ExitCallback(process_id))
+        callback = _ExitCallback(process_id)
+        atexit.register(callback)
+        # A child of a fork server has no parent_process while it imports the main module.
+        multiprocessing.util.register_after_fork(callback, lambda _: _prepare_child(process_id))
+
+
+def _prepare_child(process_id: int) -> None:
+    """A multiprocessing child does not run atexit callbacks."""
+    if os.getpid() == process_id:
+        finalizer = multiprocessing.util.Finalize(None, _close_after_threads, [process_id], exitpriority=-100)
+        if multiprocessing.util.is_exiting():
+            finalizer()
+
+
+def _close_after_threads(process_id: int) -> None:
+    """Before Python 3.13, finalizers precede the end of threads. Joining those here would hang on an idle executor."""
+
+    def join_threads() -> None:
+        while threads := _list_other_threads():
+            threads[0].join()
+        _ExitCallback(process_id)()
+
+    if threading.current_thread() is threading.main_thread() and not _list_other_threads():
+        _ExitCallback(process_id)()
+    else:
+        threading.Thread(target=join_threads, name="postrider-exit", daemon=False).start()
+
+
+def _list_other_threads() -> list[threading.Thread]:
+    """Returns those for which the process waits."""
+    current = threading.current_thread()
+    return [
+        thread for thread in threading.enumerate() if thread is not current and not thread.daemon and thread.is_alive()
+    ]
 
 
 class _ExitCallback:

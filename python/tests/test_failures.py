@@ -5,9 +5,11 @@ import multiprocessing
 import os
 import subprocess
 import sys
+import tempfile
 import threading
 from collections.abc import Callable
 from contextlib import suppress
+from types import FrameType
 from typing import Any
 from unittest import mock
 
@@ -140,6 +142,62 @@ threading.Thread.start = refuse_thread
                     self.assertRaises(KeyboardInterrupt, method, sender)
                 released.set()
             self.assertRaisesRegex(postrider.PostriderError, "MAILBOX_NOT_FOUND.*discarded$", sender.close)
+
+    def test_interrupt_at_any_line_of_a_wait_stays_an_interrupt(self) -> None:
+        def trace_wait(frame: FrameType, event: str, _: Any) -> Any:
+            if frame.f_code is not threading.Condition.wait.__code__:
+                return None
+            if event == "line" and next(line_counts) == interrupted_count:
+                raise KeyboardInterrupt
+            return trace_wait
+
+        released = threading.Event()
+        with self.client.open_sender("traced") as sender:
+            with intercept_sends(lambda send_request: released.wait() and send_request()):
+                sender.send("python/failure/flush", 1)
+                try:
+                    for interrupted_count in range(20):
+                        line_counts = itertools.count()
+                        sys.settrace(trace_wait)
+                        self.assertRaises(KeyboardInterrupt, sender.flush)
+                finally:
+                    sys.settrace(None)
+                    released.set()
+
+    def test_multiprocessing_child_flushes_after_its_last_thread(self) -> None:
+        program = """
+import multiprocessing, sys, threading, postrider
+from concurrent.futures import ThreadPoolExecutor
+method, mode = sys.argv[1:]
+client = postrider.connect()
+status_sender = client.open_sender("status") if mode == "module" else None
+executor = ThreadPoolExecutor()
+
+def send_late(sender):
+    threading.main_thread().join()
+    (sender or client.open_sender(method + mode)).send("python/failure/fork", 1)
+
+def run_child():
+    executor.submit(int).result()
+    if mode == "module":
+        client.open_sender(method + mode).send("python/failure/fork", 1)
+    else:
+        sender = client.open_sender(method + mode) if mode == "early" else None
+        threading.Thread(target=send_late, args=[sender]).start()
+
+if __name__ == "__main__":
+    child = multiprocessing.get_context(method).Process(target=run_child)
+    child.start()
+    child.join()
+    print(child.exitcode, client.open_sender(method + mode).get_last_sequence("python/failure/fork"))
+"""
+        with tempfile.NamedTemporaryFile("w", suffix=".py") as file:
+            print(program, file=file, flush=True)
+            for arguments in [("fork", "early"), ("fork", "late"), ("spawn", "late"), ("forkserver", "module")]:
+                with self.subTest(arguments):
+                    command = [sys.executable, "-B", file.name, *arguments]
+                    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+                    self.assertEqual(result.stdout, "0 1\n", result.stderr)
 
     def test_request_that_a_proxy_repeats_succeeds(self) -> None:
         with intercept_sends(lambda send_request: send_request() and send_request()):

@@ -1,5 +1,6 @@
 package io.postrider.client;
 
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -9,44 +10,52 @@ import org.jspecify.annotations.Nullable;
  * observed it, because a caller whose {@code get} has timed out may never look at the future again.
  */
 final class ObservedFuture extends ObservedStage<Void> {
-    /** Ends like the call, even if the application completes this future first. */
+    /** Ends like the call, even if the application completes this future first. After a cancellation, its owner ends it. */
     final CompletableFuture<Void> outcome = new CompletableFuture<>();
 
     private @Nullable CompletableFuture<Void> call;
     private @Nullable Runnable onObserved;
     private boolean isObserved;
-    private boolean isAborted;
 
     /** Makes this future end like {@code source}. */
     ObservedFuture followCall(CompletableFuture<Void> source) {
         call = source;
         var _ = source.whenComplete((_, failure) -> {
-            if (failure == null) {
-                outcome.complete(null);
-                super.complete(null);
-            } else if (source.isCancelled()) {
-                outcome.complete(null);
-            } else {
-                outcome.completeExceptionally(failure);
-                super.completeExceptionally(failure);
+            if (!source.isCancelled()) {
+                endOutcome(failure);
             }
         });
         return this;
     }
 
+    void endOutcome(@Nullable Throwable failure) {
+        if (failure == null) {
+            outcome.complete(null);
+            super.complete(null);
+        } else {
+            outcome.completeExceptionally(failure);
+            super.completeExceptionally(failure);
+        }
+    }
+
+    /** Runs {@code action} if the application cancels the call. */
+    void runWhenCancelled(Runnable action) {
+        CompletableFuture<Void> source = Objects.requireNonNull(call);
+        var _ = source.whenComplete((_, _) -> {
+            if (source.isCancelled()) {
+                action.run();
+            }
+        });
+    }
+
     /** Must precede the failure of the call, so that dependent stages run after {@code action}. */
     synchronized void runWhenObserved(Runnable action) {
-        if (!isAborted) {
-            onObserved = action;
-            if (isObserved) {
-                markObserved();
-            }
-        }
+        onObserved = action;
     }
 
     /** Returns whether the application needs no further report of the outcome. */
     synchronized boolean isSettled() {
-        return outcome.isDone() && ((isObserved && !isAborted) || !outcome.isCompletedExceptionally());
+        return outcome.isDone() && (isObserved || !outcome.isCompletedExceptionally());
     }
 
     @Override
@@ -55,29 +64,22 @@ final class ObservedFuture extends ObservedStage<Void> {
     }
 
     @Override
-    public boolean complete(Void result) {
-        markAborted();
-        return super.complete(null);
-    }
-
-    @Override
     public boolean completeExceptionally(Throwable failure) {
-        markAborted();
-        if (call != null && !isDone()) {
+        boolean isAborted = super.completeExceptionally(failure);
+        if (call != null && isAborted) {
             call.cancel(false);
         }
-        return super.completeExceptionally(failure);
-    }
-
-    private synchronized void markAborted() {
-        if (!isDone()) {
-            isAborted = true;
-            onObserved = null;
-        }
+        return isAborted;
     }
 
     @Override
-    synchronized void markObserved() {
+    synchronized void markObserved(@Nullable Throwable failure) {
+        if (failure == null
+                || outcome.state() != State.FAILED
+                || !(outcome.exceptionNow().equals(failure)
+                        || outcome.exceptionNow().equals(failure.getCause()))) {
+            return;
+        }
         isObserved = true;
         if (onObserved != null) {
             onObserved.run();

@@ -1,6 +1,5 @@
 package io.postrider.client;
 
-import io.postrider.protocol.client.PostriderException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -9,40 +8,46 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** A future that notices when the application receives its failure, or registers to receive it, on any dependent stage. */
+/** A future that notices when the application receives its failure on any dependent stage. */
 abstract class ObservedStage<T> extends CompletableFuture<T> {
-    abstract void markObserved();
+    /** Ignores a {@code failure} that is not that of the original future. */
+    abstract void markObserved(@Nullable Throwable failure);
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
         return new ObservedStage<>() {
             @Override
-            void markObserved() {
-                ObservedStage.this.markObserved();
+            void markObserved(@Nullable Throwable failure) {
+                ObservedStage.this.markObserved(failure);
             }
         };
     }
 
     @Override
     public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> handler) {
-        markObserved();
-        return super.handle(handler);
+        return super.handle((value, failure) -> {
+            markObserved(failure);
+            return handler.apply(value, failure);
+        });
     }
 
     @Override
     public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> handler) {
-        markObserved();
-        return super.exceptionally(handler);
+        return super.exceptionally(failure -> handler.apply(observeFailure(failure)));
     }
 
     @Override
     public CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
         // orTimeout and completeOnTimeout cancel their timer with such an action.
-        if (action.getClass().getNestHost() != CompletableFuture.class) {
-            markObserved();
+        if (action.getClass().getNestHost() == CompletableFuture.class) {
+            return super.whenComplete(action);
         }
-        return super.whenComplete(action);
+        return super.whenComplete((value, failure) -> {
+            markObserved(failure);
+            action.accept(value, failure);
+        });
     }
 
     @Override
@@ -72,10 +77,8 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
         }
     }
 
-    private <E extends Exception> E observeFailure(E exception) {
-        if (exception.getCause() instanceof PostriderException) {
-            markObserved();
-        }
+    private <E extends Throwable> E observeFailure(E exception) {
+        markObserved(exception);
         return exception;
     }
 }

@@ -58,7 +58,7 @@ final class OpenSenders {
 
     CompletableFuture<Void> closeSenders() {
         return CompletableFuture.allOf(Stream.concat(
-                        senders.stream().map(Sender::close),
+                        senders.stream().map(Sender::closeAndGetOutcome),
                         closures.stream()
                                 .filter(closure -> !closure.isSettled())
                                 .map(closure -> closure.outcome))

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sender {
     private static final Failure CLOSED = new Failure(ErrorCode.CANCELLED, "the sender is closed");
+    private static final Failure DISCARDED =
+            new Failure(ErrorCode.CANCELLED, "the sender was closed before its messages were acknowledged");
 
     final HandoffQueue queue;
     final BodyEncoder encoder;
@@ -50,7 +52,7 @@ public final class Sender {
     private final List<Channel> trackedChannels = new ArrayList<>();
 
     private volatile boolean closed;
-    private @Nullable CompletableFuture<Void> closeFuture;
+    private @Nullable ObservedFuture closeFuture;
 
     Sender(SenderServices services, SenderSession session, CallOptions options) {
         this.services = services;
@@ -150,7 +152,16 @@ public final class Sender {
         return close(options);
     }
 
-    public synchronized CompletableFuture<Void> close(CallOptions callOptions) {
+    public CompletableFuture<Void> close(CallOptions callOptions) {
+        return startClose(callOptions);
+    }
+
+    /** The result does not depend on what the application does with the future of {@link #close}. */
+    CompletableFuture<Void> closeAndGetOutcome() {
+        return startClose(options).outcome;
+    }
+
+    private synchronized ObservedFuture startClose(CallOptions callOptions) {
         closed = true;
         queue.wakeProducers();
         if (closeFuture == null) {
@@ -165,14 +176,30 @@ public final class Sender {
                         services.openSenders().removeSender(this);
                     });
                 };
-                ChannelBarrier.awaitChannels(call, flushing, onFlushed, () -> {
-                    flushing.forEach(channel -> channel.discardMessages(CLOSED));
-                    session.close(() -> {});
-                    services.openSenders().removeSender(this);
-                });
+                ChannelBarrier.awaitChannels(call, flushing, onFlushed, () -> discardMessages(flushing));
             });
+            ObservedFuture closure = closeFuture;
+            closure.runWhenCancelled(() -> reportCancellation(closure));
         }
         return closeFuture;
+    }
+
+    private void discardMessages(List<Channel> unflushed) {
+        unflushed.forEach(channel -> channel.discardMessages(DISCARDED));
+        session.close(() -> {});
+        services.openSenders().removeSender(this);
+    }
+
+    /** The caller of a cancelled close receives no failure, so the client's close must report it. */
+    private void reportCancellation(ObservedFuture closure) {
+        var _ = services.runner()
+                .<Void>runCall("close", options, call -> {
+                    List<Channel> unflushed = listUnflushedChannels();
+                    services.openSenders().trackClosure(closure);
+                    discardMessages(unflushed);
+                    reportFailures(call, closure, unflushed);
+                })
+                .whenComplete((_, failure) -> closure.endOutcome(failure));
     }
 
     void checkOpen() {
@@ -274,7 +301,7 @@ public final class Sender {
         return unflushed;
     }
 
-    private CompletableFuture<Void> runReportingCall(
+    private ObservedFuture runReportingCall(
             String name, CallOptions callOptions, BiConsumer<Call<Void>, ObservedFuture> body) {
         ObservedFuture result = new ObservedFuture();
         return result.followCall(services.runner().runCall(name, callOptions, call -> body.accept(call, result)));

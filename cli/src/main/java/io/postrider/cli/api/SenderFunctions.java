@@ -47,7 +47,13 @@ final class SenderFunctions {
         methods.defineFunction(
                 "getLastSequence", call -> call.awaitResult(sender.getLastSequence(call.getName(0, "mailbox"))));
         methods.defineProcedure("flush", call -> awaitFlush(call, sender::flush, sender::flush));
-        methods.defineProcedure("close", call -> awaitFlush(call, sender::close, sender::close));
+        // An interrupt cancels only the copy, because a cancelled close discards the buffered messages.
+        methods.defineProcedure(
+                "close",
+                call -> awaitFlush(
+                        call,
+                        () -> sender.close().copy(),
+                        options -> sender.close(options).copy()));
         return methods.getObject();
     }
 

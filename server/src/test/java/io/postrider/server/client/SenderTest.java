@@ -135,6 +135,40 @@ class SenderTest extends ClientFixture {
         assertThrowsWith(ErrorCode.MAILBOX_NOT_FOUND, other::close);
     }
 
+    @Test
+    void handlerThatReceivesOnlyATimeoutIsNoReport() throws InterruptedException {
+        Sender sender = fillBacklog(client);
+        CompletableFuture<Void> flush = sender.flush();
+        flush.thenRun(() -> {})
+                .orTimeout(1, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> null)
+                .join();
+        client.openSender(sender.getName()).join();
+        waitUntilDone(flush);
+        assertFailsWith(ErrorCode.SENDER_FENCED, sender.flush());
+    }
+
+    @Test
+    void clientReportsTheMessagesThatACancelledCloseDiscarded() throws InterruptedException {
+        PostriderClient other = connectClient();
+        Sender sender = fillBacklog(other);
+        CompletableFuture<Void> close = sender.close();
+        // The loop runs calls in order, so the close has begun after this one, and has ended after the next.
+        other.openSender().join();
+        close.cancel(false);
+        other.openSender().join();
+        assertThrowsWith(ErrorCode.CANCELLED, other::close);
+    }
+
+    private Sender fillBacklog(PostriderClient owner) {
+        createMailbox(mailbox);
+        Sender sender = owner.openSender(mailbox).join();
+        for (int index = 0; index < MAX_BACKLOG_BYTES / 100_000 + 3; index++) {
+            sender.send(mailbox, new byte[100_000]);
+        }
+        return sender;
+    }
+
     private static void waitUntilDone(Future<?> future) throws InterruptedException {
         while (!future.isDone()) {
             Thread.sleep(10);
