@@ -1,13 +1,25 @@
-# Later effects overtake a detach
+# A forced delete overtook a detach
 
 | | |
 |---|---|
 | Found by | A tester (a model) |
-| Symptom | After `ctx.detachGroup` and a forced `ctx.deleteMailbox` of the same mailbox, the output of `onDetach` never arrives, and nothing reports that. |
+| Symptom | After `ctx.detachGroup` and a forced `ctx.deleteMailbox` of the same mailbox, the output of `onDetach` never arrived, and nothing reported that. |
 | Cause | The effect ends when the detach begins. |
-| Fix | None: the bug is open. One attempt was reverted. |
-| Test | `DetachEffectTest.laterEffectWaitsForTheDetachAndItsOutputs` and `suspensionMakesTheEffectADeadLetterAndKeepsTheDetach` are expected to fail. |
-| Workaround | Delete without `force`. |
+| Fix | The target records which outbox began each detach (`EffectDetach`). A forced delete from that outbox first waits until the group is gone and its effects are done (`DetachWait`). |
+| Test | `DetachEffectTest` |
+| Cost | One more round trip for each forced delete effect, and one stored list per mailbox. That effect and the later ones wait for the group's backlog. |
+
+Only a forced delete loses anything by overtaking. A later send lies beyond the detach offset, an attach and a delete without force wait already,
+a move takes the detach along, and a forced detach is meant to interrupt.
+
+The delete must still end. If the group is suspended, paused by its dead letters, or makes no progress for 30 s, the source gets the dead letter `detachGroup NAME`,
+in the entry that binds the delete to its target, and the delete proceeds. Refusing the delete instead would have left handlers unable to remove a broken mailbox.
+
+A mailbox's own deletion delays all its later effects, including those of `onDetach`, so waiting in place would deadlock. It moves to the end of the outbox every 100 ms instead (`RequeueControl`).
+If its group is suspended, the dead letter would be deleted with the mailbox, so there is none. A detach that began on 0.5.0 has no record, and is not awaited.
+
+`suspensionMakesTheEffectADeadLetterAndKeepsTheDetach` required a dead letter without any delete. No document promises that, and it needs the wait of the failed attempt.
+`suspensionKeepsTheDetachAndFailsATransitiveWait` and `forcedDeleteOfASuspendedGroupMakesTheDetachADeadLetter` replace it.
 
 ## The failed attempt
 
@@ -18,8 +30,8 @@ A tester (a model) then found three regressions from 0.5.0, and a gap:
   (`repeatedDetachOfADetachingGroupSucceeds`).
 - A forced detach effect after an unforced one no longer interrupted the backlog (`forcedDetachInterruptsTheBacklogOfADetachingGroup`).
 - An acyclic pipeline deadlocked for 30 s. A relay detached its producer's group, and the effect delayed the relay's later sends.
-  Backpressure then paused the group that the effect waited for. This has no test.
+  Backpressure then paused the group that the effect waited for.
 - The output was still lost if the target was the handler's own mailbox, or if a later run committed the delete after the detach had begun.
 
 Two other fixes were rejected. With `awaitResult`, a suspension would cancel the detach. Always waiting for the group's effects
-would deadlock two groups that detach each other. Making only the forced delete wait has not been tried.
+would deadlock two groups that detach each other.

@@ -1,6 +1,5 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.core.handler.Effect;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -134,7 +133,6 @@ final class EffectOrder {
     }
 
     private boolean isOwnDeletion(OutboxEntry entry) {
-        return entry.effect() instanceof Effect.DeleteMailbox delete
-                && delete.mailbox().equals(mailboxName);
+        return entry.isDeletionOf(mailboxName);
     }
 }

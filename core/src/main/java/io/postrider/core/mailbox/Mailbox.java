@@ -7,6 +7,7 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.Operation;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one mailbox. All but its {@link MailboxExecution} and {@link MailboxLeaderFields} is replicated and travels with a move. */
@@ -70,6 +71,9 @@ public final class Mailbox extends MailboxLeaderFields {
     public long ownControlCount;
     /** The number of requests for the current pause of its timers and clients, or 0 if there is none. */
     public int inputPauseCount;
+
+    /** May include finished ones. */
+    public List<EffectDetach> effectDetaches = List.of();
 
     public long lastSweepPeriod;
 
@@ -172,6 +176,13 @@ public final class Mailbox extends MailboxLeaderFields {
             }
         }
         return false;
+    }
+
+    public void removeEffectDetaches(Predicate<EffectDetach> condition) {
+        if (!effectDetaches.isEmpty()) {
+            effectDetaches = List.copyOf(
+                    effectDetaches.stream().filter(condition.negate()).toList());
+        }
     }
 
     public boolean isMoving(long expectedMoveId) {
@@ -306,6 +317,7 @@ public final class Mailbox extends MailboxLeaderFields {
             }
         }
         requests.sweep(maxIdleMinutes);
+        removeEffectDetaches(detach -> detach.isFinished(this));
         if (diagnostics != null) {
             diagnostics.expireLogLines(timeMs);
         }

@@ -97,6 +97,7 @@ public final class MailboxAssembler {
         mailbox.drainEndOffset = header.drainEndOffset();
         mailbox.ownControlCount = header.ownControlCount();
         mailbox.inputPauseCount = header.inputPauseCount();
+        mailbox.effectDetaches = List.copyOf(header.effectDetaches());
         mailbox.lastSweepPeriod = header.lastSweepPeriod();
         mailbox.controller = resolveController(header);
         mailbox.specHash = header.specHash();

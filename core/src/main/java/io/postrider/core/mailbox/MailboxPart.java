@@ -55,7 +55,8 @@ public sealed interface MailboxPart {
             long lastSweepPeriod,
             int controllerNumber,
             int inputPauseCount,
-            List<Long> recoveryGaps)
+            List<Long> recoveryGaps,
+            List<EffectDetach> effectDetaches)
             implements MailboxPart {}
 
     @Tag(2)

@@ -240,7 +240,8 @@ public final class MailboxWriter {
                 mailbox.lastSweepPeriod,
                 controllerNumber,
                 mailbox.inputPauseCount,
-                mailbox.readerOffsets.gaps()));
+                mailbox.readerOffsets.gaps(),
+                mailbox.effectDetaches));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

@@ -303,7 +303,7 @@ public final class Outbox {
         return bytesByGroup == null ? 0 : bytesByGroup.getLong(group);
     }
 
-    private Stream<OutboxEntry> streamEntries() {
+    Stream<OutboxEntry> streamEntries() {
         return Stream.concat(controls.stream(), routes.values().stream().flatMap(route -> route.entries.stream()));
     }
 

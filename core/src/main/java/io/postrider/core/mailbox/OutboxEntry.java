@@ -27,6 +27,10 @@ public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect
         };
     }
 
+    boolean isDeletionOf(String mailbox) {
+        return effect instanceof Effect.DeleteMailbox delete && delete.mailbox().equals(mailbox);
+    }
+
     boolean isSend() {
         return effect instanceof Effect.Send;
     }

@@ -285,8 +285,18 @@ public sealed interface Command {
     @Tag(120)
     record PromoteControl(long mailboxId, long epoch) implements OutboxCommand {}
 
+    /** Moves the first control effect to the end of the outbox. */
+    @Tag(150)
+    record RequeueControl(long mailboxId, long epoch, long sequence) implements OutboxCommand {}
+
+    /** A {@code detachFailure} tells why a forced delete interrupts an earlier detach effect, and becomes a dead letter. */
     @Tag(22)
-    record BindControl(long mailboxId, long epoch, long sequence, long targetId) implements OutboxCommand {}
+    record BindControl(
+            long mailboxId,
+            long epoch,
+            long sequence,
+            long targetId,
+            @Nullable Failure detachFailure) implements OutboxCommand {}
 
     @Tag(23)
     record CompleteControl(

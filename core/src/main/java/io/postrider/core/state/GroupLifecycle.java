@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.DetachFailure;
+import io.postrider.core.mailbox.EffectDetach;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ImmutableLists;
 import io.postrider.core.mailbox.Mailbox;
@@ -202,6 +203,7 @@ final class GroupLifecycle {
                 && (!operation.awaitResult() || (group.isDetaching() && group.detachRequests.isEmpty()));
         beginDetach(group);
         if (operation.force()) {
+            group.mailbox.removeEffectDetaches(detach -> detach.groupId() == group.id);
             OperationResult result = removeGroup(group);
             // The result of an effect is kept for days, and nothing reads its briefcase.
             return operation.awaitResult() || state.getFormatVersion() < 3
@@ -209,10 +211,20 @@ final class GroupLifecycle {
                     : new OperationResult.Detached(null, 0);
         }
         if (!operation.awaitResult()) {
+            if (state.getFormatVersion() >= 3) {
+                recordEffectDetach(group, requestId.sessionId());
+            }
             return OperationResult.COMPLETED;
         }
         group.detachRequests = ImmutableLists.append(group.detachRequests, requestId);
         return null;
+    }
+
+    private static void recordEffectDetach(Group group, long sessionId) {
+        Mailbox mailbox = group.mailbox;
+        EffectDetach detach = new EffectDetach(sessionId, group.id, group.getName(), group.getDetachOffset());
+        mailbox.removeEffectDetaches(other -> other.equals(detach) || other.isFinished(mailbox));
+        mailbox.effectDetaches = ImmutableLists.append(mailbox.effectDetaches, detach);
     }
 
     static void beginDetach(Group group) {

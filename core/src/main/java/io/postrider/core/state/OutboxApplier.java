@@ -81,7 +81,13 @@ final class OutboxApplier {
             case Command.PromoteControl _ -> outbox.promoteControl();
             case Command.BindControl bind -> {
                 if (bind.sequence() == outbox.getControlSequence()) {
-                    outbox.controlTargetId = bind.targetId();
+                    bindControl(mailbox, outbox, bind);
+                }
+            }
+            case Command.RequeueControl requeue -> {
+                if (requeue.sequence() == outbox.getControlSequence()) {
+                    OutboxEntry entry = outbox.completeControl();
+                    outbox.add(entry.causeOffset(), entry.group(), entry.effect());
                 }
             }
             case Command.CompleteControl complete -> {
@@ -159,6 +165,16 @@ final class OutboxApplier {
         if (route != null && route.id == routeId) {
             update.accept(route);
         }
+    }
+
+    private void bindControl(Mailbox mailbox, Outbox outbox, Command.BindControl command) {
+        Failure failure = command.detachFailure();
+        OutboxEntry deletion = failure == null ? null : outbox.findReleasedControl();
+        if (failure != null && deletion != null && outbox.controlTargetId == 0) {
+            Effect detach = new Effect.DetachGroup(deletion.getTarget().mailbox(), "", false);
+            addDeadLetter(mailbox, new OutboxEntry(0, deletion.causeOffset(), deletion.group(), detach), failure);
+        }
+        outbox.controlTargetId = command.targetId();
     }
 
     private void completeControl(Mailbox mailbox, Outbox outbox, Command.CompleteControl command) {

@@ -164,6 +164,10 @@ public sealed interface Operation {
     @Tag(150)
     record PrepareDeletion() implements Read {}
 
+    /** Returns once the detaches that the outbox with {@code sessionId} has begun are finished, and fails if one cannot finish. */
+    @Tag(153)
+    record AwaitDetaches(long sessionId) implements Read {}
+
     /** Fails as a delete without force would, but ignores the unread messages from {@code endOffset} on. */
     @Tag(151)
     record CheckDeletion(long endOffset) implements Read {}

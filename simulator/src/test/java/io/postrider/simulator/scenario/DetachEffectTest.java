@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.WaitOptions;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.Invocation;
+import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.MailboxHistory;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A message to {@code parent} makes it detach the group of {@code rig}, which has a backlog. */
 class DetachEffectTest {
@@ -20,28 +27,26 @@ class DetachEffectTest {
     private final MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(1), "check");
     private final MailboxHistory results = scenario.createMailbox("results", scenario.getMachine(2), "check");
     private final GroupHistory group = rig.getGroup("check");
+    private List<Effect> parentEffects = List.of();
+    private int runDurationMs = 20;
     private boolean isFailing;
 
     @Test
-    @ExpectedToFail(value = "N107", withExceptions = AssertionError.class)
     void laterEffectWaitsForTheDetachAndItsOutputs() {
         assertDeleteWaitsForDetach(-1);
     }
 
     @Test
-    @ExpectedToFail(value = "N107", withExceptions = AssertionError.class)
     void laterEffectWaitsIfTheParentMachineFails() {
         assertDeleteWaitsForDetach(0);
     }
 
     @Test
-    @ExpectedToFail(value = "N107", withExceptions = AssertionError.class)
     void laterEffectWaitsIfTheRigMachineFails() {
         assertDeleteWaitsForDetach(1);
     }
 
     @Test
-    @ExpectedToFail(value = "N107", withExceptions = AssertionError.class)
     void laterEffectWaitsIfTheResultsMachineFails() {
         assertDeleteWaitsForDetach(2);
     }
@@ -52,6 +57,10 @@ class DetachEffectTest {
             scenario.getMachine(failingMachineIndex).kill();
         }
 
+        assertDetachPrecedesDeletion();
+    }
+
+    private void assertDetachPrecedesDeletion() {
         scenario.waitUntilHandled("parent");
 
         scenario.finishAndCheck();
@@ -62,20 +71,95 @@ class DetachEffectTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N107", withExceptions = AssertionError.class)
-    void suspensionMakesTheEffectADeadLetterAndKeepsTheDetach() {
+    void suspensionKeepsTheDetachAndFailsATransitiveWait() {
         startDetach(new Effect.Log("requested"));
         isFailing = true;
-        scenario.waitUntilHandled("parent");
-        assertThat(parent.state.getDeadLetters())
-                .extracting("subject", "inDoubt")
-                .containsExactly(tuple("detachGroup rig", true));
+
+        scenario.assertFailure(
+                scenario.operator.waitUntilHandled(Selector.of("parent"), new WaitOptions(true, false)),
+                ErrorCode.GROUP_SUSPENDED,
+                "rig");
 
         isFailing = false;
         scenario.cluster.await(scenario.operator.resumeGroup(Selector.of("rig"), "check", false));
-
         scenario.finishAndCheck();
         assertThat(group.removed).isTrue();
+    }
+
+    @Test
+    void forcedDeleteOfASuspendedGroupMakesTheDetachADeadLetter() {
+        startDetach(new Effect.DeleteMailbox("rig", true));
+        isFailing = true;
+
+        assertDetachIsInterrupted();
+    }
+
+    @Test
+    void forcedDeleteInterruptsADetachWhoseOutputIsStuck() {
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || RequestFrame.CODEC.decode(frame).shardId() != results.shardId);
+        startDetach(new Effect.DeleteMailbox("rig", true));
+        scenario.scheduler.runFor(25_000);
+        assertThat(rig.phase).isEqualTo(MailboxHistory.Phase.SERVED);
+
+        assertDetachIsInterrupted();
+    }
+
+    private void assertDetachIsInterrupted() {
+        scenario.waitUntilHandled("parent");
+
+        assertThat(parent.state.getDeadLetters())
+                .extracting("subject", "inDoubt")
+                .containsExactly(tuple("detachGroup rig", true));
+        assertThat(rig.phase).isEqualTo(MailboxHistory.Phase.DELETED);
+    }
+
+    @Test
+    void deleteOfALaterRunWaitsAcrossAMove() {
+        runDurationMs = 200;
+        startDetach(new Effect.Log("requested"));
+        parentEffects = List.of(new Effect.DeleteMailbox("rig", true));
+        scenario.moveMailbox("rig", scenario.getMachine(2));
+
+        scenario.openStream("parent");
+
+        assertThat(group.removed).isFalse();
+        assertDetachPrecedesDeletion();
+    }
+
+    @Test
+    void operatorsForcedDeleteDoesNotWait() {
+        startDetach(new Effect.Log("requested"));
+
+        scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), true));
+
+        assertThat(group.countRuns(Handler.MESSAGE)).isLessThan(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownDeletionWaitsForTheDetachAndItsOutputs(boolean hasFailover) {
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (run.getInvocation().handler() == Handler.DETACH) {
+                scenario.history.emitMessage(run, "results", 20);
+            } else if (message != null && run.getInvocation().mailbox().equals("rig")) {
+                run.setDurationMs(20);
+                if (message.offset() == 5) {
+                    run.emitEffect(new Effect.DetachGroup("rig", "check", false));
+                    run.emitEffect(new Effect.DeleteMailbox("rig", true));
+                }
+            }
+        });
+        scenario.sendMessages(scenario.openStream("rig"), 49);
+        scenario.cluster.waitUntil("the detach has begun", () -> group.state.isDetaching());
+        if (hasFailover) {
+            scenario.getMachine(1).kill();
+        }
+
+        assertDetachPrecedesDeletion();
     }
 
     @Test
@@ -120,17 +204,17 @@ class DetachEffectTest {
     }
 
     private void startDetach(Effect laterEffect) {
+        parentEffects = List.of(new Effect.DetachGroup("rig", "check", false), laterEffect);
         scenario.cluster.getHandlers().setBehavior(run -> {
             Invocation invocation = run.getInvocation();
             if (invocation.handler() == Handler.DETACH) {
                 scenario.history.emitMessage(run, "results", 20);
             } else if (invocation.message() != null && invocation.mailbox().equals("parent")) {
-                run.emitEffect(new Effect.DetachGroup("rig", "check", false));
-                run.emitEffect(laterEffect);
+                parentEffects.forEach(run::emitEffect);
             } else if (isFailing) {
                 run.throwError("invalid reading");
             } else {
-                run.setDurationMs(20);
+                run.setDurationMs(runDurationMs);
             }
         });
         scenario.sendMessages(scenario.openStream("rig"), 49);

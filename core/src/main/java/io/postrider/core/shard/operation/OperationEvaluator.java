@@ -9,6 +9,7 @@ import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.operation.HeldRequest.Item;
+import io.postrider.core.shard.outbox.DetachWait;
 import io.postrider.core.shard.report.Descriptions;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.Leadership;
@@ -85,6 +86,9 @@ public final class OperationEvaluator {
             OutgoingMove move = moves.findMove(mailbox);
             return mailbox.moveId + (move == null ? 0 : move.getLastProgressMs());
         }
+        if (item.operation instanceof Operation.AwaitDetaches(long sessionId)) {
+            return DetachWait.measureProgress(leadership, mailbox, sessionId);
+        }
         String groupName = switch (item.operation) {
             case Operation.DetachGroup detach -> detach.group();
             case Operation.GetBriefcase get -> get.group();
@@ -139,6 +143,7 @@ public final class OperationEvaluator {
             case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
             case Operation.WaitUntilHandled wait -> checkHandled(item, mailbox, wait.reportsPausedGroups());
             case Operation.PrepareDeletion _ -> prepareDeletion(item, mailbox);
+            case Operation.AwaitDetaches(long sessionId) -> DetachWait.checkDetaches(leadership, mailbox, sessionId);
             case Operation.CheckDeletion check -> {
                 Failure obstacle = DeletionRules.findObstacle(mailbox, check.endOffset());
                 yield obstacle == null ? OperationResult.COMPLETED : obstacle;

@@ -100,6 +100,7 @@ final class OperationValidator {
                     Operation.DeleteSubscription _ -> Role.DEVICE;
             case Operation.Refuse _,
                     Operation.AnnounceTimeout _,
+                    Operation.AwaitDetaches _,
                     Operation.AdvanceWatermark _,
                     Operation.ReleaseRoute _ -> Role.NODE;
             default -> Role.OPERATOR;

@@ -34,10 +34,23 @@ final class ControlEffectRunner {
         this.leadership = leadership;
     }
 
+    /** The forced deletion of {@code source} itself cannot wait in place, because it delays the effects of the detaching groups. */
+    boolean mustRequeue(Mailbox source, Effect effect) {
+        return effect instanceof Effect.DeleteMailbox delete
+                && delete.force()
+                && delete.mailbox().equals(source.name)
+                && DetachWait.checkDetaches(leadership, source, getSessionId(source)) == null;
+    }
+
+    private static long getSessionId(Mailbox source) {
+        return -source.id;
+    }
+
     /** {@code sequence} numbers the control effects of {@code source}. Reports null on success. */
     Cancellable runEffect(Mailbox source, Effect effect, long sequence, Consumer<@Nullable Failure> callback) {
         RequestId requestId = new RequestId(
-                -source.id, (sequence + source.getOrCreateOutbox().getRequestOffset(sequence)) * MAX_MOVE_ATTEMPTS);
+                getSessionId(source),
+                (sequence + source.getOrCreateOutbox().getRequestOffset(sequence)) * MAX_MOVE_ATTEMPTS);
         ClusterAccess cluster = leadership.context.cluster();
         ClusterAccess.OperationCallback onResult =
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
@@ -46,6 +59,7 @@ final class ControlEffectRunner {
                 executeOnBoundTarget(
                         source,
                         move.mailbox(),
+                        false,
                         targetId -> attemptMove(move, targetId, requestId, new CancellableSlot(), callback),
                         callback);
             case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
@@ -54,6 +68,7 @@ final class ControlEffectRunner {
                 yield executeOnBoundTarget(
                         source,
                         attach.mailbox(),
+                        false,
                         targetId -> executeUntilDecided(attach.mailbox(), targetId, requestId, operation, onResult),
                         callback);
             }
@@ -62,6 +77,7 @@ final class ControlEffectRunner {
                 yield executeOnBoundTarget(
                         source,
                         detach.mailbox(),
+                        false,
                         targetId -> executeUntilDecided(detach.mailbox(), targetId, requestId, operation, onResult),
                         callback);
             }
@@ -75,10 +91,11 @@ final class ControlEffectRunner {
         String target = delete.mailbox();
         // A mailbox cannot await its own deletion, which waits for its outbox.
         Operation operation = new Operation.Delete(delete.force(), !target.equals(source.name));
-        DeletionWait wait = new DeletionWait(leadership.context.loop(), source, callback);
+        DeletionWait wait = new DeletionWait(leadership.context.loop(), "deletion", () -> source.deleting, callback);
         wait.call.setStep(executeOnBoundTarget(
                 source,
                 target,
+                delete.force(),
                 targetId -> executeUntilDecided(target, targetId, requestId, operation, wait),
                 failure -> {
                     // A bulk delete may have removed more mailboxes before the source than the directory remembers.
@@ -167,6 +184,7 @@ final class ControlEffectRunner {
     private Cancellable executeOnBoundTarget(
             Mailbox source,
             String target,
+            boolean awaitsDetaches,
             LongFunction<Cancellable> action,
             Consumer<@Nullable Failure> onUnknownTarget) {
         ClusterAccess cluster = leadership.context.cluster();
@@ -182,14 +200,39 @@ final class ControlEffectRunner {
                 return;
             }
             Runnable onBound = () -> slot.setStep(action.apply(targetId));
-            slot.setStep(leadership.track(complete -> {
+            Consumer<@Nullable Failure> bind = detachFailure -> slot.setStep(leadership.track(complete -> {
                 leadership.propose(
-                        new Command.BindControl(source.id, source.epoch, outbox.getControlSequence(), targetId),
+                        new Command.BindControl(
+                                source.id, source.epoch, outbox.getControlSequence(), targetId, detachFailure),
                         0,
                         _ -> complete.accept(onBound));
                 return Cancellable.NONE;
             }));
+            if (awaitsDetaches) {
+                slot.setStep(awaitDetaches(source, target, targetId, bind));
+            } else {
+                bind.accept(null);
+            }
         }));
         return slot;
+    }
+
+    /** Reports null once the detaches that {@code source} has begun in {@code target} are finished. */
+    private Cancellable awaitDetaches(
+            Mailbox source, String target, long targetId, Consumer<@Nullable Failure> callback) {
+        DeletionWait wait = new DeletionWait(
+                leadership.context.loop(),
+                "detach",
+                () -> false,
+                failure -> callback.accept(
+                        failure == null
+                                ? null
+                                : new Failure(
+                                        failure.code(),
+                                        "a forced delete interrupts the detach: " + failure.message(),
+                                        true)));
+        Operation operation = new Operation.AwaitDetaches(getSessionId(source));
+        wait.call.setStep(leadership.context.cluster().execute(target, targetId, RequestId.NONE, operation, wait));
+        return wait.call;
     }
 }

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.outbox;
 
-import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
@@ -8,12 +7,13 @@ import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Completes a delete effect when its target's name is free. A deletion waits for the target's outbox, which may in turn
- * wait for the source of the effect, so the wait ends with a failure if the target makes no progress.
+ * Awaits a step of a delete effect: the earlier detaches, or the deletion until the name is free. Both wait for the target's
+ * outbox, which may in turn wait for the source of the effect, so the wait ends with a failure if the target makes no progress.
  */
 final class DeletionWait implements ClusterAccess.OperationCallback {
     private static final int STALL_TIMEOUT_MS = 30_000;
@@ -23,13 +23,15 @@ final class DeletionWait implements ClusterAccess.OperationCallback {
 
     final CancellableSlot call = new CancellableSlot();
     private final EventLoop loop;
-    private final Mailbox source;
+    private final BooleanSupplier isMutual;
+    private final String stepName;
     private final Consumer<@Nullable Failure> callback;
     private long progressNanos;
 
-    DeletionWait(EventLoop loop, Mailbox source, Consumer<@Nullable Failure> callback) {
+    DeletionWait(EventLoop loop, String stepName, BooleanSupplier isMutual, Consumer<@Nullable Failure> callback) {
         this.loop = loop;
-        this.source = source;
+        this.stepName = stepName;
+        this.isMutual = isMutual;
         this.callback = callback;
         progressNanos = loop.getNanoTime();
     }
@@ -42,14 +44,14 @@ final class DeletionWait implements ClusterAccess.OperationCallback {
 
     @Override
     public void onPending(boolean advanced) {
-        int timeoutMs = source.deleting ? MUTUAL_STALL_TIMEOUT_MS : STALL_TIMEOUT_MS;
+        int timeoutMs = isMutual.getAsBoolean() ? MUTUAL_STALL_TIMEOUT_MS : STALL_TIMEOUT_MS;
         if (advanced) {
             progressNanos = loop.getNanoTime();
         } else if (loop.getNanoTime() - progressNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
             call.cancel();
             callback.accept(new Failure(
                     ErrorCode.TIMEOUT,
-                    "the deletion has begun but made no progress for " + timeoutMs
+                    "the " + stepName + " has begun but made no progress for " + timeoutMs
                             + " ms; later effects no longer wait for it",
                     true));
         }

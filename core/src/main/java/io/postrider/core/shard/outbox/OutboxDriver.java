@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Delivers committed effects: starts a sender for each route with entries, and starts control effects one at a time. */
 public final class OutboxDriver {
 
+    private static final int REQUEUE_DELAY_MS = 100;
     private static final int MIN_PROBED_ROUTE_COUNT = 16;
 
     /** With this many probes for each new route, most routes lead to mailboxes that exist. */
@@ -133,18 +134,26 @@ public final class OutboxDriver {
             progress.startedControl = control;
             progress.isPromotionProposed = false;
             probeRoutes(mailbox);
-            progress.call = leadership.track(complete -> controlEffects.runEffect(
-                    mailbox,
-                    control.effect(),
-                    sequence,
-                    failure -> complete.accept(() -> leadership.propose(
-                            new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure, true)))));
+            progress.call = startControl(mailbox, control.effect(), sequence);
         } else if (!outbox.hasControls()) {
             controlProgress.remove(mailbox.id);
         } else if (!progress.isPromotionProposed && outbox.findPromotableControl() != null) {
             progress.isPromotionProposed = true;
             leadership.propose(new Command.PromoteControl(mailbox.id, mailbox.epoch));
         }
+    }
+
+    private Cancellable startControl(Mailbox mailbox, Effect effect, long sequence) {
+        if (controlEffects.mustRequeue(mailbox, effect)) {
+            Command requeue = new Command.RequeueControl(mailbox.id, mailbox.epoch, sequence);
+            return leadership.schedule(REQUEUE_DELAY_MS, () -> leadership.propose(requeue));
+        }
+        return leadership.track(complete -> controlEffects.runEffect(
+                mailbox,
+                effect,
+                sequence,
+                failure -> complete.accept(() -> leadership.propose(
+                        new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure, true)))));
     }
 
     /** Unblocks {@code sender} once {@code control} is complete. */

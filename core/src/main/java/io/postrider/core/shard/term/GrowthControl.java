@@ -168,6 +168,11 @@ public final class GrowthControl {
         return exceedsLimit(group, group.mailbox.getOutboxBytes()) && exceedsLimit(group, group.getOutboxBytes());
     }
 
+    /** Returns whether the group stays paused even if its outbox drains. */
+    public boolean isPausedByDeadLetters(Group group) {
+        return exceedsDeadLetterLimit(group, 0);
+    }
+
     public boolean hasPausedGroup(Mailbox mailbox) {
         return (exceedsOutboxLimit(mailbox.getOutboxBytes()) || mailbox.diagnostics != null)
                 && Arrays.stream(mailbox.groups).anyMatch(this::isPausedByAppliedState);
