@@ -33,6 +33,7 @@ class HandlerModulesTest {
                 "unicode",
                 "module-settings",
                 "package-objects",
+                "tree-definitions",
                 "lazy-prototypes",
                 "cyclic-params"
             })

@@ -18,13 +18,16 @@ export class ConstantConverter {
   counterparts = new Counterparts();
   /** @type {Map<object, unknown>} */
   conversions = new Map();
-  /** @type {Set<object>} Two stored objects must not become one, because they may be keys of one collection. */
-  usedCandidates = new Set();
+  /** @type {Map<object, object[]>} The stored constants that have become each object of the replacement. */
+  constantsByCandidate = new Map();
+  /** @type {Set<unknown> | null} */
+  constantKeys = null;
   /** @type {boolean | null} */
   canEvaluatePrevious = null;
 
-  /** @param {Definition} previous @param {Definition} replacement @param {boolean} skipsMigration */
-  constructor(previous, replacement, skipsMigration) {
+  /** @param {Definition} previous @param {Definition} replacement @param {boolean} skipsMigration @param {() => Set<unknown>} collectKeys */
+  constructor(previous, replacement, skipsMigration, collectKeys) {
+    this.collectKeys = collectKeys;
     this.skipsMigration = skipsMigration;
     this.previous = previous;
     this.replacement = replacement;
@@ -85,13 +88,22 @@ export class ConstantConverter {
     if (!isObject(constant) || builtInObjects.has(constant)) return constant;
     if (this.conversions.has(constant)) return this.conversions.get(constant);
     const match = this.listCandidates(constant).find(
-      (candidate) => !this.usedCandidates.has(candidate) && hasEqualContent(constant, candidate),
+      (candidate) => hasEqualContent(constant, candidate, this.previous.code.bundle !== null) && !this.wouldMergeKeys(constant, candidate),
     );
     const converted = match ?? this.createCopy(constant);
     this.conversions.set(constant, converted);
-    if (match !== undefined) this.usedCandidates.add(match);
+    if (match !== undefined) this.constantsByCandidate.set(match, [...(this.constantsByCandidate.get(match) ?? []), constant]);
     else if (isObject(converted)) this.copyMembers(constant, converted);
     return converted;
+  }
+
+  /** Two keys must not become one object, because their collection would lose an entry. @param {object} constant @param {object} candidate */
+  wouldMergeKeys(constant, candidate) {
+    const others = this.constantsByCandidate.get(candidate);
+    if (others === undefined) return false;
+    this.constantKeys ??= this.collectKeys();
+    const keys = this.constantKeys;
+    return keys.has(constant) && others.some((other) => keys.has(other));
   }
 
   /** Returns a copy without the members that can lead back to `constant`. @param {any} constant */
@@ -115,9 +127,16 @@ export class ConstantConverter {
   /** @param {any} constant @param {any} copy */
   copyMembers(constant, copy) {
     const convert = (/** @type {unknown} */ member) => this.convertConstant(member);
+    const convertKey = (/** @type {unknown} */ key) => {
+      const converted = convert(key);
+      if (!copy.has(converted)) return converted;
+      const keyCopy = this.createCopy(key);
+      if (isObject(keyCopy)) this.copyMembers(key, keyCopy);
+      return keyCopy;
+    };
     if (copy instanceof Map)
-      Map.prototype.forEach.call(constant, (value, key) => copy.set(convert(key), convert(value)));
-    if (copy instanceof Set) Set.prototype.forEach.call(constant, (element) => copy.add(convert(element)));
+      Map.prototype.forEach.call(constant, (value, key) => copy.set(convertKey(key), convert(value)));
+    if (copy instanceof Set) Set.prototype.forEach.call(constant, (element) => copy.add(convertKey(element)));
     const isError = constant instanceof Error;
     for (const key of ArrayBuffer.isView(constant) ? [] : Object.getOwnPropertyNames(constant)) {
       const descriptor = Object.getOwnPropertyDescriptor(constant, key) ?? {};

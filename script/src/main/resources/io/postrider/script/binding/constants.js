@@ -1,6 +1,8 @@
 // Definitions and params are deeply immutable, so a handler has no state outside its briefcase. A briefcase refers to
 // their objects by id, so it holds the same objects after it is stored and loaded.
 import { hasBytesAt } from './byte-writer.js';
+import { limits } from './control.js';
+import { getStableText } from './element-pairs.js';
 import { Encoder } from './encoder.js';
 import { BINARY_TYPES, describeValue, isObject, MAX_DEPTH } from './format.js';
 import { opaqueObjects } from './intrinsics.js';
@@ -14,6 +16,7 @@ const DATA_PROTOTYPES = new Set([
   null,
   ...[Object, Array, Map, Set, Date, ...BINARY_TYPES].map((type) => type.prototype),
 ]);
+const ANONYMOUS_FUNCTION = /^(function[\s*]*\(|\(|[\w$]+\s*=>)/;
 const GENERATOR_PROTOTYPE = Object.getPrototypeOf(function* () {}).prototype;
 const { sliceToImmutable } = /** @type {any} */ (ArrayBuffer.prototype);
 
@@ -120,19 +123,37 @@ class SignatureEncoder extends ContentEncoder {
   }
 }
 
-/** @type {(first: object, second: object) => boolean} */
-export function hasEqualContent(first, second) {
-  if (first === second) return true;
+/** Omits what release 0.5.0 lost when it printed a definition as a tree: aliases, and the names of anonymous functions. */
+class TreeSignatureEncoder extends SignatureEncoder {
+  /** @param {boolean} includesText */
+  constructor(includesText) {
+    super(limits.maxBriefcaseBytes, MAX_DEPTH, contentEncoder.output);
+    this.includesText = includesText;
+  }
+
+  /** @param {any} object @param {number} depth */
+  writeObject(object, depth) {
+    if (typeof object === 'function' && ANONYMOUS_FUNCTION.test(Function.prototype.toString.call(object)))
+      this.output.writeString(`[Function] ${this.includesText ? getStableText(object) : ''}`);
+    else this.writeContent(object, Object.getPrototypeOf(object), depth);
+  }
+}
+
+/** @type {(first: object, second: object, encoder: SignatureEncoder) => boolean} */
+function hasEqualSignature(first, second, encoder) {
   try {
-    const [expected, actual] = [first, second].map((object) => {
-      const encoder = new SignatureEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH, contentEncoder.output);
-      return encoder.encodeContent(object);
-    });
+    const [expected, actual] = [first, second].map((object) => encoder.encodeContent(object));
     return actual.length === expected.length && hasBytesAt(actual, 0, expected);
   } catch {
     return false; // A stored constant has an encoding, so an object without one differs from it.
   }
 }
+
+/** @type {(previous: object, replacement: object, wasBundle: boolean) => boolean} A bundle edits the text of a literal's functions. */
+export const hasEqualContent = (previous, replacement, wasBundle) =>
+  previous === replacement ||
+  hasEqualSignature(previous, replacement, new SignatureEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH, contentEncoder.output)) ||
+  hasEqualSignature(previous, replacement, new TreeSignatureEncoder(wasBundle));
 
 /** @type {(object: any) => string} Returns a name that does not depend on the other objects of the modules. */
 function nameModuleObject(object) {

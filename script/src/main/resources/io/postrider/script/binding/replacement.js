@@ -3,6 +3,7 @@
 import { BriefcaseDecoder } from './briefcase-decoder.js';
 import { ConstantConverter } from './constant-converter.js';
 import { Attribute, Tag } from './format.js';
+import { collectConstantKeys } from './key-scanner.js';
 
 /** @import { Definition } from './definitions.js' */
 /** @import { PageStore } from './page-store.js' */
@@ -62,7 +63,7 @@ export function discardPackageChanges(...definitions) {
 /** Opens a briefcase that `previous` has stored, if its next commit must rewrite ids. @param {Slot} slot @param {Definition} previous @param {boolean} skipsMigration */
 export function convertBriefcase(slot, previous, skipsMigration) {
   const { encoded, store, definition } = slot;
-  const converter = new ConstantConverter(previous, definition, skipsMigration);
+  const converter = new ConstantConverter(previous, definition, skipsMigration, () => collectConstantKeys(encoded, store, previous));
   if (store === null) {
     if (encoded !== null && new IdScanner(encoded, converter).hasOutdatedId(0)) slot.openBriefcase(converter);
     return;
