@@ -14,7 +14,10 @@ library registers its fields (`LibraryConstants`), and reading such a path initi
 **Failed attempt.** The first fix also gave paths to mutable objects. A second tester (a model) showed that mailboxes which had stored
 a library's map of defaults then shared their counts.
 
-**Limit.** A library's mutable object, or one inside an instance of a library class, has no path (K18).
+**Fields and strings.** A read-only collection in a final field of a library's enum, record or other instance now has a path too. A string that is identical to a constant of a library
+gets a hint and is interned when it is read, because a library's `==` is not rewritten. That costs a hash lookup for each stored string if the jar has such constants, which was not measured.
+
+**Limit.** A library's mutable object has no path, and is stored as a copy. A key of a map, and a string that is no compile-time constant, are not interned.
 
 **Test.** `JavaJarTest.inheritedAndLibraryConstantsKeepTheirIdentity`. It failed without the fix, and passes with it,
-as does the tester's script.
+as does the tester's script. The three tests named `...OfALibrary...KeepsItsIdentity` cover fields and strings.

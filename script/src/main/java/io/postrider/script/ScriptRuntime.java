@@ -73,7 +73,7 @@ public final class ScriptRuntime implements AutoCloseable {
             public void prepareAccepted(
                     GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
                 if (MixedWorker.isJava(definition)) {
-                    prepare(definition, sampleRecords, callback);
+                    javaPreparer.prepareCode(definition, sampleRecords, true, callback);
                 } else if (!sharesIsolate) {
                     preparer.prepareCode(definition, true, callback);
                 } else if (loadedCodeHashes.find(definition.codeHash()) != null) {
@@ -92,7 +92,7 @@ public final class ScriptRuntime implements AutoCloseable {
                 if (paramsRefusal != null) {
                     loop.execute(() -> callback.accept(new Failure(ErrorCode.INVALID_ARGUMENT, paramsRefusal)));
                 } else if (MixedWorker.isJava(definition)) {
-                    javaPreparer.prepareCode(definition, sampleRecords, callback);
+                    javaPreparer.prepareCode(definition, sampleRecords, false, callback);
                 } else {
                     preparer.prepareCode(definition, false, callback);
                 }

@@ -59,9 +59,18 @@ class JavaJarTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N89", withExceptions = AssertionError.class)
     void referenceThatNeverRunsDoesNotChangeAConstant() throws IOException {
         assertLimitIsInitialized("if (message == null) state.put(\"limit\", Alarm.LIMIT);");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void stateInAnObjectOfAJarsLibraryFailsTheCommit() throws IOException {
+        try (TestGroup group = new TestGroup(defineJar(
+                "class Totals { static final common.Library COUNTER = new common.Library(); }",
+                "state.put(\"count\", ++Totals.COUNTER.count);"))) {
+            assertThat(group.handle(1)).isInstanceOf(TaskResult.Failed.class);
+        }
     }
 
     @Test
@@ -81,19 +90,16 @@ class JavaJarTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N87", withExceptions = AssertionError.class)
     void fieldOfALibraryEnumKeepsItsIdentity() throws IOException {
         assertConditionAfterReload("common.Library.Kind.LINEAR.curve", "stored == common.Library.Kind.LINEAR.curve");
     }
 
     @Test
-    @ExpectedToFail(value = "N87", withExceptions = AssertionError.class)
     void fieldOfALibraryRecordKeepsItsIdentity() throws IOException {
         assertConditionAfterReload("common.Library.PROFILE.curve()", "stored == common.Library.PROFILE.curve()");
     }
 
     @Test
-    @ExpectedToFail(value = "N87", withExceptions = AssertionError.class)
     void stringOfALibraryKeepsItsIdentity() throws IOException {
         assertConditionAfterReload("common.Library.IDLE", "common.Library.isIdle(stored)");
     }
@@ -150,6 +156,7 @@ class JavaJarTest {
                     public enum Kind { LINEAR; public final List<Integer> curve = List.of(4, 5); }
                     public static final String IDLE = "idle";
                     public static boolean isIdle(Object phase) { return phase == IDLE; }
+                    public int count;
                     public void run() {}
                 }""");
         Path content = directory.resolve("content");

@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.Failure;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Java handler's result must not depend on when its briefcase is committed and loaded. */
 class JavaReloadTest {
@@ -192,6 +194,7 @@ class JavaReloadTest {
             static final int[] COUNTS = {0};                       | COUNTS[0]++;             | a run has changed Check.COUNTS
             static final List<AtomicLong> IDS = List.of(new AtomicLong()); | IDS.get(0).set(1); | a run has changed Check.IDS[0]
             static class Helper { static int count; }              | Helper.count++;          | a run has changed Check$Helper.count
+            static final AtomicReferenceArray<Object> LAST = new AtomicReferenceArray<>(1); | LAST.set(0, 1); | a run has changed Check.LAST
             enum Phase { IDLE; int count; }                        | Phase.IDLE.count++;      | a run has changed Check$Phase.IDLE.count
             ; | state.put("keys", new HashMap<>().keySet());                       | cannot restore a java.util.LinkedHashMap$
             ; | state.put("sorted", new TreeSet<>(Comparator.comparing(String::length))); | keep the comparator in a static final field
@@ -223,13 +226,56 @@ class JavaReloadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
     void stateInALibraryObjectFailsTheCommit() {
         try (TestGroup group = new TestGroup(defineGroup(
                 "static final StringJoiner JOINER = new StringJoiner(\"\");",
                 "state.put(\"count\", JOINER.add(\"x\").length());"))) {
             assertThat(group.handle(1)).isInstanceOf(TaskResult.Failed.class);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            static final long START = System.currentTimeMillis();  | Check.START
+            final LocalDateTime start = LocalDateTime.now();       | this.start
+            static final String ID = UUID.randomUUID().toString(); | Check.ID
+            """)
+    void initializerThatReadsTheClockIsRefusedUnlessItsCodeIsAttached(String member, String path) {
+        GroupDefinition definition = defineGroup(member, "");
+        CompletableFuture<Failure> refusalOfMove = new CompletableFuture<>();
+        Fixtures.LOOP.execute(() -> Fixtures.ENGINE.prepareAccepted(definition, Slice.EMPTY, refusalOfMove::complete));
+        assertThat(refusalOfMove.join()).isNull();
+        assertThat(Fixtures.prepare(definition, Slice.EMPTY)).contains(path + " has another value");
+        assertThat(Fixtures.prepare(defineGroup("transient " + member, ""), Slice.EMPTY))
+                .isNull();
+    }
+
+    @Test
+    void omittedFieldOfANestedObjectFailsTheCommit() {
+        String source = """
+                import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*;
+                public class Check implements HandlerGroup<Check.State> {
+                    static class Counter { long count; long total; State owner; }
+                    static class State { final Counter counter = new Counter(); { counter.owner = this; } }
+                    public State createBriefcase(Object params) { return new State(); }
+                    public void writeBriefcase(State state, ValueWriter writer) { writer.writeLong(state.counter.total); }
+                    public State readBriefcase(ValueReader reader) {
+                        State state = new State();
+                        state.counter.total = reader.readLong();
+                        return state;
+                    }
+                    public void onMessage(HandlerMessage message, HandlerContext<State> context) {
+                        context.getBriefcase().counter.total++;
+                        context.getBriefcase().counter.count++;
+                    }
+                }""";
+        try (TestGroup group = new TestGroup(defineSource(source))) {
+            assertThat(((TaskResult.Failed) group.handle(1)).message())
+                    .contains("lose the field 'count' of Check$Counter");
+        }
+        assertThat(ReloadComparison.compareSchedules(
+                        defineSource(source.replace("long count", "transient long count")), List.of(1, 2)))
+                .isEqualTo("2");
     }
 
     @Test

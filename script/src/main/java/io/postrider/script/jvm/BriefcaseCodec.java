@@ -9,6 +9,7 @@ import io.postrider.protocol.value.Values;
 import io.postrider.script.worker.HeapGuard;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between the live and the stored briefcases of one handler instance. Its methods run handler code. */
 final class BriefcaseCodec {
+    /** Bounds the comparison of linked and cyclic objects. */
+    private static final int MAX_OWNER_DEPTH = 3;
+
     private final HandlerGroup<Object> handlers;
     private final HandlerClassLoader loader;
     private final Constants constants;
@@ -55,7 +59,8 @@ final class BriefcaseCodec {
         }
         List<TypeHint> hints = writer.getHints();
         if (briefcase != null && !listFields(briefcase.getClass()).isEmpty()) {
-            checkFields(briefcase, () -> reader.readBriefcase(value, hints, handlers::readBriefcase));
+            Supplier<Object> restore = () -> reader.readBriefcase(value, hints, handlers::readBriefcase);
+            checkFields(briefcase, restore.get(), List.of(), restore);
         }
         return TypeHint.annotateValue(value, 0, hints);
     }
@@ -67,41 +72,58 @@ final class BriefcaseCodec {
         return writer;
     }
 
-    /**
-     * Refuses a field that comes back with another value and has no effect on what is written. A field that has one,
-     * such as the start index of a ring buffer, may be normalized.
-     */
-    private void checkFields(Object briefcase, Supplier<Object> restore) {
-        Object restored = restore.get();
-        if (!briefcase.getClass().isInstance(restored)) {
+    /** {@code ownerPath} leads from the briefcase to {@code live} and {@code restored}. */
+    private void checkFields(Object live, Object restored, List<Field> ownerPath, Supplier<Object> restore) {
+        if (!live.getClass().isInstance(restored)) {
             return;
         }
-        for (Field field : listFields(briefcase.getClass())) {
-            Object expected = Constants.readField(field, briefcase);
+        for (Field field : listFields(live.getClass())) {
+            Object expected = Constants.readField(field, live);
             Object actual = Constants.readField(field, restored);
             if (isLost(expected, actual)) {
-                Object probe = restore.get();
-                byte[] before = writeBriefcase(probe).toByteArray();
-                // An index that is written modulo a length gives the same bytes, but its successor does not.
-                Object successor = switch (expected) {
-                    case Integer number -> (Object) (number + 1);
-                    case Long number -> (Object) (number + 1);
-                    case null, default -> expected;
-                };
-                if (Arrays.equals(before, writeWithField(probe, field, expected))
-                        && Arrays.equals(before, writeWithField(probe, field, successor))) {
-                    throw new IllegalArgumentException("writeBriefcase and readBriefcase lose the field '"
-                            + field.getName() + "' of "
-                            + field.getDeclaringClass().getName()
-                            + "; store it, or declare a cache or buffer as transient");
-                }
+                checkLostField(ownerPath, field, expected, restore);
+            } else if (expected != null
+                    && actual != null
+                    && ownerPath.size() < MAX_OWNER_DEPTH
+                    && !listFields(expected.getClass()).isEmpty()
+                    && constants.findPath(actual) == null) {
+                List<Field> path = new ArrayList<>(ownerPath);
+                path.add(field);
+                checkFields(expected, actual, path, restore);
             }
         }
     }
 
-    private byte @Nullable [] writeWithField(Object probe, Field field, @Nullable Object value) {
+    /**
+     * Refuses a field that comes back with another value and has no effect on what is written. A field that has one,
+     * such as the start index of a ring buffer, may be normalized.
+     */
+    private void checkLostField(
+            List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
+        Object probe = restore.get();
+        byte[] before = writeBriefcase(probe).toByteArray();
+        // An index that is written modulo a length gives the same bytes, but its successor does not.
+        Object successor = switch (expected) {
+            case Integer number -> (Object) (number + 1);
+            case Long number -> (Object) (number + 1);
+            case null, default -> expected;
+        };
+        if (Arrays.equals(before, writeWithField(probe, ownerPath, field, expected))
+                && Arrays.equals(before, writeWithField(probe, ownerPath, field, successor))) {
+            throw new IllegalArgumentException("writeBriefcase and readBriefcase lose the field '"
+                    + field.getName() + "' of "
+                    + field.getDeclaringClass().getName()
+                    + "; store it, or declare a cache or buffer as transient");
+        }
+    }
+
+    private byte @Nullable [] writeWithField(Object probe, List<Field> ownerPath, Field field, @Nullable Object value) {
         try {
-            field.set(probe, value);
+            Object owner = probe;
+            for (Field step : ownerPath) {
+                owner = step.get(owner);
+            }
+            field.set(owner, value);
             return writeBriefcase(probe).toByteArray();
         } catch (IllegalAccessException | RuntimeException _) {
             return null;

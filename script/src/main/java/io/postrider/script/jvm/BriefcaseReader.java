@@ -90,6 +90,7 @@ final class BriefcaseReader extends ValueReader {
         return switch (hint.kind()) {
             case LONG -> readLong();
             case DOUBLE -> readDouble();
+            case INTERNED -> readString().intern();
             case TEXT -> {
                 skipValue();
                 String[] parts = hint.getText().split(" ", 2);

@@ -89,6 +89,10 @@ final class BriefcaseWriter extends ValueWriter {
             if (Math.rint(number) == number) {
                 hints.add(new TypeHint(getPosition(), Kind.DOUBLE, TypeHint.NO_ARGUMENT));
             }
+        } else if (value instanceof String text) {
+            if (constantDepth == 0 && constants.isLibraryString(text)) {
+                hints.add(new TypeHint(getPosition(), Kind.INTERNED, TypeHint.NO_ARGUMENT));
+            }
         } else if (value instanceof Instant instant
                 ? instant.getNano() % 1_000_000 != 0 || Math.abs(instant.getEpochSecond()) >= 8_640_000_000_000L
                 : value instanceof Number && !(value instanceof Integer || value instanceof BigInteger)) {

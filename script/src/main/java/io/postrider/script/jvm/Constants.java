@@ -6,6 +6,7 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
+import java.time.temporal.Temporal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -26,13 +28,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicMarkableReference;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicStampedReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +64,7 @@ final class Constants {
     private final @Nullable Constants parent;
     private final IdentityHashMap<Object, String> pathsByObject = new IdentityHashMap<>();
     private final Map<String, Object> objectsByPath = new HashMap<>();
+    private final Map<String, Object> valuesByFieldPath = new LinkedHashMap<>();
     private final Queue<Object> unvisited = new ArrayDeque<>();
     private final List<Snapshot> snapshots = new ArrayList<>();
 
@@ -97,6 +108,24 @@ final class Constants {
             return object;
         }
         return parent == null ? loader.libraryConstants.findObject(path) : parent.findObject(path);
+    }
+
+    boolean isLibraryString(String text) {
+        return loader.isLibraryString(text);
+    }
+
+    /** Throws if a static field or a field of the handler has another value in {@code other}, a second copy of the classes. */
+    void checkEqualValues(Constants other) {
+        if (parent != null) {
+            parent.checkEqualValues(Objects.requireNonNull(other.parent));
+        }
+        valuesByFieldPath.forEach((path, value) -> {
+            if (!value.equals(other.valuesByFieldPath.get(path))) {
+                throw new IllegalArgumentException(path
+                        + " has another value each time its class is initialized, so it would change at a move;"
+                        + " read the clock and random numbers in createBriefcase, or declare the field as transient");
+            }
+        });
     }
 
     /** Returns whether a field is transient, or has an object whose changes {@link #checkUnchanged} cannot see. */
@@ -157,10 +186,21 @@ final class Constants {
             Object value = readField(field, owner);
             String fieldPath = path + "." + field.getName();
             addObject(fieldPath, value);
+            // A deeper field may cache an identity hash code.
+            if ((owner == null || path.equals("this")) && value != null && isValue(value)) {
+                valuesByFieldPath.put(fieldPath, value);
+            }
             if (!Modifier.isFinal(modifiers)) {
                 snapshots.add(new Snapshot(fieldPath, () -> Scalars.areIdentical(readField(field, owner), value)));
             }
         }
+    }
+
+    private static boolean isValue(Object object) {
+        return Scalars.isScalar(object)
+                || object instanceof UUID
+                || object.getClass() == Date.class
+                || (object instanceof Temporal && object.getClass().getClassLoader() == null);
     }
 
     private void visitContent(String path, Object object) {
@@ -176,12 +216,26 @@ final class Constants {
             case ValueMap map -> addObject(path + ".entries", map.entries());
             case Optional<?> optional -> addObject(path + ".value", optional.orElse(null));
             case AtomicReference<?> reference -> visitElements(path, true, () -> new Object[] {reference.get()});
+            case AtomicStampedReference<?> reference ->
+                visitElements(path, true, () -> new Object[] {reference.getReference(), reference.getStamp()});
+            case AtomicMarkableReference<?> reference ->
+                visitElements(path, true, () -> new Object[] {reference.getReference(), reference.isMarked()});
+            case AtomicReferenceArray<?> array ->
+                visitElements(
+                        path,
+                        true,
+                        () -> IntStream.range(0, array.length())
+                                .mapToObj(array::get)
+                                .toArray());
             case ThreadLocal<?> _ ->
                 throw new IllegalArgumentException(path
                         + " is a ThreadLocal; keep state in the briefcase, or declare a cache or buffer as transient");
             case BitSet _, Date _, Calendar _, ByteBuffer _ -> watchValue(path, object::hashCode);
             case Number _,
                     CharSequence _,
+                    StringJoiner _,
+                    Semaphore _,
+                    CountDownLatch _,
                     AtomicBoolean _,
                     AtomicIntegerArray _,
                     AtomicLongArray _,

@@ -28,8 +28,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -55,6 +59,7 @@ final class HandlerClassLoader extends ClassLoader {
 
     private final HandlerJar jar;
     private final String handlerClassName;
+    private final Map<String, String> libraryStrings;
     /** The loaded classes with static state that {@link Constants} does not cover. */
     private final Set<String> uncheckedClassNames = ConcurrentHashMap.newKeySet();
 
@@ -64,6 +69,7 @@ final class HandlerClassLoader extends ClassLoader {
         super(NAME, HandlerClassLoader.class.getClassLoader());
         this.jar = jar;
         this.handlerClassName = handlerClassName;
+        libraryStrings = jar.getStringConstants(name -> !isOwnName(name));
     }
 
     boolean isValid() {
@@ -79,11 +85,11 @@ final class HandlerClassLoader extends ClassLoader {
         return !uncheckedClassNames.isEmpty();
     }
 
-    /** Runs the static initializers in the order of their first reference, which decides the values in a cycle. */
+    /** Runs the static initializers in the order of their first reference, as {@link InitializationOrder} corrects it. */
     Constants getStatics() throws ClassNotFoundException {
         Set<String> usedNames = new LinkedHashSet<>();
         collectUsedClasses(handlerClassName, true, usedNames);
-        for (String name : usedNames) {
+        for (String name : sortInitializers(usedNames)) {
             Class.forName(name, true, this);
         }
         uncheckedClassNames.removeAll(usedNames);
@@ -101,9 +107,22 @@ final class HandlerClassLoader extends ClassLoader {
         return new Constants(this, classes);
     }
 
+    private List<String> sortInitializers(Set<String> names) {
+        SequencedMap<String, ClassModel> modelsByName = new LinkedHashMap<>();
+        for (String name : names) {
+            modelsByName.put(name, ClassFile.of().parse(Objects.requireNonNull(jar.findClassFile(name))));
+        }
+        return InitializationOrder.sortClasses(modelsByName);
+    }
+
     /** The group's own classes are in the handler's package or below it. The others are libraries. */
     boolean isOwnClass(Class<?> type) {
         return type.getClassLoader() == this && !type.isArray() && isOwnName(type.getName());
+    }
+
+    /** Returns whether a library could find {@code text} identical to one of its string constants. */
+    boolean isLibraryString(String text) {
+        return !libraryStrings.isEmpty() && libraryStrings.get(text) == (Object) text;
     }
 
     boolean hasClass(String className) {

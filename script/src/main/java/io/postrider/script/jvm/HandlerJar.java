@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.FieldModel;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.net.MalformedURLException;
@@ -18,6 +19,7 @@ import java.net.URLStreamHandler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,8 @@ final class HandlerJar {
     final Map<String, byte[]> instrumentedClassesByName = new ConcurrentHashMap<>();
 
     private final Map<String, byte[]> filesByPath = new HashMap<>();
+
+    private @Nullable Map<String, String> stringConstants;
 
     /** Throws {@link IllegalArgumentException} if the jar cannot be read. */
     HandlerJar(byte[] jar) {
@@ -80,6 +84,35 @@ final class HandlerJar {
 
     byte @Nullable [] findClassFile(String className) {
         return findFile(HandlerClassLoader.getClassPath(className));
+    }
+
+    /** Maps the text of each constant field of a library to its interned string. {@code isLibrary} must be the same in each call. */
+    synchronized Map<String, String> getStringConstants(Predicate<String> isLibrary) {
+        if (stringConstants == null) {
+            Map<String, String> strings = new HashMap<>();
+            filesByPath.forEach((path, content) -> {
+                if (path.endsWith(".class")
+                        && isLibrary.test(path.replaceFirst("\\.class$", "").replace('/', '.'))) {
+                    addStringConstants(content, strings);
+                }
+            });
+            stringConstants = strings;
+        }
+        return stringConstants;
+    }
+
+    private static void addStringConstants(byte[] classFile, Map<String, String> strings) {
+        try {
+            for (FieldModel field : ClassFile.of().parse(classFile).fields()) {
+                field.findAttribute(Attributes.constantValue()).ifPresent(attribute -> {
+                    if (attribute.constant().constantValue() instanceof String text) {
+                        strings.computeIfAbsent(text, String::intern);
+                    }
+                });
+            }
+        } catch (IllegalArgumentException _) {
+            // The group cannot load such a class either, and may not need it.
+        }
     }
 
     /** Returns whether the class has a static initializer, or a static field that is no compile-time constant. */

@@ -17,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -84,6 +86,14 @@ public final class JavaRuntime implements LanguageRuntime {
         return new JavaGroup(this, context, getInstance(definition), mailbox, definition);
     }
 
+    @Override
+    public void checkInitializers(GroupDefinition definition) {
+        Instance instance = getInstance(definition);
+        // The second copy must read another millisecond.
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+        instance.constants.checkEqualValues(loadInstance(definition, new InitializationBudget()).constants);
+    }
+
     /** These errors can unwind any statement, so code that is correct in plain Java may have left a cache half built. */
     @Override
     public void abortRun(Throwable failure) {
@@ -112,11 +122,14 @@ public final class JavaRuntime implements LanguageRuntime {
             code.instance = null;
             runningInstance = null;
             code.budget.renewBudget();
-            HandlerJar jar = jarsByCodeHash.get(definition.codeHash(), () -> createJar(definition));
-            code.instance = instantiateGroup(
-                    new HandlerClassLoader(definition.code().className(), jar), definition, code.budget);
+            code.instance = loadInstance(definition, code.budget);
         }
         return code.instance;
+    }
+
+    private Instance loadInstance(GroupDefinition definition, InitializationBudget budget) {
+        HandlerJar jar = jarsByCodeHash.get(definition.codeHash(), () -> createJar(definition));
+        return instantiateGroup(new HandlerClassLoader(definition.code().className(), jar), definition, budget);
     }
 
     @Override

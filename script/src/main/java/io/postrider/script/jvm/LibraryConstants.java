@@ -88,8 +88,7 @@ public final class LibraryConstants {
         if (object == null || Scalars.isScalar(object) || object instanceof Comparator || !visited.add(object)) {
             return true;
         }
-        if (!Constants.isImmutable(object)
-                && !object.getClass().getName().startsWith("java.util.Collections$Unmodifiable")) {
+        if (!Constants.isImmutable(object) && !isUnmodifiable(object)) {
             return false;
         }
         Stream<?> content = switch (object) {
@@ -106,11 +105,10 @@ public final class LibraryConstants {
     }
 
     private void enqueueContent(Queue<Map.Entry<String, Object>> unvisited, String path, Object object) {
-        // A library's own collection class may be lazy or unbounded.
-        if (object.getClass().getClassLoader() == loader) {
-            return;
-        }
-        if (object instanceof Collection<?> elements) {
+        // A library's own collection class may be lazy or unbounded, so only its fields are read.
+        if (object.getClass().getClassLoader() == loader && !object.getClass().isArray()) {
+            enqueueFields(unvisited, path, object);
+        } else if (object instanceof Collection<?> elements) {
             enqueueElements(unvisited, path, elements.toArray());
         } else if (object instanceof Object[] elements) {
             enqueueElements(unvisited, path, elements);
@@ -118,6 +116,26 @@ public final class LibraryConstants {
             enqueueElements(unvisited, path + ".keys", map.keySet().toArray());
             enqueueElements(unvisited, path + ".values", map.values().toArray());
         }
+    }
+
+    /** Omits mutable members, which may be caches whose content depends on earlier runs. */
+    private static void enqueueFields(Queue<Map.Entry<String, Object>> unvisited, String path, Object object) {
+        Class<?> type = object instanceof Enum<?> constant ? constant.getDeclaringClass() : object.getClass();
+        for (Field field : type.getDeclaredFields()) {
+            if (!Modifier.isStatic(field.getModifiers())
+                    && Modifier.isFinal(field.getModifiers())
+                    && field.trySetAccessible()) {
+                Object value = Constants.readField(field, object);
+                if (value != null
+                        && (Constants.isImmutable(value) || isUnmodifiable(value) || value instanceof Record)) {
+                    enqueueObject(unvisited, path + "." + field.getName(), value);
+                }
+            }
+        }
+    }
+
+    private static boolean isUnmodifiable(Object object) {
+        return object.getClass().getName().startsWith("java.util.Collections$Unmodifiable");
     }
 
     private static void enqueueElements(Queue<Map.Entry<String, Object>> unvisited, String path, Object[] elements) {

@@ -37,7 +37,9 @@ record TypeHint(int position, Kind kind, byte[] argument) {
         /** The following hints describe the entries of a {@code ValueMap}. */
         VALUE_MAP,
         /** The argument is a path in {@link Constants}. The following hints describe the content. */
-        HINTED_CONSTANT
+        HINTED_CONSTANT,
+        /** The string is a constant of a library, whose {@code ==} compares identities. */
+        INTERNED
     }
 
     TypeHint(int position, Kind kind, String argument) {

@@ -78,7 +78,7 @@ public final class CodePreparer {
     }
 
     private void evaluateCode(Request request, GroupDefinition definition) {
-        worker.evaluateCode(definition, Slice.EMPTY, result -> {
+        worker.evaluateCode(definition, Slice.EMPTY, false, result -> {
             if (result == null || (request.isAttached() && result instanceof TaskResult.Failed)) {
                 isAcceptedByCodeHash.put(definition.codeHash(), !request.isAttached());
                 reportOutcome(request, null);

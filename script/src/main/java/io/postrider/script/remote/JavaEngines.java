@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 public final class JavaEngines implements AutoCloseable {
     private final ProcessPool pool;
 
-    /** False for code that has been checked, but has run no samples. */
+    /** False for code that has been loaded, but has run no samples. */
     private final RecentCache<String, Boolean> isWarmByCodeHash = new RecentCache<>(256);
+
+    /** The code whose initializers gave the same values twice. */
+    private final RecentCache<String, Boolean> checkedCodeHashes = new RecentCache<>(256);
 
     public JavaEngines(Limits limits) {
         pool = new ProcessPool(WorkerKind.JAVA, limits);
@@ -54,17 +57,25 @@ public final class JavaEngines implements AutoCloseable {
             this.worker = worker;
         }
 
-        /** See {@link HandlerEngine#prepare}. */
-        public void prepareCode(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
-            Boolean isWarm = isWarmByCodeHash.find(definition.codeHash());
+        /** See {@link HandlerEngine#prepare}. Code that {@code isAttached} is only loaded, as in {@link CodePreparer}. */
+        public void prepareCode(
+                GroupDefinition definition,
+                Slice sampleRecords,
+                boolean isAttached,
+                Consumer<@Nullable Failure> callback) {
+            boolean checksInitializers = !isAttached && checkedCodeHashes.find(definition.codeHash()) == null;
+            Boolean isWarm = checksInitializers ? null : isWarmByCodeHash.find(definition.codeHash());
             if (isWarm != null && (isWarm || sampleRecords.length() == 0)) {
                 loop.execute(() -> callback.accept(null));
                 return;
             }
-            worker.evaluateCode(definition, sampleRecords, result -> {
+            worker.evaluateCode(definition, sampleRecords, checksInitializers, result -> {
                 // Code that has been checked can only have failed on the samples, which met a new briefcase.
                 if (result == null || isWarm != null) {
                     isWarmByCodeHash.put(definition.codeHash(), sampleRecords.length() > 0);
+                    if (checksInitializers) {
+                        checkedCodeHashes.put(definition.codeHash(), true);
+                    }
                     callback.accept(null);
                 } else if (result instanceof TaskResult.Failed failed) {
                     callback.accept(new Failure(

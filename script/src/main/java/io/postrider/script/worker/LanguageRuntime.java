@@ -7,6 +7,9 @@ public interface LanguageRuntime {
     /** Returns a group without a live briefcase. Throws {@link IllegalArgumentException} if the code is refused. */
     LiveGroup createGroup(String mailbox, GroupDefinition definition);
 
+    /** Throws {@link IllegalArgumentException} if the constants of {@code definition} differ from one initialization to the next. */
+    void checkInitializers(GroupDefinition definition);
+
     /** Discards the state that the last run may have left inconsistent when it threw {@code failure}. */
     void abortRun(Throwable failure);
 

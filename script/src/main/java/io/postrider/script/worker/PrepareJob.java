@@ -20,7 +20,7 @@ public final class PrepareJob implements Job {
     private final Runnable onComplete;
     private volatile boolean isChecked;
 
-    /** {@code batch} has one load, and gets a result only if the code is refused. Its records are the samples. */
+    /** {@code batch} has one load, and gets a result only if the code is refused. Its records are the samples. The handler of its task is {@code ATTACH} for new code. */
     public PrepareJob(WorkBatch batch, NodeInfo location, Runnable onComplete) {
         this.batch = batch;
         this.location = location;
@@ -33,6 +33,9 @@ public final class PrepareJob implements Job {
     public void run(Workspace workspace) {
         try {
             LiveGroup group = workspace.loadGroup(new WorkBatch.Load(load.slot(), "warm-up", load.definition(), null));
+            if (batch.getTask(0).handler == Handler.ATTACH) {
+                workspace.checkInitializers(load.definition());
+            }
             isChecked = true;
             if (sampleRecords.length() > 0) {
                 runSamples(workspace.getContext(), group);

@@ -58,6 +58,10 @@ public final class Workspace implements AutoCloseable {
         return group;
     }
 
+    void checkInitializers(GroupDefinition definition) {
+        java.checkInitializers(definition);
+    }
+
     /**
      * Ends the run that threw {@code failure}, discards its effects and returns the failure to report. On an abandoned
      * thread it throws instead, because the job now belongs to others.

@@ -88,11 +88,14 @@ export class ConstantConverter {
     if (!isObject(constant) || builtInObjects.has(constant)) return constant;
     if (this.conversions.has(constant)) return this.conversions.get(constant);
     const match = this.listCandidates(constant).find(
-      (candidate) => hasEqualContent(constant, candidate, this.previous.code.bundle !== null) && !this.wouldMergeKeys(constant, candidate),
+      (candidate) =>
+        hasEqualContent(constant, candidate, this.previous.code.bundle !== null) &&
+        !this.wouldMergeKeys(constant, candidate),
     );
     const converted = match ?? this.createCopy(constant);
     this.conversions.set(constant, converted);
-    if (match !== undefined) this.constantsByCandidate.set(match, [...(this.constantsByCandidate.get(match) ?? []), constant]);
+    if (match !== undefined)
+      this.constantsByCandidate.set(match, [...(this.constantsByCandidate.get(match) ?? []), constant]);
     else if (isObject(converted)) this.copyMembers(constant, converted);
     return converted;
   }

@@ -152,7 +152,11 @@ function hasEqualSignature(first, second, encoder) {
 /** @type {(previous: object, replacement: object, wasBundle: boolean) => boolean} A bundle edits the text of a literal's functions. */
 export const hasEqualContent = (previous, replacement, wasBundle) =>
   previous === replacement ||
-  hasEqualSignature(previous, replacement, new SignatureEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH, contentEncoder.output)) ||
+  hasEqualSignature(
+    previous,
+    replacement,
+    new SignatureEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH, contentEncoder.output),
+  ) ||
   hasEqualSignature(previous, replacement, new TreeSignatureEncoder(wasBundle));
 
 /** @type {(object: any) => string} Returns a name that does not depend on the other objects of the modules. */

@@ -63,7 +63,9 @@ export function discardPackageChanges(...definitions) {
 /** Opens a briefcase that `previous` has stored, if its next commit must rewrite ids. @param {Slot} slot @param {Definition} previous @param {boolean} skipsMigration */
 export function convertBriefcase(slot, previous, skipsMigration) {
   const { encoded, store, definition } = slot;
-  const converter = new ConstantConverter(previous, definition, skipsMigration, () => collectConstantKeys(encoded, store, previous));
+  const converter = new ConstantConverter(previous, definition, skipsMigration, () =>
+    collectConstantKeys(encoded, store, previous),
+  );
   if (store === null) {
     if (encoded !== null && new IdScanner(encoded, converter).hasOutdatedId(0)) slot.openBriefcase(converter);
     return;

@@ -1,0 +1,17 @@
+# K18: Java state outside the briefcase changed at a move
+
+The manual listed it, and a tester (a model) showed three cases on real processes.
+
+| Case | Cause | Fix | Test in `JavaReloadTest` |
+|---|---|---|---|
+| A static `StringJoiner` that runs append to | The check of constants did not know the class | It also compares that class, `Semaphore`, `CountDownLatch` and the remaining atomic references | `stateInALibraryObjectFailsTheCommit` |
+| A constant that reads the clock | Nothing checked it | New code is initialized twice, and refused if a value differs | `initializerThatReadsTheClockIsRefusedUnlessItsCodeIsAttached` |
+| A field of a nested object that the codec omits | Only the briefcase's own fields were compared | The comparison follows fields three levels down | `omittedFieldOfANestedObjectFailsTheCommit` |
+
+Code that is attached already is not initialized twice, because a refusal would stop its moves.
+
+**Cost.** Each node runs the initializers of new code once more. A group of 0.5.0 that has the first or third mistake is suspended at its next commit, until its field is stored or `transient`.
+
+**Still open.** State inside an object of a jar's library, or of other JDK classes such as `Random` and `CRC32`, is not detected, and neither is an omitted field of a collection's element.
+A library's state cannot be told from its caches, so a comparison would fail every handler that keeps a JSON mapper in a constant. That was not built.
+The expected failure is `JavaJarTest.stateInAnObjectOfAJarsLibraryFailsTheCommit`.
