@@ -11,6 +11,10 @@
 - **Wrong guess:** The first version dropped the silence at every shared relay, and the directed test passed nevertheless. The random paths showed it.
 - **Regression, fixed:** A suspended group of a relay made it drop the silences that its other groups forwarded. `RelayedSilences` now ignores that group,
   as the timers downstream do (`WatchdogLimitsTest.suspendedGroupOfARelayDoesNotHideASilence`).
-- **Regression, open:** A lagging group still has that effect, so an alarm that 0.5.0 raised is missed while timers wait (`laggingGroupOfARelayDoesNotHideASilence`).
-  Ignoring that group would raise a false alarm if it sends earlier heartbeats.
+- **Regression, fixed:** A lagging group had the same effect, so an alarm that 0.5.0 raised was missed (`laggingGroupOfARelayDoesNotHideASilence`).
+  The relay now refuses the end of the silence until all its groups have run the messages that were sent before it.
+  That sender, and a new one, waits for the slowest group's lag, up to 10 s. The groups and the other senders do not wait.
+  Rejected without a build: ignoring the lagging group, whose earlier heartbeats would queue behind the deferred send
+  (`silenceDoesNotOvertakeTheHeartbeatsThatALaggingGroupForwards`), and stopping the fast group, which would end the isolation of groups.
+  A pause below every timeout downstream is not ordered in this way, so repeating timers behind a lagging group still merge their periods.
 - **Still open:** Of 100 silences of 1.2 s that begin within 3.5 s, some are missed while timers wait, as on 0.5.0 (`sharedRelayForwards100ShortSilences`).

@@ -13,7 +13,7 @@ public final class RelayedSilences {
     private static final int MAX_COUNT = 4096;
 
     private final Mailbox relay;
-    private final LinkedHashMap<MessageKey, Silence> silencesByMessage = new LinkedHashMap<>();
+    private final LinkedHashMap<MessageKey, Entry> silencesByMessage = new LinkedHashMap<>();
     /** The messages that have been found in the inbox. A failed prediction can change their offsets. */
     private final TreeMap<Long, MessageKey> messagesByOffset = new TreeMap<>();
 
@@ -22,12 +22,16 @@ public final class RelayedSilences {
 
     private record MessageKey(String sender, long sequence) {}
 
+    /** The messages from {@code laterOffset} on were sent after the silence, so their sends may follow its end. */
+    private record Entry(Silence silence, long laterOffset) {}
+
     public RelayedSilences(Mailbox relay) {
         this.relay = relay;
     }
 
-    public void addSilence(String sender, Silence silence) {
-        silencesByMessage.put(new MessageKey(sender, silence.sequence()), silence);
+    /** {@code laterOffset} follows all messages that were sent before the end of {@code silence}, or is {@link Long#MAX_VALUE}. */
+    public void addSilence(String sender, Silence silence, long laterOffset) {
+        silencesByMessage.put(new MessageKey(sender, silence.sequence()), new Entry(silence, laterOffset));
         if (silencesByMessage.size() > MAX_COUNT) {
             silencesByMessage.pollFirstEntry();
         }
@@ -61,38 +65,40 @@ public final class RelayedSilences {
      */
     public @Nullable Silence takeSilence(long offset, boolean hasOneSender) {
         removeForwardedSilences(Math.min(offset, lastTaskOffset + 1));
+        findSilence(offset);
+        long firstOffset = hasOneSender ? Math.min(offset, lastTaskOffset + 1) : offset;
         lastTaskOffset = offset;
-        Silence earlier = removeForwardedSilences(offset);
-        Silence silence = findSilence(offset);
-        if (silence != null && findForwardedOffset() >= offset) {
-            return silence;
+        long forwardedOffset = findForwardedOffset(relay);
+        Silence last = null;
+        for (Map.Entry<Long, MessageKey> message :
+                messagesByOffset.subMap(firstOffset, offset + 1).entrySet()) {
+            Entry entry = silencesByMessage.get(message.getValue());
+            if (entry != null && forwardedOffset >= Math.min(message.getKey(), entry.laterOffset)) {
+                last = entry.silence;
+            }
         }
-        return hasOneSender ? earlier : null;
+        removeForwardedSilences(offset);
+        return last;
     }
 
-    private @Nullable Silence findSilence(long offset) {
+    private @Nullable Entry findSilence(long offset) {
         Event event = relay.inbox.readEvent(offset);
         MessageKey key = new MessageKey(event.name(), event.sequence());
-        Silence silence = event.kind() == Handler.MESSAGE ? silencesByMessage.get(key) : null;
+        Entry silence = event.kind() == Handler.MESSAGE ? silencesByMessage.get(key) : null;
         if (silence != null) {
             messagesByOffset.put(offset, key);
         }
         return silence;
     }
 
-    /** Returns the last of the removed silences. */
-    private @Nullable Silence removeForwardedSilences(long endOffset) {
-        Silence last = null;
-        Map<Long, MessageKey> forwarded = messagesByOffset.headMap(Math.min(endOffset, findForwardedOffset()));
-        for (MessageKey key : forwarded.values()) {
-            last = silencesByMessage.remove(key);
-        }
+    private void removeForwardedSilences(long endOffset) {
+        Map<Long, MessageKey> forwarded = messagesByOffset.headMap(Math.min(endOffset, findForwardedOffset(relay)));
+        forwarded.values().forEach(silencesByMessage::remove);
         forwarded.clear();
-        return last;
     }
 
     /** Returns the offset of the first message whose sends may not all be in the outbox. */
-    private long findForwardedOffset() {
+    public static long findForwardedOffset(Mailbox relay) {
         long offset = relay.inbox.getPredictedOffset();
         boolean hasActiveGroup = Arrays.stream(relay.groups).anyMatch(group -> group.error == null);
         for (Group group : relay.groups) {

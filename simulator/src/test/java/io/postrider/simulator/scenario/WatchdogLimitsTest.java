@@ -145,9 +145,25 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N22", withExceptions = AssertionError.class)
     void laggingGroupOfARelayDoesNotHideASilence() {
         checkSilenceWithPassiveGroup(run -> run.setDurationMs(200));
+    }
+
+    @Test
+    void silenceDoesNotOvertakeTheHeartbeatsThatALaggingGroupForwards() {
+        scenario.createMailbox("hub", scenario.getMachine(1), "group", WatchdogOracle.PASSIVE_GROUP);
+        WatchdogOracle.Device silent = startDevice("hub", "rig");
+        WatchdogOracle.Device delayed = oracle.startDevice("hub", "rig");
+        delayed.relayGroup = WatchdogOracle.PASSIVE_GROUP;
+        scheduler.runFor(3050);
+        sendOtherMessages("hub", 20, run -> {
+            if (run.getInvocation().definition().name().equals(WatchdogOracle.PASSIVE_GROUP)) {
+                run.setDurationMs(200);
+            }
+        });
+        silent.startSilence(2000);
+        assertAlarmCount(silent, 1);
+        assertThat(delayed.countAlarms()).isZero();
     }
 
     private void checkSilenceWithPassiveGroup(Consumer<Run> handler) {
@@ -199,7 +215,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N28", withExceptions = AssertionError.class)
     void cancellationInABusyRingWith30TimersPrecedesTheExpiration() {
         checkCancellationInBusyRing(30);
     }

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 /** Devices whose heartbeats follow paths of mailboxes to a watchdog, and a comparison of the alarms with their real silences. */
 final class WatchdogOracle {
     static final int TIMEOUT_MS = 1000;
-    /** A group with this name neither forwards heartbeats nor sets timers. */
+    /** A group with this name neither forwards heartbeats nor sets timers, unless it is a {@link Device#relayGroup}. */
     static final String PASSIVE_GROUP = "passive";
 
     private static final int PERIOD_MS = 100;
@@ -44,6 +44,9 @@ final class WatchdogOracle {
     final class Device {
         final SenderHistory sender = scenario.openSender(null);
         boolean isSending = true;
+        /** If set, only this group handles the heartbeats in the first mailbox of the path. */
+        String relayGroup;
+
         private final List<String> path;
         private final List<Heartbeat> heartbeats = new ArrayList<>();
         private Heartbeat lastCommitted;
@@ -140,9 +143,12 @@ final class WatchdogOracle {
 
     private Hop findHop(Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        return message == null || run.getInvocation().definition().name().equals(PASSIVE_GROUP)
-                ? null
-                : hops.get(scenario.history.identifyMessage(message.body()));
+        Hop hop = message == null ? null : hops.get(scenario.history.identifyMessage(message.body()));
+        String group = run.getInvocation().definition().name();
+        if (hop != null && hop.pathIndex == 0 && hop.device.relayGroup != null) {
+            return group.equals(hop.device.relayGroup) ? hop : null;
+        }
+        return group.equals(PASSIVE_GROUP) ? null : hop;
     }
 
     /** An expiration has no effect, so nothing but the runtime makes it commit. */

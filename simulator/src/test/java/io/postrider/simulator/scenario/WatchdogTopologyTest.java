@@ -13,6 +13,7 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SenderHistory;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,42 @@ class WatchdogTopologyTest {
         assertThat(expirationTimesMs).hasSize(1);
         scheduler.runFor(3000);
         assertThat(expirationTimesMs).hasSize(count);
+    }
+
+    /** Each reading ends a silence, which every mailbox of the ring must order after those of its neighbours. */
+    @Test
+    void silencesInARingDoNotWaitForEachOther() {
+        int count = 60;
+        createMailboxes(IntStream.range(0, count).mapToObj(String::valueOf).toArray(String[]::new));
+        Map<String, Long> expirationTimesMs = new HashMap<>();
+        LongSummaryStatistics periodsMs = new LongSummaryStatistics();
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            String name = run.getInvocation().mailbox();
+            if (run.getInvocation().timerName().equals("check")) {
+                periodsMs.accept(run.getStartMs() - expirationTimesMs.put(name, run.getStartMs()));
+            } else if (message != null && message.sender().equals("gateway")) {
+                int step = message.sequence() % 2 == 0 ? 1 : count - 1;
+                scenario.history.emitMessage(run, String.valueOf((Integer.parseInt(name) + step) % count), 0);
+                if (message.sequence() == 1) {
+                    expirationTimesMs.put(name, run.getStartMs());
+                    run.emitEffect(new Effect.SetTimer("check", 1000, true));
+                } else if (message.sequence() == 4) {
+                    run.emitEffect(new Effect.SetTimer("deadline", 1000, false));
+                }
+            }
+        });
+        SenderHistory gateway = scenario.openSender("gateway");
+        for (int reading = 0; reading < 20; reading++) {
+            for (int index = 0; index < count; index++) {
+                gateway.getStream(String.valueOf(index)).sendMessage(20);
+                scheduler.runFor(3);
+            }
+            scheduler.runFor(1000);
+        }
+        assertThat(periodsMs.getCount()).isGreaterThan(10L * count);
+        // A deadlock would last until the deferrals end after 10 s.
+        assertThat(periodsMs.getMax()).isLessThan(9000);
     }
 
     @ParameterizedTest

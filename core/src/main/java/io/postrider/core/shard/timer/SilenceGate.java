@@ -3,7 +3,6 @@ package io.postrider.core.shard.timer;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
@@ -47,10 +46,20 @@ public final class SilenceGate {
     private final Consumer<Mailbox> onDeferral;
     private final Prefetcher prefetcher = new Prefetcher();
     private final SilenceOrdering ordering;
-    /** The silences of each mailbox's deferred messages, by channel id. */
-    private final Long2ObjectOpenHashMap<Int2ObjectOpenHashMap<Silence>> deferrals = new Long2ObjectOpenHashMap<>();
+    /** Each mailbox's deferred messages, by channel id. */
+    private final Long2ObjectOpenHashMap<Int2ObjectOpenHashMap<Deferral>> deferrals = new Long2ObjectOpenHashMap<>();
     /** Since when each mailbox's messages have waited for the timers that were due then. */
     private final Long2LongOpenHashMap deferralStartsMs = new Long2LongOpenHashMap();
+
+    private static final class Deferral {
+        Silence silence;
+        /** An offset of the relay after all messages that were sent before the silence ended, once those have arrived. */
+        long laterOffset = Long.MAX_VALUE;
+
+        Deferral(Silence silence) {
+            this.silence = silence;
+        }
+    }
 
     /** {@code onDeferral} gets a mailbox whose timers must no longer wait for a channel. */
     SilenceGate(
@@ -133,17 +142,20 @@ public final class SilenceGate {
 
     /** Returns a time before which the next message of {@code channel} was not sent, or 0 unless that message is deferred. */
     long findDeferredSendMs(Mailbox mailbox, Channel channel) {
-        Int2ObjectOpenHashMap<Silence> silences = deferrals.get(mailbox.id);
-        Silence silence = silences == null ? null : silences.get(channel.id);
-        return silence != null && silence.sequence() == channel.getLastSequence() + 1 ? silence.endMs() : 0;
+        Int2ObjectOpenHashMap<Deferral> channels = deferrals.get(mailbox.id);
+        Deferral deferral = channels == null ? null : channels.get(channel.id);
+        return deferral != null && deferral.silence.sequence() == channel.getLastSequence() + 1
+                ? deferral.silence.endMs()
+                : 0;
     }
 
     /** Returns the earliest send time after {@code afterMs} of a deferred message, or {@link Long#MAX_VALUE}. */
     long findFirstDeferredSendMs(Mailbox mailbox, long afterMs) {
         long firstMs = Long.MAX_VALUE;
         if (deferrals.containsKey(mailbox.id)) {
-            for (Silence silence : deferrals.get(mailbox.id).values()) {
-                firstMs = silence.endMs() > afterMs ? Math.min(firstMs, silence.endMs()) : firstMs;
+            for (Deferral deferral : deferrals.get(mailbox.id).values()) {
+                long endMs = deferral.silence.endMs();
+                firstMs = endMs > afterMs ? Math.min(firstMs, endMs) : firstMs;
             }
         }
         return firstMs;
@@ -175,8 +187,11 @@ public final class SilenceGate {
             return !isLink || (!isRelayed && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE);
         }
         String sender = mailbox.getSelectedSender().name();
-        Silence previous = removeDeferral(mailbox, channelId);
-        long previousEndMs = previous != null && previous.sequence() == reported.sequence() ? previous.endMs() : 0;
+        Deferral previous = removeDeferral(mailbox, channelId);
+        Deferral deferral = previous != null && previous.silence.sequence() == reported.sequence()
+                ? previous
+                : new Deferral(reported);
+        long previousEndMs = deferral == previous ? deferral.silence.endMs() : 0;
         // Each attempt gives a lower bound.
         Silence silence =
                 new Silence(reported.sequence(), reported.durationMs(), Math.max(previousEndMs, reported.endMs()));
@@ -187,13 +202,17 @@ public final class SilenceGate {
         if (silence.endMs() == UNKNOWN_TIME) {
             return false;
         }
+        deferral.silence = silence;
         deferrals
                 .computeIfAbsent(mailbox.id, _ -> new Int2ObjectOpenHashMap<>(1))
-                .put(channelId, silence);
+                .put(channelId, deferral);
         long endMs = isRelayed && !hasOneSender(mailbox)
                 ? ordering.orderSilence(mailbox, silence.endMs(), previousEndMs == 0)
                 : silence.endMs();
-
+        if (endMs > SilenceOrdering.UNORDERED && isRelayed && reachesTimeout(silence, mailbox.downstreamTimeoutMs)) {
+            deferral.laterOffset = Math.min(deferral.laterOffset, mailbox.inbox.getPredictedOffset());
+            endMs = awaitsGroups(mailbox, deferral.laterOffset) ? SilenceOrdering.WAITING : endMs;
+        }
         if (dueMs != Long.MAX_VALUE) {
             leadership.execute(() -> onDeferral.accept(mailbox));
         }
@@ -205,21 +224,35 @@ public final class SilenceGate {
             if (mailbox.relayedSilences == null) {
                 mailbox.relayedSilences = new RelayedSilences(mailbox);
             }
-            mailbox.relayedSilences.addSilence(sender, new Silence(silence.sequence(), silence.durationMs(), endMs));
+            mailbox.relayedSilences.addSilence(
+                    sender, new Silence(silence.sequence(), silence.durationMs(), endMs), deferral.laterOffset);
         }
         return true;
     }
 
-    private @Nullable Silence removeDeferral(Mailbox mailbox, int channelId) {
-        Int2ObjectOpenHashMap<Silence> silences = deferrals.get(mailbox.id);
-        if (silences == null) {
+    /** Returns whether one group of the relay could run a further message before another has sent for those below {@code endOffset}. */
+    private boolean awaitsGroups(Mailbox relay, long endOffset) {
+        long offset = RelayedSilences.findForwardedOffset(relay);
+        return Arrays.stream(relay.groups).filter(group -> group.error == null).count() > 1
+                && offset < Math.min(endOffset, relay.inbox.getPredictedOffset())
+                && measureAgeMs(relay, offset) <= MAX_DEFERRAL_MS;
+    }
+
+    private long measureAgeMs(Mailbox mailbox, long offset) {
+        return leadership.context.loop().getWallClockMs()
+                - mailbox.inbox.readEvent(offset).acceptedAtMs();
+    }
+
+    private @Nullable Deferral removeDeferral(Mailbox mailbox, int channelId) {
+        Int2ObjectOpenHashMap<Deferral> channels = deferrals.get(mailbox.id);
+        if (channels == null) {
             return null;
         }
-        Silence silence = silences.remove(channelId);
-        if (silences.isEmpty()) {
+        Deferral deferral = channels.remove(channelId);
+        if (channels.isEmpty()) {
             deferrals.remove(mailbox.id);
         }
-        return silence;
+        return deferral;
     }
 
     private static boolean reachesTimeout(Silence silence, long timeoutMs) {
@@ -228,11 +261,9 @@ public final class SilenceGate {
 
     /** Returns whether the group has yet to run an event that is older than the mailbox's shortest timeout. */
     private boolean isLagging(Group group) {
-        Inbox inbox = group.mailbox.inbox;
         return group.error == null
-                && group.executedOffset < inbox.getNextOffset()
-                && leadership.context.loop().getWallClockMs()
-                                - inbox.readEvent(group.executedOffset).acceptedAtMs()
+                && group.executedOffset < group.mailbox.inbox.getNextOffset()
+                && measureAgeMs(group.mailbox, group.executedOffset)
                         > group.mailbox.shortestTimeoutMs + ShardClock.TOLERATED_DELAY_MS;
     }
 

@@ -14,20 +14,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One round of {@link UpstreamWatermarks}. It discovers the links, and awaits them all at once. It then awaits again those
  * whose answers do not cover what their own sources have delivered, so no message can pass between two queries.
+ *
+ * <p>Those passes need a quadratic number of queries in a busy cycle. If their budget ends, sweeps follow the messages link by link.
  */
 final class UpstreamTraversal {
     /** Each pass follows a message over one more link. A cycle may never become idle, so their number needs a bound. */
     private static final int MIN_PASS_LIMIT = 4;
 
+    /** Towards the root, away from it, and towards it again, as a request and its reply. */
+    private static final int SWEEP_COUNT = 3;
+
+    final WatermarkSource.Round round;
+    final boolean usesHubs;
+
     private final Leadership leadership;
-    private final WatermarkSource.Round round;
-    private final QueryBudget budget;
-    private final boolean usesHubs;
+    private final TraversalSharing sharing;
+    private final QueryBudget linkBudget;
+    private final QueryBudget passBudget;
     private final Node root;
     private final Map<String, Node> nodesByName = new HashMap<>();
     private final Set<Node> unlistedNodes = new LinkedHashSet<>();
@@ -39,7 +49,17 @@ final class UpstreamTraversal {
     /** The passes since a link was last discovered. */
     private int passCount;
 
+    /** The length of the longest path to each node, or empty if a link has been added since. */
+    private final Map<Node, Integer> depths = new HashMap<>();
+
+    /** The last stage of the sweeps, or -1 before they start. */
+    private int sweepStage = -1;
+
     private boolean hasCycle;
+    private boolean hasOmittedLink;
+    private boolean isPaused;
+    /** A traversal follows others only once, so that their failures do not add up. */
+    private boolean hasPaused;
 
     private static final class Node {
         final String name;
@@ -72,10 +92,18 @@ final class UpstreamTraversal {
         }
     }
 
-    UpstreamTraversal(Leadership leadership, WatermarkSource.Round round, QueryBudget budget, boolean usesHubs) {
+    UpstreamTraversal(
+            Leadership leadership,
+            WatermarkSource.Round round,
+            QueryBudget linkBudget,
+            QueryBudget passBudget,
+            TraversalSharing sharing,
+            boolean usesHubs) {
         this.leadership = leadership;
         this.round = round;
-        this.budget = budget;
+        this.linkBudget = linkBudget;
+        this.passBudget = passBudget;
+        this.sharing = sharing;
         this.usesHubs = usesHubs;
         root = new Node(round.mailbox.name);
         root.maxHubSourceCount = 0;
@@ -84,10 +112,38 @@ final class UpstreamTraversal {
 
     void startTraversal(List<String> sources) {
         round.steps.add(leadership.schedule(TimerDriver.MAX_OUTAGE_MS, round::finishRound));
+        round.steps.add(() -> isPaused = false);
         sources.forEach(source -> addLink(source, root));
         // Most direct sources have none of their own, and then need only this query.
         unlistedNodes.clear();
-        startPass();
+        awaitLinks(selectLinks());
+    }
+
+    Set<String> getMailboxNames() {
+        return nodesByName.keySet();
+    }
+
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    void resumeTraversal() {
+        if (isPaused) {
+            isPaused = false;
+            startNextStage();
+        }
+    }
+
+    /** Ends a paused traversal with the result of {@code other}, which has awaited the same links. */
+    void adoptResult(UpstreamTraversal other) {
+        if (isPaused) {
+            finishRound();
+        }
+    }
+
+    private void finishRound() {
+        round.intervalMs = (root.sourceNames.size() + 2 * indirectLinkCount) / QueryBudget.QUERIES_PER_MS;
+        round.finishRound();
     }
 
     private void addLink(String sourceName, Node destination) {
@@ -104,9 +160,19 @@ final class UpstreamTraversal {
         source.outgoingLinks.add(link);
         pendingLinks.add(link);
         passCount = 0;
+        sweepStage = -1;
+        depths.clear();
     }
 
     private void startNextStage() {
+        if (!hasPaused
+                && !hasOmittedLink
+                && indirectLinkCount >= QueryBudget.MIN_QUERY_COUNT
+                && sharing.tryFollow(this)) {
+            isPaused = true;
+            hasPaused = true;
+            return;
+        }
         advancedLinks.forEach((node, incoming) -> node.outgoingLinks.stream()
                 .filter(link -> !incoming.stream().allMatch(link::coversLink))
                 .forEach(pendingLinks::add));
@@ -116,26 +182,51 @@ final class UpstreamTraversal {
             unlistedNodes.clear();
             round.openQueryCount = nodes.size();
             nodes.forEach(node -> sendQuery(node, null, nodes.size()));
-        } else if (!pendingLinks.isEmpty() && mayStartPass()) {
-            startPass();
-
+            return;
+        }
+        List<Link> links = selectLinks();
+        if (links.isEmpty()) {
+            sharing.endShare(this, true);
+            finishRound();
         } else {
-            round.intervalMs = (root.sourceNames.size() + 2 * indirectLinkCount) / QueryBudget.QUERIES_PER_MS;
-            round.finishRound();
+            awaitLinks(links);
         }
     }
 
-    private boolean mayStartPass() {
-        if (passCount < MIN_PASS_LIMIT) {
-            return true;
+    /** Returns the links of the next pass or of the next stage of a sweep. With none, the round is complete. */
+    private List<Link> selectLinks() {
+        if (passCount >= MIN_PASS_LIMIT && !pendingLinks.isEmpty()) {
+            int depth = computeDepth(root);
+            // A request and its reply can each take the longest path.
+            if (hasCycle && passCount >= 2 * depth) {
+                return List.of();
+            }
+            if (hasCycle && (sweepStage >= 0 || !passBudget.tryReserveQueries(pendingLinks.size()))) {
+                return selectSweepLinks(depth + 1);
+            }
         }
-        int depth = computeDepth(root, new HashMap<>());
-        // A request and its reply can each take the longest path.
-        return !hasCycle || (passCount < 2 * depth && budget.tryReserveQueries(pendingLinks.size()));
+        passCount++;
+        return List.copyOf(pendingLinks);
+    }
+
+    private List<Link> selectSweepLinks(int stagesPerSweep) {
+        Map.Entry<Integer, List<Link>> next = pendingLinks.stream()
+                .collect(Collectors.groupingBy(
+                        link -> findNextStage(link, stagesPerSweep), TreeMap::new, Collectors.toList()))
+                .firstEntry();
+        sweepStage = next.getKey();
+        return sweepStage < SWEEP_COUNT * stagesPerSweep ? next.getValue() : List.of();
+    }
+
+    /** Even sweeps await the links that lead to a greater depth, in ascending order, and odd ones the others, in descending order. */
+    private int findNextStage(Link link, int stagesPerSweep) {
+        int depth = computeDepth(link.source);
+        int stage = depth < computeDepth(link.destination) ? depth : 2 * stagesPerSweep - 1 - depth;
+        return stage > sweepStage ? stage : stage + 2 * stagesPerSweep;
     }
 
     /** Returns the length of the longest path to {@code node}. A path ends where it would close a cycle. */
-    private int computeDepth(Node node, Map<Node, Integer> depths) {
+    private int computeDepth(Node node) {
         Integer knownDepth = depths.putIfAbsent(node, -1);
         if (knownDepth != null) {
             hasCycle |= knownDepth < 0;
@@ -143,16 +234,14 @@ final class UpstreamTraversal {
         }
         int depth = 0;
         for (String source : node.sourceNames) {
-            depth = Math.max(depth, computeDepth(Objects.requireNonNull(nodesByName.get(source)), depths) + 1);
+            depth = Math.max(depth, computeDepth(Objects.requireNonNull(nodesByName.get(source))) + 1);
         }
         depths.put(node, depth);
         return depth;
     }
 
-    private void startPass() {
-        List<Link> links = List.copyOf(pendingLinks);
-        pendingLinks.clear();
-        passCount++;
+    private void awaitLinks(List<Link> links) {
+        links.forEach(pendingLinks::remove);
         round.openQueryCount = links.size();
         links.forEach(link -> sendQuery(link.source, link, links.size()));
     }
@@ -219,8 +308,13 @@ final class UpstreamTraversal {
         int previousCount = indirectLinkCount;
         for (String name : names) {
             if (!destination.sourceNames.contains(name)) {
+                // An incomplete round ends soon, and leaves the budget to those that can be complete.
                 if (indirectLinkCount >= QueryBudget.MAX_QUERY_COUNT
-                        || (indirectLinkCount >= QueryBudget.MIN_QUERY_COUNT && !budget.tryReserveQueries(1))) {
+                        || hasOmittedLink
+                        || (indirectLinkCount >= QueryBudget.MIN_QUERY_COUNT * sharing.countRounds(this)
+                                && !linkBudget.tryReserveQueries(1))) {
+                    hasOmittedLink = true;
+                    sharing.endShare(this, false);
                     return false;
                 }
                 indirectLinkCount++;

@@ -18,12 +18,18 @@ public final class UpstreamWatermarks extends WatermarkSource {
     /** False for the rounds of hubs, which could otherwise wait for each other. */
     private final boolean usesHubs;
 
-    private final QueryBudget budget;
+    private final QueryBudget linkBudget;
+    /** Separate, so that the passes in a busy cycle do not keep other rounds from their links. */
+    private final QueryBudget passBudget;
+
+    private final TraversalSharing sharing;
 
     UpstreamWatermarks(Leadership leadership, SilenceGate gate, Consumer<Mailbox> listener, boolean usesHubs) {
         super(leadership, gate, listener, usesHubs ? 0 : ShardClock.TOLERATED_DELAY_MS);
         this.usesHubs = usesHubs;
-        budget = new QueryBudget(leadership.clock);
+        linkBudget = new QueryBudget(leadership.clock);
+        passBudget = new QueryBudget(leadership.clock);
+        sharing = new TraversalSharing(leadership, gate);
     }
 
     static boolean isHub(Mailbox mailbox, Operation.AwaitForwarding operation) {
@@ -63,7 +69,13 @@ public final class UpstreamWatermarks extends WatermarkSource {
                 .toList();
         if (!sources.isEmpty()) {
             // A hub asks for the present, so in a cycle it would await the deferred message.
-            new UpstreamTraversal(leadership, round, budget, usesHubs && !round.precedesDeferredMessage())
+            new UpstreamTraversal(
+                            leadership,
+                            round,
+                            linkBudget,
+                            passBudget,
+                            sharing,
+                            usesHubs && !round.precedesDeferredMessage())
                     .startTraversal(sources);
         }
         return !sources.isEmpty();
