@@ -87,6 +87,9 @@ public final class WorkBatch {
         /** Whether the scheduler uses the result only if the previous task, of the same group in another slot, has failed. */
         public boolean isSpeculative;
 
+        /** Whether the scheduler only reads the effects of this {@code DETACH} task, and then discards the slot. */
+        public boolean isPreview;
+
         /** Set by the worker: the time of the watchdog's ticks that fell into this task. */
         public int sampledTimeMs;
     }

@@ -136,6 +136,7 @@ public final class Group extends GroupExecution {
                 && !removed
                 && (executedOffset < observedNextOffset
                         || stopOffset <= executedOffset
+                        || awaitsDetachPreview
                         || (proposedOffset < commitTargetOffset && hasUncommittedRuns()));
     }
 

@@ -80,6 +80,11 @@ public abstract class GroupExecution {
 
     /** Whether a run failed during a heap shortage, and must not be tried again yet. */
     public boolean awaitsHeapSpace;
+    /** Whether the next task must produce {@link #detachPreview}. */
+    public boolean awaitsDetachPreview;
+
+    public @Nullable DetachPreview detachPreview;
+
     /** Whether the group has been detached or has left the shard. Queues may still refer to it. */
     public boolean removed;
     /** When the timers are next examined. */
@@ -115,6 +120,7 @@ public abstract class GroupExecution {
         queuedLaneIndex = NONE;
         awaitsAgeCommit = false;
         awaitsHeapSpace = false;
+        awaitsDetachPreview = false;
         liveTimers = null;
         runTimes = null;
         mispredictedOffset = Long.MAX_VALUE;

@@ -1,5 +1,6 @@
 package io.postrider.protocol.calls;
 
+import java.util.function.Consumer;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
@@ -24,6 +25,8 @@ public final class Call<T> {
     private Cancellable timer = Cancellable.NONE;
     private Function<Failure, PostriderException> abortHandler =
             failure -> new PostriderException(failure, step instanceof PendingItem item && item.isInDoubt());
+    private Consumer<Runnable> failureCleanup = Runnable::run;
+    private @Nullable RuntimeException firstException;
     private long lastProgressAtNs;
 
     Call(EventLoop loop, String name, CallOptions options) {
@@ -45,6 +48,11 @@ public final class Call<T> {
         abortHandler = handler;
     }
 
+    /** Sets work that precedes the report of a failure, and then runs its argument. After a cancellation it runs too. */
+    void setFailureCleanup(Consumer<Runnable> cleanup) {
+        failureCleanup = cleanup;
+    }
+
     /** Restarts the timeout. */
     public void recordProgress() {
         lastProgressAtNs = loop.getNanoTime();
@@ -63,7 +71,17 @@ public final class Call<T> {
 
     public void fail(RuntimeException exception) {
         releaseResources();
-        future.completeExceptionally(exception);
+        if (firstException == null) {
+            firstException = exception;
+            failureCleanup.accept(this::reportFailure);
+        }
+    }
+
+    /** Reports the failure, if there is one, without waiting for its cleanup. */
+    void reportFailure() {
+        if (firstException != null) {
+            future.completeExceptionally(firstException);
+        }
     }
 
     /** Completes a {@code Void} call, or fails any call with a refusal. */

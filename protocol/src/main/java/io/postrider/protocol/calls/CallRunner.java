@@ -1,5 +1,6 @@
 package io.postrider.protocol.calls;
 
+import java.util.concurrent.CancellationException;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
@@ -38,7 +39,7 @@ public final class CallRunner {
             }
             // The caller may have cancelled the future, or given it a timeout, on any thread.
             if (exception != null) {
-                loop.execute(call::releaseResources);
+                loop.execute(() -> call.fail(new CancellationException()));
             }
         });
         loop.execute(() -> startCall(call, body));
@@ -53,6 +54,7 @@ public final class CallRunner {
             calls = List.copyOf(openCalls);
         }
         calls.forEach(call -> call.abort(CLOSED));
+        calls.forEach(Call::reportFailure);
     }
 
     private static <T> void startCall(Call<T> call, Consumer<Call<T>> body) {

@@ -18,6 +18,10 @@ import java.util.stream.Collectors;
 
 /** Chooses the mailboxes of a bulk delete to which no other remaining one is expected to send. */
 final class DeletionOrder {
+    /** Distinguishes a mailbox's message handlers from its onDetach in a graph. No name contains it. */
+    private static final String INBOX_PREFIX = "*";
+
+    private final Set<String> unreadNames = new HashSet<>();
     private final Map<String, Handled> states = new LinkedHashMap<>();
     /** The mailboxes that have accepted an event since the delete first saw them. */
     private final Set<String> receivers = new HashSet<>();
@@ -31,19 +35,36 @@ final class DeletionOrder {
         return HandledWaiter.listAffectedNames(name, previous, state);
     }
 
+    /** Returns the mailboxes that have an onDetach. */
+    List<String> listDetachingNames() {
+        return states.keySet().stream().filter(this::hasDetachHandler).toList();
+    }
+
+    /** Returns those of {@code names} that no previewed onDetach deletes with force. The others will follow that handler's mailbox. */
+    List<String> recordUnreadMailboxes(Collection<String> names) {
+        unreadNames.addAll(names);
+        Set<String> discardedNames = new HashSet<>();
+        states.forEach((source, state) -> state.discardedNames().stream()
+                .filter(name -> !name.equals(source))
+                .forEach(discardedNames::add));
+        return names.stream().filter(name -> !discardedNames.contains(name)).toList();
+    }
+
     /** Returns at least one of {@code remaining}, all of which have been waited for. */
     List<String> selectStage(Set<String> remaining) {
         states.keySet().retainAll(remaining);
-        List<String> detaching =
-                states.keySet().stream().filter(this::hasDetachHandler).toList();
+        List<String> detaching = listDetachingNames();
+        NameGraph routes = buildRouteGraph();
         if (detaching.isEmpty()) {
-            Set<String> upstream = new HashSet<>(selectUpstream(states.keySet()));
+            Set<String> upstream = new HashSet<>(routes.selectUpstream(states.keySet()));
             return remaining.stream()
                     .filter(name -> upstream.contains(name) || upstream.size() == states.size())
                     .toList();
         }
-        // The destinations of onDetach are unknown until it has run, so the mailboxes without it stay.
-        return selectUpstream(detaching).stream()
+        // A preview can miss a destination, so the mailboxes without onDetach stay, and routes and depths break the ties.
+        List<String> candidates =
+                buildDetachGraph(false).selectUpstream(buildDetachGraph(true).selectUpstream(detaching));
+        return routes.selectUpstream(candidates).stream()
                 .collect(Collectors.groupingBy(this::estimateDepth, TreeMap::new, Collectors.toList()))
                 .firstEntry()
                 .getValue();
@@ -51,17 +72,7 @@ final class DeletionOrder {
 
     /** Returns the mailboxes that have reached one of {@code names} by earlier effects, other than a send to itself. */
     Set<String> findSenders(Collection<String> names) {
-        Map<String, List<String>> sendersByName = new HashMap<>();
-        states.forEach((name, state) -> state.destinations()
-                .forEach(destination -> sendersByName
-                        .computeIfAbsent(destination, _ -> new ArrayList<>())
-                        .add(name)));
-        Set<String> senders = new LinkedHashSet<>();
-        Function<String, List<String>> edges = name -> sendersByName.getOrDefault(name, List.of());
-        names.forEach(name -> edges.apply(name).stream()
-                .filter(sender -> !sender.equals(name))
-                .forEach(sender -> addReachableNames(sender, edges, senders)));
-        return senders;
+        return buildRouteGraph().findSources(names);
     }
 
     /** Returns those of {@code remaining} to which the deletion of {@code stage} may have sent something. */
@@ -85,35 +96,25 @@ final class DeletionOrder {
         return receivers.contains(name) ? 2 : getState(name).nextOffset() == 0 ? 1 : 0;
     }
 
-    /** Returns the {@code candidates} that no other one reaches by earlier effects, except within a cycle. */
-    private List<String> selectUpstream(Collection<String> candidates) {
-        // Only a later root can reach an earlier one, so the second pass leaves one root in each upstream cycle.
-        List<String> roots = selectRoots(selectRoots(candidates).reversed());
-        Set<String> upstream = findSenders(roots);
-        upstream.addAll(roots);
-        return candidates.stream().filter(upstream::contains).toList();
+    private NameGraph buildRouteGraph() {
+        NameGraph graph = new NameGraph();
+        states.forEach((name, state) -> state.destinations().forEach(destination -> graph.addEdge(name, destination)));
+        return graph;
     }
 
-    /** Returns the {@code names} that no earlier one reaches. */
-    private List<String> selectRoots(Collection<String> names) {
-        Set<String> reached = new HashSet<>();
-        List<String> roots = new ArrayList<>();
-        for (String name : names) {
-            if (!reached.contains(name)) {
-                roots.add(name);
-                addReachableNames(name, this::getDestinations, reached);
+    /** Links each mailbox to those that its onDetach needs, and with {@code followsRoutes} to those that they may send to. */
+    private NameGraph buildDetachGraph(boolean followsRoutes) {
+        NameGraph graph = new NameGraph();
+        states.forEach((name, state) -> {
+            graph.addEdge(INBOX_PREFIX + name, name);
+            state.detachDestinations().forEach(destination -> graph.addEdge(name, INBOX_PREFIX + destination));
+            state.discardedNames().stream().filter(unreadNames::contains).forEach(target -> graph.addEdge(name, target));
+            if (followsRoutes) {
+                state.destinations()
+                        .forEach(destination -> graph.addEdge(INBOX_PREFIX + name, INBOX_PREFIX + destination));
             }
-        }
-        return roots;
-    }
-
-    private static void addReachableNames(String start, Function<String, List<String>> edges, Set<String> reached) {
-        for (ArrayDeque<String> queue = new ArrayDeque<>(List.of(start)); !queue.isEmpty(); ) {
-            String name = queue.remove();
-            if (reached.add(name)) {
-                queue.addAll(edges.apply(name));
-            }
-        }
+        });
+        return graph;
     }
 
     private List<String> getDestinations(String name) {

@@ -28,7 +28,6 @@ final class StagedDeletion {
     /** An idle selection needs this many rounds. Inputs that cause a further one could make each longer than the last. */
     private static final int MAX_UNPAUSED_ROUNDS = 2;
 
-    private static final Operation PREPARATION = new Operation.PrepareDeletion();
     private static final int SUBSCRIBER_POLL_INTERVAL_MS = 100;
     private static final int MAX_UNCHANGED_POLL_COUNT = 20;
 
@@ -40,12 +39,13 @@ final class StagedDeletion {
     private final Map<String, Object> deleted = new LinkedHashMap<>();
     private final InputPauser pauser;
     private int totalCount;
+    private boolean previewsDetach;
 
     StagedDeletion(Router router, SessionPool sessions, Call<Void> call) {
         this.router = router;
         this.sessions = sessions;
         this.call = call;
-        pauser = new InputPauser(router, call, remaining);
+        pauser = new InputPauser(router, call);
     }
 
     void deleteMailboxes(List<SelectedMailbox> mailboxes) {
@@ -60,15 +60,30 @@ final class StagedDeletion {
         runStep(
                 remaining.keySet(),
                 item -> item.attemptOperation(operation, result -> awaitSubscribers(item, result, 0)),
-                _ -> prepareStage());
+                this::checkUnreadMessages);
+    }
+
+    /** An unread message is no obstacle if an onDetach discards its mailbox, which only a preview can tell. */
+    private void checkUnreadMessages(Map<String, OperationResult> results) {
+        results.values().removeIf(result -> !(result instanceof Failure));
+        previewsDetach = !results.isEmpty() || order.listDetachingNames().size() > 1;
+        waitUntilIdle(
+                results.isEmpty() ? List.of() : order.listDetachingNames(),
+                1,
+                () -> runStep(
+                        order.recordUnreadMailboxes(results.keySet()),
+                        item -> item.fail((Failure) Objects.requireNonNull(results.get(item.getName()))),
+                        _ -> pauseAllInputs(this::prepareStage)));
     }
 
     /** The failure names the subscriber's offset, so it changes while that catches up. */
     private void awaitSubscribers(BulkRun<OperationResult>.Item item, OperationResult result, int unchangedCount) {
         if (!(result instanceof Failure failure)) {
             item.succeed(result);
-        } else if (failure.code() != ErrorCode.UNREAD_MESSAGES || unchangedCount == MAX_UNCHANGED_POLL_COUNT) {
+        } else if (failure.code() != ErrorCode.UNREAD_MESSAGES) {
             item.fail(failure);
+        } else if (unchangedCount == MAX_UNCHANGED_POLL_COUNT) {
+            item.succeed(failure);
         } else {
             call.recordProgress();
             Operation operation = new Operation.CheckDeletion(order.getNextOffset(item.getName()));
@@ -78,24 +93,37 @@ final class StagedDeletion {
         }
     }
 
-    /** A sender that is not deleted before its destination, because of an onDetach or a cycle, must start nothing new. */
+    /** Any timer or client could cause a mailbox's first send to another, which the order of the stages does not know. */
+    private void pauseAllInputs(Runnable onIdle) {
+        pauseInputs(remaining.keySet(), _ -> waitUntilIdle(remaining.keySet(), 1, onIdle));
+    }
+
     private void prepareStage() {
         if (remaining.isEmpty()) {
             call.complete(null);
             return;
         }
-        List<String> stage = order.selectStage(remaining.keySet());
-        Set<String> senders = order.findSenders(stage);
-        pauseInputs(senders, () -> waitUntilIdle(senders, 1, () -> deleteStage(filterRemaining(stage))));
+        // This renews the pauses that have expired while the caller was cut off.
+        pauseInputs(totalCount > 1 ? remaining.keySet() : List.of(), names -> {
+            if (names.isEmpty()) {
+                deleteStage(order.selectStage(remaining.keySet()));
+            } else {
+                waitUntilIdle(names, 1, this::prepareStage);
+            }
+        });
     }
 
-    private void pauseInputs(Collection<String> names, Runnable onPaused) {
+    /** Passes the names that were not yet paused to {@code onPaused}. */
+    private void pauseInputs(Collection<String> names, Consumer<List<String>> onPaused) {
+        List<String> newNames = filterRemaining(names).stream()
+                .filter(name -> pauser.tryAddMailbox(getMailbox(name)))
+                .toList();
         // The second request follows, in the log, the messages that were admitted before the first was applied.
         runStep(
-                pauser.addNames(names),
+                newNames,
                 item -> item.executeOperation(
                         InputPauser.PAUSE, _ -> item.executeOperation(InputPauser.PAUSE, item::succeed)),
-                _ -> onPaused.run());
+                _ -> onPaused.accept(newNames));
     }
 
     private void waitUntilIdle(Collection<String> names, int roundNumber, Runnable onIdle) {
@@ -110,13 +138,13 @@ final class StagedDeletion {
             } else {
                 Set<String> activeNames = order.findSenders(destinations);
                 activeNames.addAll(destinations);
-                pauseInputs(activeNames, nextRound);
+                pauseInputs(activeNames, _ -> nextRound.run());
             }
         });
     }
 
     private void awaitMailbox(BulkRun<OperationResult>.Item item) {
-        item.executeOperation(PREPARATION, result -> {
+        item.executeOperation(new Operation.PrepareDeletion(previewsDetach), result -> {
             if (result instanceof OperationResult.Handled) {
                 // The location keeps later steps from acting on a new mailbox of this name.
                 remaining.put(item.getName(), new SelectedMailbox(item.getName(), item.getLocation(), true));
@@ -134,6 +162,7 @@ final class StagedDeletion {
                 destinations.addAll(order.recordState(name, state));
             } else {
                 remaining.remove(name);
+                pauser.removeMailbox(name);
                 deleted.put(name, result);
             }
         });
@@ -171,7 +200,10 @@ final class StagedDeletion {
             deleted.putAll(exception.getPartialResults());
             return extendException(exception);
         });
-        run.startItems(item -> item.executeOperation(operation, item::succeed));
+        run.startItems(item -> item.executeOperation(operation, result -> {
+            pauser.removeMailbox(item.getName());
+            item.succeed(result);
+        }));
     }
 
     /** Adds the mailboxes of the earlier and later stages to the exception of one step. */

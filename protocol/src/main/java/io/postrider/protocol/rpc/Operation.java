@@ -160,9 +160,11 @@ public sealed interface Operation {
     /**
      * Like {@link WaitUntilHandled}, but fails like a delete on a suspended group or a dead letter, whose repair can cause sends.
      * The call yields {@code Completed} if another party deletes the mailbox meanwhile.
+     *
+     * @param previewsDetach whether to run each onDetach, roll it back, and report its targets
      */
     @Tag(150)
-    record PrepareDeletion() implements Read {}
+    record PrepareDeletion(boolean previewsDetach) implements Read {}
 
     /** Returns once the detaches that the outbox with {@code sessionId} has begun are finished, and fails if one cannot finish. */
     @Tag(153)
@@ -175,8 +177,8 @@ public sealed interface Operation {
     /** Starts, renews or ends a delay of the mailbox's timers and clients, during which its destinations can be deleted. */
     @Tag(152)
     record PauseInputs(boolean isPaused) implements Operation {
-        /** A leader ends a pause that was not renewed for this long. */
-        public static final long DURATION_MS = 10_000;
+        /** A leader ends a pause that was not renewed for this long, which is less than the default timeout of a send. */
+        public static final long DURATION_MS = 45_000;
     }
 
     /**

@@ -95,6 +95,8 @@ public sealed interface OperationResult
      * @param destinations the mailboxes that this one's effects have addressed, for transitive waits
      * @param effectCount the number of completed effects
      * @param ownControlCount the number of the mailbox's control effects on itself, which add no destination
+     * @param detachDestinations the mailboxes that the effects of a previewed onDetach need
+     * @param discardedNames the mailboxes that a previewed onDetach deletes with force
      */
     @Tag(9)
     record Handled(
@@ -104,7 +106,9 @@ public sealed interface OperationResult
             List<DeadLetterSummary> deadLetters,
             long effectCount,
             boolean hasDetachHandler,
-            long ownControlCount)
+            long ownControlCount,
+ List<String> detachDestinations,
+ List<String> discardedNames)
             implements OperationResult {}
 
     /** The dead letters of one group. The other components describe its first undelivered effect, or else its first letter. */

@@ -54,21 +54,6 @@ class LifecycleLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K66", withExceptions = AssertionError.class)
-    void bulkDeleteDeliversTheFirstSendOfOneDetachHandlerToAnother() {
-        scenario.createMailbox("stage/first", scenario.getMachine(0), "check");
-        scenario.createMailbox("stage/last", scenario.getMachine(1), "check");
-        scenario.openStream("stage/last");
-        cluster.getHandlers().setBehavior(run -> {
-            if (run.getInvocation().mailbox().equals("stage/first")) {
-                scenario.history.emitMessage(run, "stage/last", 20);
-            }
-        });
-
-        assertSuccess(operator.deleteMailbox(Selector.of("stage/*"), false));
-    }
-
-    @Test
     @ExpectedToFail(value = "K67", withExceptions = AssertionError.class)
     void detachCanBeRepeated() {
         scenario.createMailbox("rig", scenario.getMachine(0), "check");

@@ -1,5 +1,11 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.rpc.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -133,6 +139,138 @@ class StagedDeletionTest {
         assertDeletion(deletion);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void firstSendDuringAnEarlierStageIsNoDeadLetter(boolean isCausedByTimer) {
+        createMailbox("hub", 0, true);
+        createMailbox("rig", 1, false);
+        setHandler("hub", Handler.DETACH, run -> run.setDurationMs(900));
+        setHandler("rig", Handler.MESSAGE, run -> run.emitEffect(new Effect.SetTimer("report", 500, false)));
+        setHandler("rig", Handler.TIMER, run -> scenario.history.emitMessage(run, "hub", 20));
+        if (isCausedByTimer) {
+            scenario.openStream("rig");
+        }
+        SendStream stream = scenario.openSender(null).getStream("rig");
+
+        CompletableFuture<Void> deletion = startDeletion("*");
+        cluster.waitUntil("the first stage has begun", scenario.history.findMailbox("hub")::isDeletionStarted);
+        if (!isCausedByTimer) {
+            stream.sendMessage(20);
+        }
+
+        assertDeletion(deletion);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Delete, 35000", "PauseInputs, 90000"})
+    void callerThatIsCutOffCausesNoDeadLetter(String step, int outageMs) {
+        createMailbox("hub", 0, true);
+        startReports("rig", 300);
+        SimulatedClient caller = cluster.addClient(Role.OPERATOR);
+        SimulatedNetwork.FrameFilter filter = (from, _, _, _, _) -> !from.equals(caller.endpoint());
+        var outage = scenario.runAtStep(step, () -> cluster.getNetwork().addFilter(filter));
+        CompletableFuture<Void> deletion = caller.operations()
+                .withOptions(CallOptions.DEFAULT.withTimeoutMs(120_000))
+                .deleteMailbox(Selector.of("*"), false);
+        cluster.await(outage);
+
+        scenario.scheduler.runFor(outageMs);
+        cluster.getNetwork().removeFilter(filter);
+
+        assertDeletion(deletion);
+    }
+
+    @Test
+    void pauseEndsAfterACancellation() {
+        MailboxHistory hub = createMailbox("hub", 0, true);
+        MailboxHistory rig = startReports("rig", 300);
+        CompletableFuture<Void> deletion = startDeletion("*");
+        cluster.waitUntil("the rig is paused", () -> rig.state.inputPauseCount > 0);
+
+        deletion.cancel(false);
+        scenario.scheduler.runFor(1000);
+
+        assertThat(List.of(hub, rig)).allMatch(mailbox -> mailbox.state.inputPauseCount == 0);
+    }
+
+    @Test
+    void pauseOfADeadCallerExpires() {
+        createMailbox("hub", 0, true);
+        MailboxHistory rig = startReports("rig", 300);
+        SimulatedClient caller = cluster.addClient(Role.OPERATOR);
+        var _ = caller.operations().deleteMailbox(Selector.of("*"), false);
+        cluster.waitUntil("the rig is paused", () -> rig.state.inputPauseCount > 0);
+
+        caller.kill();
+        scenario.scheduler.runFor(Operation.PauseInputs.DURATION_MS + 2000);
+
+        assertThat(rig.state.inputPauseCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator", "relay"})
+    void coordinatorOutlastsTheDetachHandlersOfItsWorkers(String destination) {
+        MailboxHistory coordinator = createMailbox("coordinator", 0, true);
+        createMailbox("relay", 2, false);
+        setHandler("relay", Handler.MESSAGE, run -> scenario.history.emitMessage(run, "coordinator", 20));
+        for (String worker : List.of("worker/1", "worker/2")) {
+            createMailbox(worker, 1, true);
+            setHandler(worker, Handler.DETACH, run -> scenario.history.emitMessage(run, destination, 20));
+        }
+        setHandler("coordinator", Handler.MESSAGE, run -> {
+            if (run.getInvocation().message().offset() == 0) {
+                List.of("worker/1", "worker/2").forEach(worker -> scenario.history.emitMessage(run, worker, 20));
+            }
+        });
+        scenario.openStream("relay");
+
+        assertDeletion(startDeletion("*"));
+
+        assertThat(coordinator.events).hasSize(3);
+    }
+
+    @Test
+    void bulkDeleteDeliversTheFirstSendOfOneDetachHandlerToAnother() {
+        createMailbox("first", 0, true);
+        MailboxHistory last = createMailbox("last", 1, true);
+        scenario.openStream("last");
+        setHandler("first", Handler.DETACH, run -> scenario.history.emitMessage(run, "last", 20));
+
+        assertDeletion(startDeletion("*"));
+
+        assertThat(last.events).hasSize(2);
+    }
+
+    @Test
+    void previewOfOnDetachLeavesNoTrace() {
+        MailboxHistory sink = scenario.createMailbox("sink", scenario.getMachine(2), "check");
+        List<MailboxHistory> rigs = List.of(createMailbox("rig/sending", 0, true), createMailbox("rig/failing", 1, true));
+        setHandler("rig/sending", Handler.DETACH, run -> scenario.history.emitMessage(run, "sink", 20));
+        setHandler("rig/failing", Handler.DETACH, run -> run.throwError("no report"));
+        cluster.await(operator.setController(ControllerScope.CLUSTER, "allowDelete"));
+
+        scenario.assertFailure(startDeletion("rig/*"), ErrorCode.VETOED, "allowDelete");
+
+        rigs.forEach(rig -> scenario.openStream(rig.name));
+        scenario.finishAndCheck();
+        assertThat(cluster.getHandlers().getRuns())
+                .filteredOn(run -> run.getInvocation().handler() == Handler.DETACH)
+                .hasSize(2);
+        assertThat(rigs).allMatch(rig -> rig.getGroup("check").countRuns(Handler.MESSAGE) == 1);
+        assertThat(sink.events).isEmpty();
+    }
+
+    @Test
+    void unreadMessageThatNoDetachHandlerDiscardsFailsTheDelete() {
+        MailboxHistory parent = createMailbox("parent", 0, true);
+        scenario.createMailbox("trace", scenario.getMachine(1));
+        scenario.openStream("trace");
+
+        scenario.assertFailure(startDeletion("*"), ErrorCode.UNREAD_MESSAGES, "trace");
+
+        assertThat(parent.isDeletionStarted()).isFalse();
+    }
+
     @Test
     void pauseEndsAfterAFailedDelete() {
         MailboxHistory hub = createMailbox("hub", 0, true);
@@ -165,7 +303,6 @@ class StagedDeletionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N18", withExceptions = AssertionError.class)
     void bulkDeleteSucceedsIfOnDetachDiscardsTheUnreadMessages() {
         createMailbox("parent", 0, true);
         scenario.createMailbox("trace", scenario.getMachine(1));

@@ -1,5 +1,8 @@
 package io.postrider.core.shard.operation;
 
+import io.postrider.core.mailbox.DetachPreview;
+import java.util.ArrayList;
+import io.postrider.core.shard.outbox.DetachWait;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.core.mailbox.Group;
@@ -141,8 +144,8 @@ public final class OperationEvaluator {
                 new OperationResult.Described(
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));
             case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
-            case Operation.WaitUntilHandled wait -> checkHandled(item, mailbox, wait.reportsPausedGroups());
-            case Operation.PrepareDeletion _ -> prepareDeletion(item, mailbox);
+            case Operation.WaitUntilHandled wait -> checkHandled(item, mailbox, wait.reportsPausedGroups(), false);
+            case Operation.PrepareDeletion(boolean previewsDetach) -> prepareDeletion(item, mailbox, previewsDetach);
             case Operation.AwaitDetaches(long sessionId) -> DetachWait.checkDetaches(leadership, mailbox, sessionId);
             case Operation.CheckDeletion check -> {
                 Failure obstacle = DeletionRules.findObstacle(mailbox, check.endOffset());
@@ -182,17 +185,17 @@ public final class OperationEvaluator {
         return group.cursor == group.getStartedOffset() && leadership.growth.isPausedByAppliedState(group);
     }
 
-    private @Nullable OperationResult prepareDeletion(Item item, Mailbox mailbox) {
+    private @Nullable OperationResult prepareDeletion(Item item, Mailbox mailbox, boolean previewsDetach) {
         if (mailbox.findSuspendedGroup() != null || !mailbox.getDeadLetters().isEmpty()) {
             return DeletionRules.findObstacle(mailbox);
         }
         // A redirect has no resume token, so a mailbox that keeps moving itself would get a later target on each shard.
         boolean mustReturnToken = item.resumeToken == 0 && mailbox.ownControlCount > 0;
-        OperationResult result = checkHandled(item, mailbox, false);
+        OperationResult result = checkHandled(item, mailbox, false, previewsDetach);
         return result == null && mustReturnToken ? requestRetry(item, 0) : result;
     }
 
-    private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox, boolean reportsPausedGroups) {
+    private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox, boolean reportsPausedGroups, boolean previewsDetach) {
         long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
         boolean isHandled = true;
         for (Group group : mailbox.groups) {
@@ -208,6 +211,10 @@ public final class OperationEvaluator {
         if (!isHandled || (mailbox.outbox != null && mailbox.outbox.hasEffectCausedBefore(targetOffset))) {
             return null;
         }
+        List<DetachPreview> previews = previewsDetach ? previewDetaches(mailbox, targetOffset) : List.of();
+        if (previews == null) {
+            return null;
+        }
         return new OperationResult.Handled(
                 targetOffset,
                 Arrays.stream(mailbox.groups)
@@ -220,7 +227,26 @@ public final class OperationEvaluator {
                         mailbox, leadership.context.loop().getWallClockMs()),
                 mailbox.outbox == null ? 0 : mailbox.outbox.getCompletedCount(),
                 mailbox.hasHandler(Handler.DETACH),
-                mailbox.ownControlCount);
+                mailbox.ownControlCount,
+                previews.stream().flatMap(preview -> preview.destinations().stream()).toList(),
+                previews.stream().flatMap(preview -> preview.discardedNames().stream()).toList());
+    }
+
+    /** Returns null until all previews are complete. */
+    private @Nullable List<DetachPreview> previewDetaches(Mailbox mailbox, long offset) {
+        List<DetachPreview> previews = new ArrayList<>();
+        boolean isComplete = true;
+        for (Group group : mailbox.groups) {
+            if (group.briefcase != null && group.definition.code().hasHandler(Handler.DETACH)) {
+                DetachPreview preview = scheduler.requestDetachPreview(group, offset);
+                if (preview == null) {
+                    isComplete = false;
+                } else {
+                    previews.add(preview);
+                }
+            }
+        }
+        return isComplete ? previews : null;
     }
 
     /** The resume token keeps the target fixed across attempts, so that continuous traffic cannot prolong the wait. */

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.scheduling;
 
+import io.postrider.core.mailbox.DetachPreview;
 import io.postrider.core.handler.CommitSizes;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
@@ -85,6 +86,16 @@ public final class HandlerScheduler {
             group.commitTargetOffset = offset;
             schedule(group.mailbox);
         }
+    }
+
+    /** Returns null, and starts a run, unless onDetach has been previewed after the events below {@code offset}. */
+    public @Nullable DetachPreview requestDetachPreview(Group group, long offset) {
+        if (group.detachPreview != null && group.detachPreview.isCurrent(group, offset)) {
+            return group.detachPreview;
+        }
+        group.awaitsDetachPreview = true;
+        schedule(group.mailbox);
+        return null;
     }
 
     public void onEntryApplied() {
@@ -246,6 +257,11 @@ public final class HandlerScheduler {
         switch (result) {
             case null -> deferCommit(lane, group, task, List.of(), nowMs);
             case TaskResult.Uncommitted uncommitted -> deferCommit(lane, group, task, uncommitted.effects(), nowMs);
+            case TaskResult.Committed committed when task.isPreview -> completePreview(group, committed.effects());
+            case TaskResult.Failed _ when task.isPreview -> {
+                lanePolicy.recordFailure(group, lane);
+                completePreview(group, List.of());
+            }
             case TaskResult.Committed committed -> {
                 List<Effect> effects =
                         completeRuns(lane, group, task, committed.completedCount(), committed.effects(), nowMs);
@@ -285,6 +301,17 @@ public final class HandlerScheduler {
                             group,
                             result instanceof TaskResult.Deferred ? Lane.Priority.DEFERRED : Lane.Priority.CONTINUING);
         }
+    }
+
+    private void completePreview(Group group, List<Effect> effects) {
+        rollBack(group);
+        group.awaitsDetachPreview = false;
+        group.detachPreview = DetachPreview.of(group, effects);
+        leadership.execute(() -> {
+            if (!group.removed) {
+                leadership.state.listener.onMailboxChanged(group.mailbox);
+            }
+        });
     }
 
     private void deferCommit(Lane lane, Group group, WorkBatch.Task task, List<Effect> timerEffects, long nowMs) {

@@ -66,6 +66,14 @@ final class TaskPlanner {
                 || (group.slot == Group.NONE && !group.isLoadable())) {
             return null;
         }
+        if (group.awaitsDetachPreview && settled && !group.hasUncommittedRuns()) {
+            WorkBatch.Task preview = addEventTask(group, new Event(Handler.DETACH, loop.getWallClockMs(), 0, ""));
+            preview.isPreview = true;
+            return preview;
+        }
+        if (group.awaitsDetachPreview) {
+            return group.hasUncommittedRuns() ? addTask(group, Handler.MESSAGE, 0, true) : null;
+        }
         Inbox inbox = group.mailbox.inbox;
         long endOffset = Math.min(group.getStopOffset(), inbox.getPredictedOffset());
         boolean paused = growth.isPaused(group) && !mayBlockOutbox(group);
