@@ -12,4 +12,7 @@
 Clearing the offset alone would let `resumeGroup` with `skip` discard the next message. The group therefore records that its error is that of `onDetach`,
 and the skip applies to the next detach. Only reporting `unknown` would have been true, but would still lose the briefcase.
 
-A group that 0.5.0 left in this state looks like one that an effect detaches, so its detach stays. Read its briefcase before the repair.
+A group that 0.5.0 left in this state looks like one that an effect detaches, and we first kept its detach. The mailbox's request log tells them apart:
+it keeps the last request of each outbox for `idleChannelMinutes`. Without such an entry, the upgrade cancels the detach (`DetachRepair`,
+`GroupLifecycleTest.migrationCancelsAFailedDetachUnlessAnEffectMayNeedIt`). With one, the stored state cannot tell, and the detach stays.
+An effect's detach that was suspended for longer than that period before the upgrade is cancelled too.

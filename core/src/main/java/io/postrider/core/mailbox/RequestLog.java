@@ -58,6 +58,11 @@ public final class RequestLog {
         }
     }
 
+    /** Returns whether a handler's effect has addressed the mailbox within the retention period. */
+    public boolean hasEffectEntry() {
+        return getEntries().stream().anyMatch(entry -> entry.requestId().sessionId() < 0);
+    }
+
     void restore(Entry entry) {
         if (entries == null) {
             entries = new TreeMap<>();

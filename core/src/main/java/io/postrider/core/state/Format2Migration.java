@@ -25,6 +25,7 @@ final class Format2Migration {
         state.prepareUpdate(mailbox);
         mailbox.formatVersion = 3;
         RetentionRepair.repairMailbox(state, mailbox);
+        DetachRepair.repairMailbox(state, mailbox);
         if (mailbox.diagnostics != null && (mailbox.specHash == 0 || !mailbox.possibleSpecHashes.isEmpty())) {
             // Format 1 did not record whether a deleted destination may have accepted a send.
             mailbox.diagnostics.markSendsInDoubt();

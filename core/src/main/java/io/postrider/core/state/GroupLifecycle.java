@@ -43,6 +43,10 @@ final class GroupLifecycle {
                 : group.mailbox.inbox.readEvent(group.cursor).kind();
     }
 
+    static boolean isAtDetach(Group group) {
+        return group.getStopOffset() <= group.cursor && group.getStopHandler() == Handler.DETACH;
+    }
+
     OperationResult attach(Mailbox mailbox, List<GroupSpec> specs) {
         List<GroupDefinition> additions = new ArrayList<>();
         for (GroupDefinition definition : state.interner.defineAll(specs, state.limits)) {
@@ -85,9 +89,7 @@ final class GroupLifecycle {
         // Replacing with the same definition must not migrate again, so that a script can be run twice.
         if (!state.interner.haveSameContent(latest, definition)) {
             long offset = Math.min(group.getDetachOffset(), group.mailbox.inbox.getNextOffset());
-            if (state.getFormatVersion() >= 3
-                    && group.getStopOffset() <= group.cursor
-                    && group.getStopHandler() == Handler.DETACH) {
+            if (state.getFormatVersion() >= 3 && isAtDetach(group)) {
                 // The migration runs before onDetach, and must not inherit its failed attempts.
                 group.failureCount = 0;
             }
@@ -256,7 +258,7 @@ final class GroupLifecycle {
         completeDetachRequests(group, failure);
     }
 
-    private static void cancelDetach(Group group) {
+    static void cancelDetach(Group group) {
         if (getDueHandler(group) == Handler.DETACH) {
             group.detachFailure = DetachFailure.SUSPENDED;
         }

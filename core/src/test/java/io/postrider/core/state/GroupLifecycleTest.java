@@ -137,6 +137,51 @@ class GroupLifecycleTest {
         assertThat(((Failure) mailbox.requests.findResult(DETACH_ID)).pending()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void migrationCancelsAFailedDetachUnlessAnEffectMayNeedIt(boolean isEffect) {
+        createShard(2);
+        Group group = attachGroup();
+        shard.execute(1, new RequestId(isEffect ? -7 : 7, 1), new Operation.DetachGroup("check", false, !isEffect));
+        failStep(group);
+        shard.formatVersion = 3;
+
+        shard.execute(1, new Operation.ResumeGroup("check", false));
+
+        assertThat(group.error).isNull();
+        assertThat(group.isDetaching()).isEqualTo(isEffect);
+    }
+
+    @Test
+    void letterThatArisesDuringADeletionOfFormat2CanBeReplayed() {
+        createShard(2);
+        Group group = attachGroup();
+        shard.append(1, 1, 1);
+        shard.execute(1, new Operation.Delete(false, true));
+        shard.apply(new Command.SkipMessage(getRunId(group), "handler failed", ""));
+        shard.formatVersion = 3;
+
+        assertThat(shard.execute(1, new Operation.ReplayDeadLetters(null, false)))
+                .isEqualTo(new OperationResult.Counted(1));
+
+        assertThat(group.isDetaching()).isFalse();
+        shard.commit(group, group.version, 2);
+        commitStep(group, Handler.DETACH);
+        assertThat(shard.state.findMailbox(1)).isNull();
+    }
+
+    @Test
+    void deletionOfFormat2WithoutABacklogContinuesWithOnDetach() {
+        createShard(2);
+        Group group = attachGroup();
+        shard.execute(1, new Operation.Delete(false, true));
+        shard.formatVersion = 3;
+
+        shard.apply(new Command.AdvanceClock());
+
+        assertThat(GroupLifecycle.isAtDetach(group)).isTrue();
+    }
+
     @Test
     void failedMigrationSuspendsBeforeQueuedReplacementsUntilOneRepairsIt() {
         Group group = attachGroup();
