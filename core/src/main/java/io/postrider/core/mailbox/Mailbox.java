@@ -72,6 +72,9 @@ public final class Mailbox extends MailboxLeaderFields {
     /** The number of requests for the current pause of its timers and clients, or 0 if there is none. */
     public int inputPauseCount;
 
+    /** When that pause expires, on the mailbox's clock. */
+    public long inputPauseEndMs;
+
     /** May include finished ones. */
     public List<EffectDetach> effectDetaches = List.of();
 

@@ -98,6 +98,7 @@ public final class MailboxAssembler {
         mailbox.ownControlCount = header.ownControlCount();
         mailbox.inputPauseCount = header.inputPauseCount();
         mailbox.effectDetaches = List.copyOf(header.effectDetaches());
+        mailbox.inputPauseEndMs = header.inputPauseEndMs();
         mailbox.lastSweepPeriod = header.lastSweepPeriod();
         mailbox.controller = resolveController(header);
         mailbox.specHash = header.specHash();

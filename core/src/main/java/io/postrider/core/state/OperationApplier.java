@@ -97,6 +97,7 @@ final class OperationApplier {
             case Operation.SetParams set -> updateGroup(mailbox, set.group(), group -> groups.setParams(group, set));
             case Operation.PauseInputs pause -> {
                 mailbox.inputPauseCount = pause.isPaused() ? mailbox.inputPauseCount + 1 : 0;
+                mailbox.inputPauseEndMs = state.clockMs + mailbox.clockOffsetMs + Operation.PauseInputs.DURATION_MS;
                 yield OperationResult.COMPLETED;
             }
             case Operation.Refuse refusal -> refusal.failure();

@@ -193,8 +193,9 @@ class StagedDeletionTest {
         assertThat(List.of(hub, rig)).allMatch(mailbox -> mailbox.state.inputPauseCount == 0);
     }
 
-    @Test
-    void pauseOfADeadCallerExpires() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pauseOfADeadCallerExpires(boolean keepsMoving) {
         createMailbox("hub", 0, true);
         MailboxHistory rig = startReports("rig", 300);
         SimulatedClient caller = cluster.addClient(Role.OPERATOR);
@@ -202,7 +203,10 @@ class StagedDeletionTest {
         cluster.waitUntil("the rig is paused", () -> rig.state.inputPauseCount > 0);
 
         caller.kill();
-        scenario.scheduler.runFor(Operation.PauseInputs.DURATION_MS + 2000);
+        for (int index = 0; index < Operation.PauseInputs.DURATION_MS / 5000 + 1; index++) {
+            scenario.moveMailbox("rig", scenario.getMachine(keepsMoving ? index % 3 : 1));
+            scenario.scheduler.runFor(5000);
+        }
 
         assertThat(rig.state.inputPauseCount).isZero();
     }

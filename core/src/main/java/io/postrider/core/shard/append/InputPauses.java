@@ -8,24 +8,26 @@ import io.postrider.core.state.Command;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Operation;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
 
 /**
- * Delays the timers and the clients of mailboxes whose destinations a bulk delete removes first. A pause expires, so a delete
- * that fails leaves nothing behind. It is replicated, and each new leader or owner restarts its duration.
+ * Delays the timers and the clients of the mailboxes that a bulk delete has selected. A pause expires, so a caller
+ * that dies leaves nothing behind. It is replicated, and counts on the mailbox's clock, so moves and failovers do not restart it.
  */
 public final class InputPauses {
     /** Shorter than the hold of timers after a refusal. */
     private static final long RENEWAL_INTERVAL_MS = 500;
 
+    private static final long RELEASE_RETRY_INTERVAL_MS = 5000;
+
     private final Leadership leadership;
     private final TimerDriver timers;
-    private final Long2ObjectMap<Pause> pausesByMailboxId = new Long2ObjectLinkedOpenHashMap<>();
-    private final DeferredTask renewal;
+    /** For each paused mailbox, the earliest time at which this leader may propose the end of an expired pause. */
+    private final Long2LongMap nextReleaseMsByMailboxId = new Long2LongLinkedOpenHashMap();
 
-    private record Pause(int requestCount, long endMs) {}
+    private final DeferredTask renewal;
 
     InputPauses(Leadership leadership, TimerDriver timers) {
         this.leadership = leadership;
@@ -36,46 +38,36 @@ public final class InputPauses {
     public void onMailboxChanged(Mailbox mailbox) {
         if (mailbox.inputPauseCount == 0) {
             if (!isEmpty()) {
-                pausesByMailboxId.remove(mailbox.id);
+                nextReleaseMsByMailboxId.remove(mailbox.id);
             }
             return;
         }
-        Pause pause = pausesByMailboxId.get(mailbox.id);
-        if (pause == null || pause.requestCount != mailbox.inputPauseCount) {
-            long endMs = leadership.getMonotonicMs() + Operation.PauseInputs.DURATION_MS;
-            pausesByMailboxId.put(mailbox.id, new Pause(mailbox.inputPauseCount, endMs));
+        nextReleaseMsByMailboxId.putIfAbsent(mailbox.id, 0);
+        timers.onMessagesRefused(mailbox);
+        renewal.request();
+        long nowMs = leadership.clock.getNowMs();
+        if (mailbox.inputPauseEndMs <= nowMs + mailbox.clockOffsetMs && nextReleaseMsByMailboxId.get(mailbox.id) <= nowMs) {
+            nextReleaseMsByMailboxId.put(mailbox.id, nowMs + RELEASE_RETRY_INTERVAL_MS);
+            leadership.propose(new Command.ApplyOperation(new DataRequest.OperationGroup(
+                    new Operation.PauseInputs(false), List.of(new DataRequest.Item(mailbox.id, RequestId.NONE, 0)))));
         }
-        holdTimers(mailbox);
     }
 
     boolean isEmpty() {
-        return pausesByMailboxId.isEmpty();
+        return nextReleaseMsByMailboxId.isEmpty();
     }
 
     boolean isPaused(long mailboxId) {
-        return pausesByMailboxId.containsKey(mailboxId);
-    }
-
-    private void holdTimers(Mailbox mailbox) {
-        timers.onMessagesRefused(mailbox);
-        renewal.request();
+        return nextReleaseMsByMailboxId.containsKey(mailboxId);
     }
 
     private void renewHolds() {
-        for (long mailboxId : pausesByMailboxId.keySet().toLongArray()) {
+        for (long mailboxId : nextReleaseMsByMailboxId.keySet().toLongArray()) {
             Mailbox mailbox = leadership.state.findMailbox(mailboxId);
-            Pause pause = pausesByMailboxId.get(mailboxId);
-            if (mailbox == null || pause == null) {
-                pausesByMailboxId.remove(mailboxId);
-                continue;
-            }
-            holdTimers(mailbox);
-            if (pause.endMs <= leadership.getMonotonicMs()) {
-                pausesByMailboxId.put(
-                        mailboxId, new Pause(pause.requestCount, pause.endMs + Operation.PauseInputs.DURATION_MS));
-                leadership.propose(new Command.ApplyOperation(new DataRequest.OperationGroup(
-                        new Operation.PauseInputs(false),
-                        List.of(new DataRequest.Item(mailboxId, RequestId.NONE, 0)))));
+            if (mailbox == null) {
+                nextReleaseMsByMailboxId.remove(mailboxId);
+            } else {
+                onMailboxChanged(mailbox);
             }
         }
     }
