@@ -16,7 +16,7 @@ The first fix missed unread messages: the call deleted the earlier stages, and t
 mailboxes before the first stage (`StagedDeletionTest.unreadMessageFailsABulkDeleteBeforeItsFirstStage`). It waits for a subscriber whose offset
 changes within 2 s. A message that arrives after that round, such as one from an `onDetach`, can still fail a later stage.
 
-That round causes a regression, which a tester (a model) found and which is open. If an `onDetach` deletes another selected mailbox with `force`,
-an unread message there now fails the call, which succeeded in 0.5.0. Nothing is deleted or lost. The call cannot know the effects of `onDetach` before
-it runs, and omitting the check for such selections would bring the partial delete back.
-`StagedDeletionTest.bulkDeleteSucceedsIfOnDetachDiscardsTheUnreadMessages` is expected to fail.
+That round caused a regression, which a tester (a model) found. If an `onDetach` deleted another selected mailbox with `force`,
+an unread message there failed the call, which succeeded in 0.5.0. Omitting the check for such selections would have brought the partial delete back.
+The call now [previews those handlers](k66-detach-order.md) after it has found an unread message, and excuses the mailboxes that they discard
+(`StagedDeletionTest.bulkDeleteSucceedsIfOnDetachDiscardsTheUnreadMessages`). It still waits 2 s for a subscriber first.

@@ -25,6 +25,17 @@ A second tester (a model) found the first four, three of which were regressions.
 | Rigs that report on a timer to a hub that replies left dead letters. | The members of a stage were not paused. | Those of a cycle are. That alone failed the test: timers that were due before the pause still expired. They now wait too. |
 | The pause ended after 10 s, a move or a failover. | Only the leader knew it, and nothing renewed it. | It is replicated, and the caller renews it every 2.5 s. |
 
-A pause costs two log entries and its renewals. It must expire, so that a dead caller leaves nothing behind. If the caller cannot reach
-a paused mailbox for 10 s, a send can therefore still become a dead letter. Mailboxes outside the selection are not paused, so one that
-overloads a selected cycle can still cause 256 rounds.
+## First sends and lost pauses
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A timer's first send during a bulk delete found its destination deleted, in 6 of 24 runs. A client's message could do the same. | Only known senders were paused. | All selected mailboxes are paused after the check, and awaited again (`firstSendDuringAnEarlierStageIsNoDeadLetter`). |
+| A caller that was cut off for 10 s lost the pause. | The pause was short, because it also had to end after a failed call. | A failed or cancelled call ends it, so it can last 45 s. No stage begins before expired pauses are renewed (`callerThatIsCutOffCausesNoDeadLetter`). |
+| After a failed delete, a mailbox that kept moving stayed paused. A tester (a model) found this regression. | Each owner restarted the duration. | It counts on the mailbox's clock (`pauseOfADeadCallerExpires`). |
+
+Deleting 30,000 mailboxes on four cores took 2.8 to 3.7 s in three runs, and 1.5 to 2.2 s on 0.5.0. The mailboxes of a killed caller now wait 45 s instead of 10 s.
+We first chose 60 s, but sends with the default timeout would have failed.
+
+A pause must expire, because a dead caller cannot be told from one that is cut off. If the caller is away for 45 s after a destination was deleted,
+a send can therefore still become a dead letter. The failure of one delete also ends the pauses of a concurrent one, until its renewal within 5 s.
+Mailboxes outside the selection are not paused, so one that overloads a selected cycle can still cause 256 rounds.

@@ -1,9 +1,10 @@
 package io.postrider.core.mailbox;
+
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
-import java.util.Set;
-import java.util.List;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * The targets of a run of onDetach that was rolled back. A bulk delete orders its stages by them.
@@ -27,7 +28,8 @@ public record DetachPreview(
                 default -> {}
             }
         }
-        return new DetachPreview(group.cursor, group.definition, List.copyOf(destinations), List.copyOf(discardedNames));
+        return new DetachPreview(
+                group.cursor, group.definition, List.copyOf(destinations), List.copyOf(discardedNames));
     }
 
     public boolean isCurrent(Group group, long minOffset) {

@@ -56,8 +56,8 @@ public sealed interface MailboxPart {
             int controllerNumber,
             int inputPauseCount,
             List<Long> recoveryGaps,
- List<EffectDetach> effectDetaches,
- long inputPauseEndMs)
+            List<EffectDetach> effectDetaches,
+            long inputPauseEndMs)
             implements MailboxPart {}
 
     @Tag(2)

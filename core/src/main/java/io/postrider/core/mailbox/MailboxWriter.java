@@ -241,8 +241,8 @@ public final class MailboxWriter {
                 controllerNumber,
                 mailbox.inputPauseCount,
                 mailbox.readerOffsets.gaps(),
- mailbox.effectDetaches,
- mailbox.inputPauseEndMs));
+                mailbox.effectDetaches,
+                mailbox.inputPauseEndMs));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

@@ -1,6 +1,7 @@
 package io.postrider.core.state;
-import io.postrider.core.mailbox.Mailbox;
+
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.ReleasedMessages;
 import java.util.Arrays;
 

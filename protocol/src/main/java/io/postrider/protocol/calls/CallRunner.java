@@ -1,6 +1,5 @@
 package io.postrider.protocol.calls;
 
-import java.util.concurrent.CancellationException;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
@@ -9,6 +8,7 @@ import io.postrider.protocol.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 

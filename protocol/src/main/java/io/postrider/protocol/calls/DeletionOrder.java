@@ -1,19 +1,14 @@
 package io.postrider.protocol.calls;
 
 import io.postrider.protocol.rpc.OperationResult.Handled;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Chooses the mailboxes of a bulk delete to which no other remaining one is expected to send. */
@@ -61,7 +56,8 @@ final class DeletionOrder {
                     .filter(name -> upstream.contains(name) || upstream.size() == states.size())
                     .toList();
         }
-        // A preview can miss a destination, so the mailboxes without onDetach stay, and routes and depths break the ties.
+        // A preview can miss a destination, so the mailboxes without onDetach stay, and routes and depths break the
+        // ties.
         List<String> candidates =
                 buildDetachGraph(false).selectUpstream(buildDetachGraph(true).selectUpstream(detaching));
         return routes.selectUpstream(candidates).stream()
@@ -108,7 +104,9 @@ final class DeletionOrder {
         states.forEach((name, state) -> {
             graph.addEdge(INBOX_PREFIX + name, name);
             state.detachDestinations().forEach(destination -> graph.addEdge(name, INBOX_PREFIX + destination));
-            state.discardedNames().stream().filter(unreadNames::contains).forEach(target -> graph.addEdge(name, target));
+            state.discardedNames().stream()
+                    .filter(unreadNames::contains)
+                    .forEach(target -> graph.addEdge(name, target));
             if (followsRoutes) {
                 state.destinations()
                         .forEach(destination -> graph.addEdge(INBOX_PREFIX + name, INBOX_PREFIX + destination));

@@ -1,14 +1,15 @@
 package io.postrider.protocol.calls;
-import io.postrider.protocol.runtime.CancellableSlot;
+
+import io.postrider.protocol.access.Router;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.runtime.Cancellable;
-import java.util.List;
-import io.postrider.protocol.rpc.Operation;
-import io.postrider.protocol.access.Router;
 
 /** Tracks the mailboxes whose inputs a bulk delete has paused. It renews each pause, and ends it if the call fails. */
 final class InputPauser {
@@ -100,7 +101,8 @@ final class InputPauser {
             onReleased.run();
         };
         Operation release = new Operation.PauseInputs(false);
-        timer.setStep(call.getLoop().schedule(pauses.isEmpty() ? 0 : RELEASE_TIMEOUT_MS, TimeUnit.MILLISECONDS, finish));
+        timer.setStep(
+                call.getLoop().schedule(pauses.isEmpty() ? 0 : RELEASE_TIMEOUT_MS, TimeUnit.MILLISECONDS, finish));
         pauses.forEach((name, pause) -> sendRequest(name, pause, release, () -> {
             pauses.remove(name);
             if (pauses.isEmpty()) {

@@ -107,8 +107,8 @@ public sealed interface OperationResult
             long effectCount,
             boolean hasDetachHandler,
             long ownControlCount,
- List<String> detachDestinations,
- List<String> discardedNames)
+            List<String> detachDestinations,
+            List<String> discardedNames)
             implements OperationResult {}
 
     /** The dead letters of one group. The other components describe its first undelivered effect, or else its first letter. */

@@ -1,25 +1,24 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.simulator.harness.SimulatedClient;
-import io.postrider.protocol.client.CallOptions;
-import io.postrider.simulator.environment.SimulatedNetwork;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.postrider.protocol.runtime.Role;
-import io.postrider.protocol.rpc.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
@@ -31,8 +30,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delete without force ends although its mailboxes are active, and makes none of their effects undeliverable. */
 class StagedDeletionTest {
@@ -248,7 +247,8 @@ class StagedDeletionTest {
     @Test
     void previewOfOnDetachLeavesNoTrace() {
         MailboxHistory sink = scenario.createMailbox("sink", scenario.getMachine(2), "check");
-        List<MailboxHistory> rigs = List.of(createMailbox("rig/sending", 0, true), createMailbox("rig/failing", 1, true));
+        List<MailboxHistory> rigs =
+                List.of(createMailbox("rig/sending", 0, true), createMailbox("rig/failing", 1, true));
         setHandler("rig/sending", Handler.DETACH, run -> scenario.history.emitMessage(run, "sink", 20));
         setHandler("rig/failing", Handler.DETACH, run -> run.throwError("no report"));
         cluster.await(operator.setController(ControllerScope.CLUSTER, "allowDelete"));

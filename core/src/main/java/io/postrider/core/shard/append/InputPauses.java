@@ -46,7 +46,8 @@ public final class InputPauses {
         timers.onMessagesRefused(mailbox);
         renewal.request();
         long nowMs = leadership.clock.getNowMs();
-        if (mailbox.inputPauseEndMs <= nowMs + mailbox.clockOffsetMs && nextReleaseMsByMailboxId.get(mailbox.id) <= nowMs) {
+        if (mailbox.inputPauseEndMs <= nowMs + mailbox.clockOffsetMs
+                && nextReleaseMsByMailboxId.get(mailbox.id) <= nowMs) {
             nextReleaseMsByMailboxId.put(mailbox.id, nowMs + RELEASE_RETRY_INTERVAL_MS);
             leadership.propose(new Command.ApplyOperation(new DataRequest.OperationGroup(
                     new Operation.PauseInputs(false), List.of(new DataRequest.Item(mailbox.id, RequestId.NONE, 0)))));

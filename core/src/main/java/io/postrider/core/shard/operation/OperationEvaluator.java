@@ -1,9 +1,7 @@
 package io.postrider.core.shard.operation;
 
-import io.postrider.core.mailbox.DetachPreview;
-import java.util.ArrayList;
-import io.postrider.core.shard.outbox.DetachWait;
 import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.DetachPreview;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
@@ -29,6 +27,7 @@ import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -195,7 +194,8 @@ public final class OperationEvaluator {
         return result == null && mustReturnToken ? requestRetry(item, 0) : result;
     }
 
-    private @Nullable OperationResult checkHandled(Item item, Mailbox mailbox, boolean reportsPausedGroups, boolean previewsDetach) {
+    private @Nullable OperationResult checkHandled(
+            Item item, Mailbox mailbox, boolean reportsPausedGroups, boolean previewsDetach) {
         long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
         boolean isHandled = true;
         for (Group group : mailbox.groups) {
@@ -228,8 +228,12 @@ public final class OperationEvaluator {
                 mailbox.outbox == null ? 0 : mailbox.outbox.getCompletedCount(),
                 mailbox.hasHandler(Handler.DETACH),
                 mailbox.ownControlCount,
-                previews.stream().flatMap(preview -> preview.destinations().stream()).toList(),
-                previews.stream().flatMap(preview -> preview.discardedNames().stream()).toList());
+                previews.stream()
+                        .flatMap(preview -> preview.destinations().stream())
+                        .toList(),
+                previews.stream()
+                        .flatMap(preview -> preview.discardedNames().stream())
+                        .toList());
     }
 
     /** Returns null until all previews are complete. */

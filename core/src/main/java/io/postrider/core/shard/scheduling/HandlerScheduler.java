@@ -1,11 +1,11 @@
 package io.postrider.core.shard.scheduling;
 
-import io.postrider.core.mailbox.DetachPreview;
 import io.postrider.core.handler.CommitSizes;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.DetachPreview;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
@@ -258,7 +258,8 @@ public final class HandlerScheduler {
             case null -> deferCommit(lane, group, task, List.of(), nowMs);
             case TaskResult.Uncommitted uncommitted -> deferCommit(lane, group, task, uncommitted.effects(), nowMs);
             case TaskResult.Committed committed when task.isPreview -> completePreview(group, committed.effects());
-            case TaskResult.Failed _ when task.isPreview -> {
+            case TaskResult.Failed _
+            when task.isPreview -> {
                 lanePolicy.recordFailure(group, lane);
                 completePreview(group, List.of());
             }
