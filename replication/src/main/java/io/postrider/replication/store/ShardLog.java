@@ -12,7 +12,10 @@ import org.slf4j.LoggerFactory;
 public final class ShardLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardLog.class);
 
-    private static final int MAX_TERM_START_COUNT = 16;
+    private static final int MIN_TERM_START_COUNT = 16;
+
+    /** Bounds the state record of a shard that keeps electing leaders while a member is away. */
+    private static final int MAX_TERM_START_COUNT = 4096;
 
     private final SegmentStore store;
     private final EntryIndex index;
@@ -35,6 +38,7 @@ public final class ShardLog {
     private long incarnationsBatchNumber;
     private long notifiedBatchNumber;
     private long retainedIndex;
+    private long replicatedIndex;
     private Runnable durabilityListener = () -> {};
 
     ShardLog(SegmentStore store, ShardState state, EntryIndex index, boolean isDiskCurrent) {
@@ -268,7 +272,8 @@ public final class ShardLog {
     }
 
     /** Removes from the heap the entries that are applied and on all members, and others if memory is short. */
-    public void evictEntries(long replicatedIndex, long appliedIndex) {
+    public void evictEntries(long newReplicatedIndex, long appliedIndex) {
+        replicatedIndex = newReplicatedIndex;
         cache.evictEntries(Math.min(replicatedIndex, appliedIndex), appliedIndex, getDurableIndex());
     }
 
@@ -280,7 +285,7 @@ public final class ShardLog {
         return snapshot == null ? LogPosition.ZERO : snapshot.position();
     }
 
-    /** Returns the latest terms up to {@code lastIndex}, which must not precede the snapshot. */
+    /** Returns the terms up to {@code lastIndex}, which must not precede the snapshot, from some before the last that all members have. */
     public List<TermStart> listTermStarts(long lastIndex) {
         List<TermStart> starts = new ArrayList<>(snapshot == null ? List.of() : snapshot.termStarts());
         for (long entryIndex = getSnapshotPosition().index() + 1; entryIndex <= lastIndex; entryIndex++) {
@@ -288,7 +293,11 @@ public final class ShardLog {
                 starts.add(new TermStart(index.getPosition(entryIndex), index.getDigest(entryIndex)));
             }
         }
-        return List.copyOf(starts.subList(Math.max(0, starts.size() - MAX_TERM_START_COUNT), starts.size()));
+        long unreplicatedCount = starts.stream()
+                .filter(start -> start.position().index() > replicatedIndex)
+                .count();
+        long count = Math.min(unreplicatedCount + MIN_TERM_START_COUNT, MAX_TERM_START_COUNT);
+        return List.copyOf(starts.subList((int) Math.max(0, starts.size() - count), starts.size()));
     }
 
     /** Returns whether the terms of {@code offered}, which follows the commit index, show that it lacks a committed entry. */

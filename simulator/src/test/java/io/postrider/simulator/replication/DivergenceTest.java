@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Faults outside the fault model give a shard two histories: the second node is rolled back together with its
@@ -28,7 +27,6 @@ class DivergenceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K1", withExceptions = AssertionError.class)
     void replicasStopIfTheirHistoriesDivergedMoreThan16TermsAgo() {
         checkDivergence(2000, 20, 10);
     }
