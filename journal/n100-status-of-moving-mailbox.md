@@ -9,4 +9,8 @@
 | Test | `HiddenProblemTest.problemsOfMovingMailboxAreReported` |
 | Cost | A few bytes of report for each departure of the last 8 to 16 s |
 
-The opposite order of the reports still counts a mailbox twice for one result.
+**Second fix.** The opposite order of the reports counted a mailbox twice, and a departure had neither its backlog nor its lag. A destination now lists its arrivals of
+the last 4 s, and `TransitMerger` subtracts those whose departure the source does not list. Backlog bytes no longer include departures and reservations. The tests are
+`movingMailboxIsCountedOnce`, `backlogOfMovingMailboxIsReported` and `lagOfMovingMailboxIsReported`.
+
+A leader does not know the released departures of its predecessor, so a mailbox that moves in the first 8 s of its source's term can still count twice in one result.

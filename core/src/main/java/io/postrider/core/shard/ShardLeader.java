@@ -20,6 +20,7 @@ import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.state.ChannelClosure;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
+import io.postrider.core.state.Reservation;
 import io.postrider.core.state.ShardListener;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.rpc.DataRequest;
@@ -271,6 +272,11 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onRouteReset(Mailbox mailbox, Route route) {
         outboxes.onRouteReset(mailbox, route);
+    }
+
+    @Override
+    public void onArrived(Mailbox mailbox, Reservation.Header reservation) {
+        reporter.onArrived(mailbox, reservation);
     }
 
     @Override

@@ -189,6 +189,7 @@ final class MoveApplier {
                 RecoveryApplier.skipLostIdentifiers(state, mailbox);
             }
             completeArrival(mailbox);
+            state.listener.onArrived(mailbox, header);
             return -1;
         }
         state.reservations.put(

@@ -17,6 +17,9 @@ public interface ShardListener {
     /** The mailbox was created here or arrived. */
     default void onMailboxAdded(Mailbox mailbox) {}
 
+    /** Follows {@link #onMailboxAdded} for a mailbox that has consumed {@code reservation}. */
+    default void onArrived(Mailbox mailbox, Reservation.Header reservation) {}
+
     /** Follows every change other than accepted messages. */
     default void onMailboxChanged(Mailbox mailbox) {}
 

@@ -84,12 +84,13 @@ public record ClusterStatus(
 
     /** Returns the ten mailboxes that lag most. */
     public List<ShardReport.LaggingMailbox> listLagging() {
-        return reports.stream()
+        Map<String, ShardReport.LaggingMailbox> lagging = new LinkedHashMap<>();
+        reports.stream()
                 .flatMap(report -> report.lagging().stream())
                 .sorted(Comparator.comparingLong(ShardReport.LaggingMailbox::oldestUnhandledAgeMs)
                         .reversed())
-                .limit(MAX_RANKED_MAILBOXES)
-                .toList();
+                .forEachOrdered(lag -> lagging.putIfAbsent(lag.mailbox(), lag));
+        return lagging.values().stream().limit(MAX_RANKED_MAILBOXES).toList();
     }
 
     /** The first ten of {@code count} reasons of one kind. */

@@ -27,14 +27,29 @@ public record ShardReport(
         List<LaggingMailbox> lagging,
         Transfers transfers) {
 
-    /** Shows, together with another shard's report, which mailboxes are in neither. */
-    public record Transfers(List<DepartedMailbox> departures, long lastReservationId, List<Long> openReservationIds) {
-        public static final Transfers NONE = new Transfers(List.of(), 0, List.of());
+    /**
+     * Shows, together with another shard's report, which mailboxes are in neither or in both.
+     *
+     * @param listsAllDepartures false for a new leader, which does not know the recent departures of its predecessor
+     */
+    public record Transfers(
+            List<MovedMailbox> departures,
+            List<MovedMailbox> arrivals,
+            boolean listsAllDepartures,
+            long lastReservationId,
+            List<Long> openReservationIds) {
+        public static final Transfers NONE = new Transfers(List.of(), List.of(), false, 0, List.of());
     }
 
-    /** A mailbox as it was at its recent departure. */
-    public record DepartedMailbox(
-            int destinationShardId, long reservationId, int deadLetterCount, List<Problem> problems) {}
+    /** A mailbox as it was at its recent departure for {@code otherShardId}, or its arrival from there. */
+    public record MovedMailbox(
+            int otherShardId,
+            long reservationId,
+            long backlogBytes,
+            int deadLetterCount,
+            List<Problem> problems,
+            List<LaggingMailbox> lagging) {}
+
     /** Work done as the leader. */
     public record Totals(
             long acceptedMessages,

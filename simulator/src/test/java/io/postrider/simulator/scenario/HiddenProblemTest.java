@@ -18,7 +18,6 @@ import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Problems that no single leader's replicas and inboxes show make the cluster unhealthy. */
 class HiddenProblemTest {
@@ -82,19 +81,22 @@ class HiddenProblemTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N100", withExceptions = AssertionError.class)
     void movingMailboxIsCountedOnce() {
-        assertThat(getStatusAcrossMove(1).sumReports(ShardReport::mailboxCount)).isOne();
+        ClusterStatus status = getStatusAcrossMove(1);
+
+        assertThat(status.sumReports(ShardReport::mailboxCount)).isOne();
+        assertThat(status.sumReports(ShardReport::suspendedGroupCount)).isOne();
+        assertThat(status.sumReports(ShardReport::backlogBytes))
+                .isBetween(1L, getStatus().sumReports(ShardReport::backlogBytes));
+        assertThat(status.listLagging()).hasSize(1);
     }
 
     @Test
-    @ExpectedToFail(value = "N100", withExceptions = AssertionError.class)
     void backlogOfMovingMailboxIsReported() {
         assertThat(getStatusAcrossMove(0).sumReports(ShardReport::backlogBytes)).isPositive();
     }
 
     @Test
-    @ExpectedToFail(value = "N100", withExceptions = AssertionError.class)
     void lagOfMovingMailboxIsReported() {
         assertThat(getStatusAcrossMove(0).listLagging()).hasSize(1);
     }

@@ -46,12 +46,13 @@ final class LagScanner {
         return lastScan.mailboxes.listItems();
     }
 
-    /** Call it before the groups of {@code mailbox} leave the scheduler. */
-    void reportMailbox(Mailbox mailbox, ProblemList problems) {
+    /** Like {@link #reportLags} for one mailbox. Call it before its groups leave the scheduler. */
+    List<LaggingMailbox> reportMailbox(Mailbox mailbox, ProblemList problems) {
         // The departure has detached the timers from the clock of this shard.
         Scan scan = new Scan(false);
         scan.addMailbox(mailbox);
         addProblems(scan, problems);
+        return scan.mailboxes.listItems();
     }
 
     private static void addProblems(Scan scan, ProblemList problems) {

@@ -9,6 +9,8 @@ import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Departure;
+import io.postrider.core.state.Reservation;
+import io.postrider.core.state.ShardState;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.cluster.ShardReport.Problem;
 import io.postrider.protocol.model.DeadLetter;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Tracks the hottest and the unhealthy mailboxes, so that a report does not visit every mailbox. */
 public final class ShardReporter {
@@ -78,10 +81,37 @@ public final class ShardReporter {
     }
 
     public void onDeparted(Departure departure) {
+        departures.addDeparture(
+                departure.getKey(),
+                summarizeMailbox(departure.mailbox(), departure.getDestination().shardId(), departure.reservationId()));
+    }
+
+    public void onArrived(Mailbox mailbox, Reservation.Header reservation) {
+        departures.addArrival(summarizeMailbox(mailbox, reservation.sourceShardId(), reservation.id()));
+    }
+
+    private ShardReport.MovedMailbox summarizeMailbox(Mailbox mailbox, int otherShardId, long reservationId) {
         ProblemList problems = new ProblemList();
-        addProblems(departure.mailbox(), problems);
-        lags.reportMailbox(departure.mailbox(), problems);
-        departures.addDeparture(departure, problems.listed);
+        addProblems(mailbox, problems);
+        List<ShardReport.LaggingMailbox> lagging = lags.reportMailbox(mailbox, problems);
+        return new ShardReport.MovedMailbox(
+                otherShardId,
+                reservationId,
+                mailbox.inbox.getByteCount(),
+                mailbox.getDeadLetters().size(),
+                List.copyOf(problems.listed),
+                List.copyOf(lagging));
+    }
+
+    /** The store also has the copies of mailboxes that other shards serve. */
+    private long measureBacklogBytes() {
+        ShardState state = leadership.state;
+        return state.store.getLiveBytes()
+                - Stream.concat(
+                                state.departures.values().stream().map(Departure::mailbox),
+                                state.reservations.values().stream().map(Reservation::mailbox))
+                        .mapToLong(mailbox -> mailbox.inbox.getByteCount())
+                        .sum();
     }
 
     public ShardReport createReport() {
@@ -125,7 +155,7 @@ public final class ShardReporter {
                 leadership.context.shardId(),
                 leadership.context.node().id(),
                 leadership.state.getMailboxes().size(),
-                leadership.state.store.getLiveBytes(),
+                measureBacklogBytes(),
                 suspendedCount,
                 deadLetterCount,
                 outgoing.size(),
