@@ -2,7 +2,14 @@
 
 Found by a tester (a model). The directory took 2 s of silence for free space, and that time included the wait behind other shards' probes.
 
-**Fix.** The time starts when the probe is sent, and a silent shard keeps its last refusal. A shard that has never refused this directory leader
-still counts as having space, because a creation for an unavailable shard must wait for its return.
+**First fix.** The time starts when the probe is sent, and a silent shard keeps its last refusal. A shard that had never refused this directory leader
+still counted as having space, on the guess that a creation for an unavailable shard must be logged to wait for its return.
 
-**Test.** `CreationShortageTest.ownerThatStopsAnsweringDuringAShortageGetsNoNewMailbox`. The wide bulk creation has none.
+**Second fix.** The guess was wrong, because callers retry `UNAVAILABLE`. Silence now gives that refusal. The probe stays open, so a shard that always needs over 2 s
+still gets mailboxes.
+
+**Test.** `CreationShortageTest`: `ownerThatStopsAnsweringDuringAShortageGetsNoNewMailbox` and `ownerWhoseFirstRefusalIsLateGetsNoNewMailbox`.
+
+**Cost.** A creation whose shard stays down until the caller's timeout no longer happens afterwards.
+
+**Limit.** A confirmation of space is valid for 1 s, so the creations of that second can exceed the limit.

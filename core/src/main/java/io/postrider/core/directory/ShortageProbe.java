@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** For one term of a directory leader, asks data shards whether their leaders have heap for new mailboxes. */
 final class ShortageProbe {
-    /** A silent shard has space unless its last answer was a refusal, because a creation for an unavailable shard waits for its return. */
+    /** After this time the creations for a silent shard get a retryable refusal, so that they do not delay the others of their request. */
     private static final int TIMEOUT_MS = 2000;
     /** Spares most requests of a bulk creation the round trip. */
     private static final long SPACE_VALIDITY_NS = TimeUnit.SECONDS.toNanos(1);
@@ -81,17 +81,32 @@ final class ShortageProbe {
         Probe probe = probes.computeIfAbsent(shardId, _ -> new Probe());
         probe.callbacks.add(callback);
         if (probe.callbacks.size() == 1) {
-            limiter.queueCall(shardId);
+            if (probe.call == Cancellable.NONE) {
+                limiter.queueCall(shardId);
+            } else {
+                startTimer(shardId, probe);
+            }
         }
     }
 
     private void sendProbe(int shardId) {
         Probe probe = Objects.requireNonNull(probes.get(shardId));
-        probe.timer = context.loop()
-                .schedule(TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> finishProbe(shardId, lastShortages.get(shardId)));
+        startTimer(shardId, probe);
         probe.call = context.cluster().callShard(shardId, new DataRequest.CheckHeapSpace(), response -> {
             boolean isShortage = response instanceof Failure failure && failure.code() == ErrorCode.LIMIT_EXCEEDED;
             finishProbe(shardId, isShortage ? (Failure) response : null);
+        });
+    }
+
+    /** The call continues after the timeout, so that the answer of a slow shard serves the retry. */
+    private void startTimer(int shardId, Probe probe) {
+        probe.timer = context.loop().schedule(TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> {
+            Failure refusal = lastShortages.getOrDefault(
+                    shardId,
+                    new Failure(ErrorCode.UNAVAILABLE, "shard " + shardId + " has not confirmed that it has space"));
+            List<Consumer<@Nullable Failure>> callbacks = List.copyOf(probe.callbacks);
+            probe.callbacks.clear();
+            callbacks.forEach(callback -> callback.accept(refusal));
         });
     }
 

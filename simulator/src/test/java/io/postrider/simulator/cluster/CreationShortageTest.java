@@ -13,7 +13,6 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A creation depends on the heap of the mailbox's future owner, whichever node keeps its name. */
 class CreationShortageTest {
@@ -80,7 +79,6 @@ class CreationShortageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K58", withExceptions = AssertionError.class)
     void ownerWhoseFirstRefusalIsLateGetsNoNewMailbox() {
         ClusterFixture large = ClusterFixture.startMachines(1, 6);
         large.getMachine(0).getNodes().forEach(node -> node.setLiveHeapBytes(1L << 50));
