@@ -15,3 +15,7 @@ does not replace its substitute then. A restarted node now waits only for shards
 (`replacedNodeWithItsDiskServesWhileAnotherSiteIsDown`).
 
 **Cost.** A new node reports readiness later. It also waits while a silent voter postpones its copies.
+
+**A new node while a voter is down.** With three live failure domains the silent voter is replaced, and the node becomes ready
+(`newNodeServesWhileAnotherVoterIsDown`). With two, a first version of that test stayed at 503, but for another reason: the node's own shards cannot start, so it can host no
+mailbox. That answer is true, and nothing was changed.

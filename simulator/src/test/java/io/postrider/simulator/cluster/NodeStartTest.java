@@ -86,6 +86,19 @@ class NodeStartTest {
     }
 
     @Test
+    void newNodeServesWhileAnotherVoterIsDown() {
+        fixture.runFor(30_000);
+        machine.kill();
+        fixture.runFor(10_000);
+        SimulatedMachine added = fixture.addSite("site-0", 1).getFirst();
+
+        added.start();
+        fixture.runFor(30_000);
+
+        assertThat(added.getNodes().getFirst().getRuntime().getWaitReason()).isEmpty();
+    }
+
+    @Test
     void replacedNodeWithItsDiskServesWhileAnotherSiteIsDown() {
         ClusterFixture sites = new ClusterFixture(1, 1, 1);
         sites.cluster.setFailureDomain(FailureDomain.SITE);
