@@ -5,9 +5,14 @@
 | Found by | An earlier check by a model |
 | Symptom | `DISK_FULL` until space was freed |
 | Cause | Nothing made it resign. |
-| Status | Open. `status` now also names a full follower. |
-| Test | `IneligibleNodeTest.leaderWithFullDiskResignsUntilItHasSpace`, an expected failure |
+| Fix | `EligibilityCheck` hands the shard over after 7 s if both followers have space. A leader withholds entries from a voter that has used half of its reserve, while the others form a quorum. |
+| Test | `IneligibleNodeTest`: `leaderWithFullDiskResignsUntilItHasSpace`, `fullFollowerKeepsItsReserveAndCatchesUpOnceTheBacklogHasDrained` and `fullFollowerStoresEntriesIfTheQuorumNeedsIt` |
+| Cost | Such a shard has two current replicas, which `status` reports, and its leader writes a snapshot each minute. If one of the two fails, the full follower must first catch up, which can take its whole reserve. |
 
 **Failed attempt.** `EligibilityCheck` transferred leadership after 7 s, and the full node declined its return. A tester (a model) showed that this
 removed the only backpressure: the new leader accepted sends, and the full node stored them as a follower. Its 300 MiB disk went from 90 MiB free to 0 bytes,
 and its log was still stalled 75 s after the backlog had drained. The handover was undone. A fix must first stop replication to a full follower.
+
+**Why snapshots.** A follower that was filled by a backlog frees its disk only when it learns that the backlog is gone, and the entries that say so follow
+all those that it has no space for. The leader therefore offers it each new snapshot that fits twice. That also fixes the part of K30 in which such a follower
+stayed full.

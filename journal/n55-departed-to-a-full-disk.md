@@ -9,4 +9,11 @@
 | Test | `IneligibleNodeTest.departedMailboxArrivesOnFullDisks` |
 | Cost | One more field in `CopyChunk` |
 
-Without the bound, a new source leader, which sends the whole backlog again, could use up the reserve of all mailboxes there. Such a mailbox still waits for space.
+Without the bound, a new source leader, which sends the whole backlog again, could use up the reserve of all mailboxes there.
+
+**Second fix.** Beyond 256 MiB, the destination now accepts the chunks of a departed mailbox while half of its reserve remains
+(`remainderOfOver256MibArrivesOnFullDisks`).
+
+**What remains.** A mailbox that is larger than that waits for space, and loses nothing. A disk can fill after any check, and the source cannot take the
+mailbox back: it cannot tell a refused last chunk from one that a later leader of the destination still commits. A logged cancellation at the destination would allow
+that, and was not attempted.

@@ -53,6 +53,11 @@ public interface ReplicatedLog {
     /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */
     boolean isDiskFull();
 
+    /** Returns whether this replica or a quorum has used half of the reserve that a full disk keeps. */
+    default boolean isReserveLow() {
+        return isDiskFull();
+    }
+
     /**
      * Records the hash of one part of the state as of the entry that is being applied. If this replica had another hash than the
      * leader's {@code previousDigest}, all replicas stop until a forced recovery.

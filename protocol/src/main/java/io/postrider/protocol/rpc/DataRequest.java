@@ -132,6 +132,7 @@ public sealed interface DataRequest extends Request {
      *
      * @param codes the code that the headers in {@code parts} omit
      * @param mayUseReserve whether a full disk accepts it, because the source can no longer abort
+     * @param hasDeparted whether a full disk accepts it while half of its reserve remains
      */
     @Tag(6)
     record CopyChunk(
@@ -142,10 +143,12 @@ public sealed interface DataRequest extends Request {
             boolean last,
             Slice parts,
             List<GroupCode> codes,
-            boolean mayUseReserve)
+            boolean mayUseReserve,
+            boolean hasDeparted)
             implements DataRequest {
         CopyChunk withCodes(List<GroupCode> newCodes) {
-            return new CopyChunk(mailboxId, reservationId, streamId, chunkIndex, last, parts, newCodes, mayUseReserve);
+            return new CopyChunk(
+                    mailboxId, reservationId, streamId, chunkIndex, last, parts, newCodes, mayUseReserve, hasDeparted);
         }
     }
 

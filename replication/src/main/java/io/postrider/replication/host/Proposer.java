@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader's callers may ask of it during one term: proposals, membership changes and a leadership transfer. */
@@ -105,17 +106,17 @@ final class Proposer {
         return log.getIndex().countBytes(appliedIndex, log.getCommitIndex());
     }
 
-    /** Returns whether another voter's disk is full and no responsive voter can take its place in the quorum. */
-    boolean isQuorumDiskFull() {
-        boolean isAnyFull = false;
+    /** Returns whether another voter has {@code fault} and no responsive voter can take its place in the quorum. */
+    boolean isQuorumAffected(Predicate<FollowerHealth> fault) {
+        boolean isAnyAffected = false;
         for (FollowerHealth follower : consensus.listFollowers()) {
-            if (follower.isVoter() && follower.isDiskFull()) {
-                isAnyFull = true;
+            if (follower.isVoter() && fault.test(follower)) {
+                isAnyAffected = true;
             } else if (follower.isVoter() && follower.isResponsive()) {
                 return false;
             }
         }
-        return isAnyFull;
+        return isAnyAffected;
     }
 
     boolean addLearner(NodeInfo node) {

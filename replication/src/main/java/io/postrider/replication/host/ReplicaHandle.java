@@ -6,6 +6,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.replication.raft.FollowerHealth;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.replication.raft.ReplicaContext;
 import java.util.List;
@@ -124,7 +125,14 @@ final class ReplicaHandle implements Replica {
 
     @Override
     public boolean isDiskFull() {
-        return context.store().isDiskFull() || testProposer(Proposer::isQuorumDiskFull);
+        return context.store().isDiskFull()
+                || testProposer(proposer -> proposer.isQuorumAffected(FollowerHealth::isDiskFull));
+    }
+
+    @Override
+    public boolean isReserveLow() {
+        return context.store().isReserveLow()
+                || testProposer(proposer -> proposer.isQuorumAffected(FollowerHealth::isReserveLow));
     }
 
     @Override

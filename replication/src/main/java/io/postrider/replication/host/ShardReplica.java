@@ -234,7 +234,8 @@ final class ShardReplica implements ConsensusListener {
         if (neededIndex < log.getIndex().getBaseIndex()) {
             neededIndex = snapshotServer.getLowestOfferedIndex();
         }
-        compactor.onTick(applier.getStateIndex(), neededIndex);
+        compactor.onTick(
+                applier.getStateIndex(), neededIndex, listFollowers().stream().anyMatch(FollowerHealth::isPaused));
         spreadMembership();
     }
 
@@ -361,7 +362,8 @@ final class ShardReplica implements ConsensusListener {
                 context.store().isDiskFull(),
                 context.environment().cpuPercent().getAsInt(),
                 node.machine(),
-                context.getFailureDomain() == FailureDomain.SITE ? node.site() : "");
+                context.getFailureDomain() == FailureDomain.SITE ? node.site() : "",
+                context.store().isReserveLow() ? context.store().getSnapshotSpaceBytes() : null);
     }
 
     @Override

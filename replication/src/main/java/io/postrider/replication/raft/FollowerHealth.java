@@ -26,6 +26,7 @@ public final class FollowerHealth {
     private long requestNanos;
     private long progressNanos;
     private boolean isResponseDue;
+    private boolean isPaused;
     private int silentTickCount;
     private int roundTripMs;
     private long matchIndex;
@@ -174,6 +175,33 @@ public final class FollowerHealth {
 
     public boolean isDiskFull() {
         return reported != null && reported.isDiskFull();
+    }
+
+    public boolean isReserveLow() {
+        return reported != null && reported.snapshotSpaceBytes() != null;
+    }
+
+    /** Returns whether the leader withholds entries, because they would use up the member's reserve. */
+    public boolean isPaused() {
+        return isPaused;
+    }
+
+    void setPaused(boolean isPaused) {
+        this.isPaused = isPaused;
+    }
+
+    /** The restored backlog needs as much space again. */
+    boolean hasSpaceForSnapshot(long byteCount) {
+        Long spaceBytes = reported == null ? null : reported.snapshotSpaceBytes();
+        return spaceBytes == null || 2 * byteCount <= spaceBytes;
+    }
+
+    /** Returns whether the member can take the place of a paused one in a quorum. */
+    boolean canStoreEntries() {
+        return isResponsive()
+                && !isReserveLow()
+                && !isInLeaderDomain()
+                && getStallMs() < context.getSettings().electionTimeoutMs();
     }
 
     public boolean isCaughtUp() {

@@ -201,6 +201,21 @@ final class LeaderRole {
                 && Memberships.isQuorum(log.getEffectiveMembership(), context.getFailureDomain(), aheadNodeIds);
         stalledTickCount = isReplaceable && durableIndex == durableIndexAtTick ? stalledTickCount + 1 : 0;
         durableIndexAtTick = durableIndex;
+        pauseFullVoters();
+    }
+
+    /** Only a leader refuses sends, so a follower would otherwise store them until its disk has no free byte. */
+    private void pauseFullVoters() {
+        Set<Long> storingNodeIds = new HashSet<>(List.of(context.getNodeId()));
+        followers.stream()
+                .filter(FollowerHealth::canStoreEntries)
+                .forEach(follower -> storingNodeIds.add(follower.getNode().id()));
+        for (Replicator replicator : replicators) {
+            FollowerHealth health = replicator.getHealth();
+            replicator.setPaused(health.isVoter()
+                    && health.isReserveLow()
+                    && Memberships.isQuorum(log.getEffectiveMembership(), context.getFailureDomain(), storingNodeIds));
+        }
     }
 
     /** Returns false if no quorum responds, or if the local disk has stalled while those of a quorum have not. */
@@ -243,6 +258,8 @@ final class LeaderRole {
         boolean isNeededForQuorum = replicators.size() != 2
                 || followers.getFirst().isInLeaderDomain()
                 || followers.getLast().isInLeaderDomain()
+                || followers.getFirst().isPaused()
+                || followers.getLast().isPaused()
                 || promptFollower.includesNode(replicator.getHealth().getNode().id());
         if (isNeededForQuorum || !replicator.canDeferEntries()) {
             replicator.sendNewEntries();

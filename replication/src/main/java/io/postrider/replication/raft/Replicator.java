@@ -6,6 +6,7 @@ import io.postrider.replication.store.EntryCache;
 import io.postrider.replication.store.EntryIndex;
 import io.postrider.replication.store.LogRecord;
 import io.postrider.replication.store.ShardLog;
+import io.postrider.replication.store.SnapshotInfo;
 import io.postrider.replication.wire.Message;
 import java.util.List;
 
@@ -70,6 +71,17 @@ final class Replicator {
                 isStreaming ? index.countBytes(windowStartIndex, sentIndex) : 0);
     }
 
+    /** A paused member gets only snapshots. One that follows the draining of a backlog frees its disk. */
+    void setPaused(boolean isPaused) {
+        boolean wasPaused = health.isPaused();
+        health.setPaused(isPaused);
+        if (isPaused && context.log().getSnapshotPosition().index() > sentIndex) {
+            offerSnapshot();
+        } else if (wasPaused) {
+            sendNewEntries();
+        }
+    }
+
     boolean hasUnsentEntries() {
         return sentIndex < index.getLastIndex();
     }
@@ -129,7 +141,7 @@ final class Replicator {
         minResponseSequence = leader.allocateSequence();
         health.onEntriesRejected();
         if (sentIndex < getMinSentIndex()) {
-            listener.offerSnapshot(peer);
+            offerSnapshot();
         } else {
             sendHeartbeat(false);
         }
@@ -139,12 +151,20 @@ final class Replicator {
         isClosed = true;
     }
 
+    private void offerSnapshot() {
+        SnapshotInfo snapshot = context.log().getSnapshot();
+        if (snapshot != null && (!health.isPaused() || health.hasSpaceForSnapshot(snapshot.byteCount()))) {
+            listener.offerSnapshot(peer);
+        }
+    }
+
     /**
      * A learner gets no entry of a term before a quorum has one. Otherwise its log could be the only newest one, and it
      * would refuse the vote that a candidate with its uncommitted promotion needs.
      */
     private boolean canSendEntries() {
         return !isProbing
+                && !health.isPaused()
                 && (leader.hasCommittedInTerm() || health.isVoter())
                 && !isLoading
                 && !isClosed

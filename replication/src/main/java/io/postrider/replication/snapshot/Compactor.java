@@ -49,6 +49,7 @@ public final class Compactor {
     private int logBytesFactor = LOG_BYTES_FACTOR;
     private int retryTickCount;
     private boolean hasFailed;
+    private boolean isSnapshotAwaited;
     private long indexAtTick;
     private int idleTickCount;
 
@@ -69,8 +70,10 @@ public final class Compactor {
      *
      * @param stateIndex the index that the state machine's state belongs to, or -1 during a restore
      * @param neededIndex the index after which other members need the entries
+     * @param isSnapshotAwaited whether a member has no space for the entries, and may have enough for a new snapshot
      */
-    public void onTick(long stateIndex, long neededIndex) {
+    public void onTick(long stateIndex, long neededIndex, boolean isSnapshotAwaited) {
+        this.isSnapshotAwaited = isSnapshotAwaited;
         writingTickCount++;
         ageTickCount = Math.min(ageTickCount + 1, OLD_SNAPSHOT_TICKS);
         retryTickCount = Math.max(0, retryTickCount - 1);
@@ -205,7 +208,8 @@ public final class Compactor {
                 || (isAtCheckpoint && logBytes > checkpointThresholdBytes)
                 || log.countPinnedBytes(snapshotIndex) > pinnedLimitBytes
                 || stateIndex - snapshotIndex > MAX_ENTRY_COUNT
-                || (context.store().isDiskFull() && retryTickCount == 0);
+                || ((context.store().isDiskFull() || (isSnapshotAwaited && ageTickCount >= OLD_SNAPSHOT_TICKS))
+                        && retryTickCount == 0);
     }
 
     /** A shard is idle once it has had no entry for some time, or while the other shards wrote a large amount of log. */

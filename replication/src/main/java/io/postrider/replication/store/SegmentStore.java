@@ -123,9 +123,18 @@ public final class SegmentStore {
         return writer.isDiskSaturated();
     }
 
-    /** The last quarter of the reserve is for the log alone. */
+    /** The second half of the reserve is for the shards that cannot commit without this disk. */
+    public boolean isReserveLow() {
+        return freeBytes < reserveBytes / 2;
+    }
+
     public boolean hasSpaceForSnapshots() {
-        return freeBytes >= reserveBytes / 4;
+        return getSnapshotSpaceBytes() >= 0;
+    }
+
+    /** The last quarter of the reserve is for the log alone. */
+    public long getSnapshotSpaceBytes() {
+        return freeBytes - reserveBytes / 4;
     }
 
     public void onTick() {

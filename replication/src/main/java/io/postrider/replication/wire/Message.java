@@ -6,6 +6,7 @@ import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.SnapshotInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicas of one shard say to each other. */
 public sealed interface Message {
@@ -100,7 +101,14 @@ public sealed interface Message {
      * @param cpuPercent the load of its machine
      * @param machine where it runs now, which its membership may not show
      * @param site empty unless sites are the failure domains
+     * @param snapshotSpaceBytes null unless half of the disk's reserve is used, and then the space that is left for snapshots
      */
     record Health(
-            long appliedIndex, boolean isRecovering, boolean isDiskFull, int cpuPercent, String machine, String site) {}
+            long appliedIndex,
+            boolean isRecovering,
+            boolean isDiskFull,
+            int cpuPercent,
+            String machine,
+            String site,
+            @Nullable Long snapshotSpaceBytes) {}
 }

@@ -52,7 +52,11 @@ class DecoderFuzzTest {
                                 0,
                                 Incarnations.EMPTY.withNumber(1, 5),
                                 new Message.AppendResponse(
-                                        2, 1, true, 6, new Message.Health(1, false, false, 0, "machine", "site")),
+                                        2,
+                                        1,
+                                        true,
+                                        6,
+                                        new Message.Health(1, false, false, 0, "machine", "site", 4096L)),
                                 List.of()),
                         new Envelope(
                                 7,

@@ -301,7 +301,7 @@ final class ShardSupervisor {
 
     private boolean acceptsLeadership(ClusterRequest.OfferLeadership offer) {
         return !loop.isStopping()
-                && loop.checkLeaderEligibility() == null
+                && loop.checkEligibility() == null
                 && !SlowLeaderCheck.isTooSlowToLead(
                         loop.getHost().getDelayMonitor().getDelay(), offer.highDelayMs())
                 && (plan == null

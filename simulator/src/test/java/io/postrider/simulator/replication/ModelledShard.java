@@ -119,7 +119,7 @@ final class ModelledShard implements StateMachine {
     void onTick() {
         log.evictEntries(random.nextLong(log.getIndex().getLastIndex() + 1), log.getCommitIndex());
         compactor.onTick(
-                log.getCommitIndex(), random.nextInt(4) == 0 ? log.getIndex().getBaseIndex() : Long.MAX_VALUE);
+                log.getCommitIndex(), random.nextInt(4) == 0 ? log.getIndex().getBaseIndex() : Long.MAX_VALUE, false);
     }
 
     /** Reduces the model to the version of the log, which was just opened and has synced what it found. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.shard.move.MoveDriver;
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
@@ -11,6 +13,7 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.engine.SimulatedEngine;
+import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
@@ -31,12 +34,53 @@ class IneligibleNodeTest {
     private final SendStream stream = scenario.openStream("rig");
 
     @Test
-    @ExpectedToFail(value = "K29", withExceptions = AssertionError.class)
     void leaderWithFullDiskResignsUntilItHasSpace() {
         fillDisk(machine);
         assertResignation(ErrorCode.DISK_FULL, "machine-0 is full");
         scenario.cluster.removeFaults();
         assertReturn();
+    }
+
+    @Test
+    void fullFollowerKeepsItsReserveAndCatchesUpOnceTheBacklogHasDrained() {
+        SimulatedDisk disk = machine.getDisks().getFirst();
+        Subscription reader = scenario.cluster.await(scenario.operator.openSubscription("rig", "reader"));
+        fillDisk(machine);
+        scenario.scheduler.runFor(20_000);
+
+        for (int index = 0; index < 200; index++) {
+            stream.sendMessage(2000);
+            scenario.scheduler.runFor(100);
+        }
+
+        // The follower's own attempts at a snapshot take space for a moment.
+        assertThat(scenario.scheduler.runUntil(() -> disk.getFreeBytes() > FREE_BYTES / 4, 1000))
+                .isTrue();
+        assertThat(listReasons()).contains("has not caught up");
+        for (int messageCount = 0; messageCount < 200; ) {
+            List<Message> messages = scenario.cluster.await(reader.poll(1000));
+            messageCount += messages.size();
+            scenario.cluster.await(reader.acknowledge(messages.getLast().offset()));
+        }
+        scenario.scheduler.runFor(70_000);
+        assertThat(disk.getFreeBytes()).isGreaterThan(FREE_BYTES * 2 / 3);
+        assertThat(listReasons()).doesNotContain("has not caught up");
+    }
+
+    @Test
+    void fullFollowerStoresEntriesIfTheQuorumNeedsIt() {
+        scenario.getMachine(1).getDisks().forEach(disk -> disk.limitFreeBytes(FREE_BYTES / 2));
+        scenario.scheduler.runFor(10_000);
+        scenario.sendMessages(stream, 3);
+
+        scenario.getMachine(2).kill();
+
+        scenario.cluster.await(scenario.operator.openSubscription("rig", "reader"));
+        assertThat(scenario.getLeaderMachine(mailbox.shardId)).isSameAs(machine);
+    }
+
+    private String listReasons() {
+        return scenario.cluster.await(scenario.operator.getStatus()).reasons().toString();
     }
 
     @Test
@@ -55,7 +99,6 @@ class IneligibleNodeTest {
 
     /** Six replicas of 256 MiB exceed the test's heap, so the test advances the transfer's byte count instead. */
     @Test
-    @ExpectedToFail(value = "N55", withExceptions = AssertionError.class)
     void remainderOfOver256MibArrivesOnFullDisks() {
         Object driver = readField(
                 readField(readField(scenario.cluster.findLeader(mailbox.shardId), "service"), "leader"), "moves");

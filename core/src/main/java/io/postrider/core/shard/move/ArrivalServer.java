@@ -102,7 +102,7 @@ public final class ArrivalServer {
                 moves.heldAppends.releaseBatches(chunk.mailboxId());
                 responder.accept(response);
             });
-        } else if (chunk.mayUseReserve() || !(refuseIfDiskFull(responder) || refuseIfHeapFull(responder))) {
+        } else if (chunk.mayUseReserve() || !refuseIfOutOfSpace(chunk, responder)) {
             leadership.propose(new Command.ApplyChunk(chunk), chunk.parts().length(), responder);
         }
     }
@@ -130,6 +130,11 @@ public final class ArrivalServer {
                     audit.request();
                     responder.accept(response);
                 });
+    }
+
+    private boolean refuseIfOutOfSpace(DataRequest.CopyChunk chunk, Consumer<Response> responder) {
+        boolean fitsInReserve = chunk.hasDeparted() && !leadership.log.isReserveLow();
+        return (!fitsInReserve && refuseIfDiskFull(responder)) || refuseIfHeapFull(responder);
     }
 
     private boolean refuseIfHeapFull(Consumer<Response> responder) {

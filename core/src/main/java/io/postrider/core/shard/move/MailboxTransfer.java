@@ -183,7 +183,8 @@ final class MailboxTransfer {
                     onRefused == null && !hasUnsentData,
                     content,
                     codes,
-                    onRefused == null && roundBytes <= MAX_RESERVE_BYTES));
+                    onRefused == null && roundBytes <= MAX_RESERVE_BYTES,
+                    onRefused == null));
             unconfirmed.add(chunk);
             send(chunk);
         }

@@ -11,12 +11,12 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a leader resign while its node cannot start workers, if a voter can do its work. */
+/** Makes a leader resign while its disk is full or its node cannot start workers, if a voter can do its work. */
 public final class EligibilityCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(EligibilityCheck.class);
     private static final int QUERY_TIMEOUT_MS = 2000;
 
-    /** A transient failure, or one that the other voters have yet to detect, must not cause a transfer. */
+    /** Disks of one size fill together. The others must notice that first, because their votes need space. */
     private static final int MIN_FAILED_CHECK_COUNT = 7;
 
     private final LoopContext loop;
@@ -31,7 +31,7 @@ public final class EligibilityCheck {
 
     /** Call it about once per second. */
     public void resignIfIneligible() {
-        Failure failure = loop.checkLeaderEligibility();
+        Failure failure = loop.checkEligibility();
         failedCheckCount = failure == null ? 0 : failedCheckCount + 1;
         if (failure == null || failedCheckCount < MIN_FAILED_CHECK_COUNT || openQueryCount > 0) {
             return;

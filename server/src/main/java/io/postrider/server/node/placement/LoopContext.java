@@ -1,7 +1,6 @@
 package io.postrider.server.node.placement;
 
 import io.postrider.protocol.access.Router;
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.replication.host.ReplicaHost;
 import io.postrider.server.node.config.NodeConfig;
@@ -23,18 +22,9 @@ public interface LoopContext {
 
     long getUptimeMs();
 
-    /** Returns why this node should get no further mailbox, which is a full disk or the lack of workers, or null. */
+    /** Returns why this node should lead no shard, which is a full disk or the lack of workers, or null. */
     @Nullable
     Failure checkEligibility();
-
-    /**
-     * Returns why this node should lead no shard, or null. A full disk is no reason: only a leader refuses sends, so as a
-     * follower the node would use up its reserve.
-     */
-    default @Nullable Failure checkLeaderEligibility() {
-        Failure failure = checkEligibility();
-        return failure == null || failure.code() == ErrorCode.DISK_FULL ? null : failure;
-    }
 
     /** Warms the code of a data shard's leader unless it is warm, and then runs {@code onDone}. */
     void warmUpNode(Runnable onDone);
