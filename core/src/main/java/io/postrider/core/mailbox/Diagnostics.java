@@ -26,22 +26,28 @@ public final class Diagnostics {
     private long logBytes;
     private long lastDeadLetterId;
     private long lastLogId;
+private long skippedLogIdCount;
 
     /** The stored form, without letters and lines. */
-    public record Counters(long lastDeadLetterId, long lastLogId) {}
+    public record Counters(long lastDeadLetterId, long lastLogId, long skippedLogIdCount) {
+/** For a mailbox that has logged no line. */
+Counters(long lastDeadLetterId, long lastLogId) { this(lastDeadLetterId, lastLogId, lastLogId); }
+}
 
     Diagnostics(Counters counters) {
         lastDeadLetterId = counters.lastDeadLetterId();
         lastLogId = counters.lastLogId();
+skippedLogIdCount = counters.skippedLogIdCount();
     }
 
     void skipIdsTo(long id) {
         lastDeadLetterId = Math.max(lastDeadLetterId, id);
-        lastLogId = Math.max(lastLogId, id);
+        skippedLogIdCount += Math.max(0, id - lastLogId);
+lastLogId = Math.max(lastLogId, id);
     }
 
     Counters getCounters() {
-        return new Counters(lastDeadLetterId, lastLogId);
+        return new Counters(lastDeadLetterId, lastLogId, skippedLogIdCount);
     }
 
     /** Returns the dead letters, in the order of their ids. */
@@ -99,7 +105,7 @@ public final class Diagnostics {
     public void addLogLine(long timeMs, String group, String text, long budgetBytes) {
         String truncated =
                 text.length() > MAX_LOG_BYTES / 4 ? text.substring(0, MAX_LOG_BYTES / 4) + " [truncated]" : text;
-        restoreLogLine(new LogLine(++lastLogId, timeMs, group, truncated));
+        restoreLogLine(new LogLine(++lastLogId, timeMs, group, truncated, skippedLogIdCount));
         while (logBytes > Math.min(MAX_LOG_BYTES, budgetBytes) && logLines.size() > 1) {
             removeOldestLogLine();
         }
