@@ -15,9 +15,19 @@ before it serves.
 showed that for two different backups. They now jump to a floor from the wall clock, and each mailbox stores its gaps. A clock that is
 behind the offsets causes the fixed gap.
 
-**Limits.** A block-level snapshot keeps the inode, and a backup of 0.5.0 lacks the file. Their clients must be stopped before the
-nodes start.
+**Second fix.** A block-level snapshot keeps the inode, and a backup of 0.5.0 lacks the file. Each start now writes a random id to that file and beside the
+watermark in `/dev/shm`. A directory with data whose id is missing or older has been restored.
 
-**Test.** `BackupRestoreTest` and `FileDiskTest.noticesThatTheDirectoryIsACopy`.
+A tester (a model) suspected restores in place. `rsync -a` would indeed have skipped the file, whose modification time never changed, and `cp -a` keeps the inode. The time now changes
+at each start, and an inode that changed after the last write counts as a restore. A `chown` of the directory therefore makes offsets jump too.
 
-**Cost.** Offsets can also jump when a single node starts on a copied directory.
+**Rejected.** A watermark that does not match the log shows the same without a new file, but also follows a damaged tail.
+
+**What remains.** If the machines also reboot around a block-level restore or that of a backup of 0.5.0, the disks are exactly those of a power loss, so no node can notice the restore
+(`BackupRestoreTest.readerSkipsNoMessageAfterABlockLevelRestore`, an expected failure). A fix exists: skip identifiers after every power loss of a whole shard. It was not
+built. Each skip uses about 6 million of a mailbox's 2^31 channel ids and adds a gap that every offset conversion visits, so a cluster that is
+switched off daily would exhaust its ids within a year. It needs wider channel ids first.
+
+**Test.** `BackupRestoreTest`, and in `FileDiskTest` `noticesThatTheDirectoryIsACopy`, `noticesARestoreThatKeepsTheInode` and `tellsABackupOfAnEarlierReleaseFromAnEmptiedDirectory`.
+
+**Cost.** Offsets can also jump when a single node starts on a copied directory. Each start has one more fsync per event loop.

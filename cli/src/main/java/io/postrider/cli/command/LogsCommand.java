@@ -53,14 +53,14 @@ public final class LogsCommand implements Callable<Integer> {
 
     private void followMailbox(ClusterClient client, Output output) {
         long lastId = 0;
-long lastNumber = 0;
+        long lastNumber = 0;
         do {
             for (LogLine line : client.readLog(mailbox, lastId, exitsAtEnd ? 0 : POLL_TIMEOUT_MS)
                     .join()) {
                 reportMissedLines(output, line.getNumber() - lastNumber - 1);
                 output.out().println(formatLine("", line));
                 lastId = line.id();
-lastNumber = line.getNumber();
+                lastNumber = line.getNumber();
             }
         } while (!exitsAtEnd);
     }
@@ -68,7 +68,7 @@ lastNumber = line.getNumber();
     private void followGlob(ClusterClient client, Output output) throws InterruptedException {
         GlobScans.requireMatch(client, mailbox);
         Map<Long, Long> lastIds = new HashMap<>();
-Map<Long, Long> lastNumbers = new HashMap<>();
+        Map<Long, Long> lastNumbers = new HashMap<>();
         while (true) {
             long startedAtNs = System.nanoTime();
             List<MailboxLog> logs = client.readLogs(mailbox, lastIds).join();
@@ -76,8 +76,9 @@ Map<Long, Long> lastNumbers = new HashMap<>();
             List<Map.Entry<String, LogLine>> lines = new ArrayList<>();
             long missedCount = 0;
             for (MailboxLog log : logs) {
-                missedCount += Math.max(0, log.lines().getFirst().getNumber() - lastNumbers.getOrDefault(log.mailboxId(), 0L) - 1);
-lastNumbers.put(log.mailboxId(), log.lines().getLast().getNumber());
+                missedCount += Math.max(
+                        0, log.lines().getFirst().getNumber() - lastNumbers.getOrDefault(log.mailboxId(), 0L) - 1);
+                lastNumbers.put(log.mailboxId(), log.lines().getLast().getNumber());
                 lastIds.put(log.mailboxId(), log.lines().getLast().id());
                 log.lines().forEach(line -> lines.add(Map.entry(log.mailbox(), line)));
             }

@@ -26,24 +26,26 @@ public final class Diagnostics {
     private long logBytes;
     private long lastDeadLetterId;
     private long lastLogId;
-private long skippedLogIdCount;
+    private long skippedLogIdCount;
 
     /** The stored form, without letters and lines. */
     public record Counters(long lastDeadLetterId, long lastLogId, long skippedLogIdCount) {
-/** For a mailbox that has logged no line. */
-Counters(long lastDeadLetterId, long lastLogId) { this(lastDeadLetterId, lastLogId, lastLogId); }
-}
+        /** For a mailbox that has logged no line. */
+        Counters(long lastDeadLetterId, long lastLogId) {
+            this(lastDeadLetterId, lastLogId, lastLogId);
+        }
+    }
 
     Diagnostics(Counters counters) {
         lastDeadLetterId = counters.lastDeadLetterId();
         lastLogId = counters.lastLogId();
-skippedLogIdCount = counters.skippedLogIdCount();
+        skippedLogIdCount = counters.skippedLogIdCount();
     }
 
     void skipIdsTo(long id) {
         lastDeadLetterId = Math.max(lastDeadLetterId, id);
         skippedLogIdCount += Math.max(0, id - lastLogId);
-lastLogId = Math.max(lastLogId, id);
+        lastLogId = Math.max(lastLogId, id);
     }
 
     Counters getCounters() {

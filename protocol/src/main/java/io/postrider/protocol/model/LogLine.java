@@ -6,6 +6,8 @@ package io.postrider.protocol.model;
  * @param skippedIdCount the lower ids that restores and forced recoveries have left unused
  */
 public record LogLine(long id, long timeMs, String group, String text, long skippedIdCount) {
-/** Returns the position among the lines of its mailbox, from 1. */
-public long getNumber() { return id - skippedIdCount; }
+    /** Returns the position among the lines of its mailbox, from 1. */
+    public long getNumber() {
+        return id - skippedIdCount;
+    }
 }

@@ -35,8 +35,12 @@ public interface Disk {
     /** Stores a value outside the directory, in memory that survives the process but not a restart of the machine. */
     void writeWatermark(byte[] watermark) throws IOException;
 
-    /** Returns when a process last found that this directory is a copy, as after a restore, or 0. That may be now, at {@code nowMs}. */
-    default long readCopyTimeMs(long nowMs) throws IOException {
+    /**
+     * Returns when a process last found that this directory is a copy, as after a restore, or 0. That may be now, at {@code nowMs}.
+     *
+     * @param hasData false for a new directory, which is no copy of an earlier one at its path
+     */
+    default long readCopyTimeMs(long nowMs, boolean hasData) throws IOException {
         return 0;
     }
 }

@@ -11,8 +11,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,9 @@ public final class FileDisk implements Disk, Closeable {
 
     private static final String ORIGIN_FILE_NAME = "origin";
     private static final int ORIGIN_BYTES = 100;
+
+    /** A later change of the inode shows that another program has overwritten the file and kept its modification time. */
+    private static final long MAX_ORIGIN_WRITE_MS = 5000;
 
     private final Path directory;
     private final FileStore fileStore;
@@ -102,30 +109,53 @@ public final class FileDisk implements Disk, Closeable {
         }
     }
 
-    /** The file holds its own inode number and creation time, which no copy preserves. */
+    /**
+     * The file holds its own inode number and creation time, which no copy of files preserves. A block-level snapshot does, so it also
+     * holds the id of the last start, which is kept beside the watermark too.
+     */
     @Override
-    public long readCopyTimeMs(long nowMs) throws IOException {
+    public synchronized long readCopyTimeMs(long nowMs, boolean hasData) throws IOException {
+        WatermarkFile watermark = openWatermark();
+        String lastStartId = watermark == null ? "" : watermark.readStartId();
         long copyTimeMs = 0;
         try (DiskFile file = openFile(ORIGIN_FILE_NAME)) {
             Path path = directory.resolve(ORIGIN_FILE_NAME);
-            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-            String identity = Files.getAttribute(path, "unix:ino") + " " + attributes.creationTime() + " ";
-            String content = new String(file.read(0, ORIGIN_BYTES), StandardCharsets.US_ASCII).trim();
-            if (content.matches(Pattern.quote(identity) + "[0-9]{1,18}")) {
-                return Long.parseLong(content.substring(identity.length()));
+            byte[] bytes = file.read(0, ORIGIN_BYTES);
+            String content = new String(bytes, StandardCharsets.US_ASCII).trim();
+            Matcher saved = Pattern.compile(Pattern.quote(readIdentity(path)) + " ([0-9]{1,18}) ([0-9a-f]+)")
+                    .matcher(content);
+            boolean isOverwritten = ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis()
+                            - Files.getLastModifiedTime(path).toMillis()
+                    > MAX_ORIGIN_WRITE_MS;
+            if (saved.matches() && !isOverwritten && (lastStartId.isEmpty() || lastStartId.equals(saved.group(2)))) {
+                copyTimeMs = Long.parseLong(saved.group(1));
+            } else if (hasData && !(content.isEmpty() && lastStartId.isEmpty())) {
+                copyTimeMs = nowMs;
             }
-            copyTimeMs = content.isEmpty() ? 0 : nowMs;
+            // rsync skips a file whose modification time has not changed, so this write comes before the identity is
+            // read.
+            file.write(0, List.of(Slice.of(Arrays.copyOf(bytes, ORIGIN_BYTES))));
+            FileTime modifiedTime = Files.getLastModifiedTime(path);
+            String startId =
+                    HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+            String newContent = readIdentity(path) + " " + copyTimeMs + " " + startId;
             file.write(
-                    0,
-                    List.of(Slice.of(
-                            Arrays.copyOf((identity + copyTimeMs).getBytes(StandardCharsets.US_ASCII), ORIGIN_BYTES))));
+                    0, List.of(Slice.of(Arrays.copyOf(newContent.getBytes(StandardCharsets.US_ASCII), ORIGIN_BYTES))));
             // A file system without creation times reports this time instead.
-            Files.setLastModifiedTime(path, attributes.lastModifiedTime());
+            Files.setLastModifiedTime(path, modifiedTime);
             file.sync();
+            if (watermark != null) {
+                watermark.writeStartId(startId);
+            }
         } catch (DiskFullException _) {
             // A node with a full disk must start. Its next start repeats this.
         }
         return copyTimeMs;
+    }
+
+    private static String readIdentity(Path path) throws IOException {
+        return Files.getAttribute(path, "unix:ino") + " "
+                + Files.readAttributes(path, BasicFileAttributes.class).creationTime();
     }
 
     private @Nullable WatermarkFile openWatermark() {

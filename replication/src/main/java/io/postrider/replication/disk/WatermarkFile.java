@@ -26,11 +26,13 @@ import org.slf4j.LoggerFactory;
 final class WatermarkFile implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WatermarkFile.class);
     private static final String LINK_SUFFIX = ".directory";
+    private static final String START_SUFFIX = ".start";
 
     /** Covers the restart of a node whose directory this process cannot see. */
     private static final Duration MIN_ORPHAN_AGE = Duration.ofDays(1);
 
     private final FileChannel channel;
+    private final Path startPath;
 
     private WatermarkFile(Path directory) throws IOException {
         UserPrincipal owner = Files.getOwner(directory);
@@ -50,6 +52,7 @@ final class WatermarkFile implements Closeable {
         if (!Files.isSymbolicLink(parent.resolve(name + LINK_SUFFIX))) {
             Files.createSymbolicLink(parent.resolve(name + LINK_SUFFIX), directory);
         }
+        startPath = parent.resolve(name + START_SUFFIX);
         channel = FileChannel.open(
                 parent.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         tryLock(channel, true);
@@ -82,6 +85,19 @@ final class WatermarkFile implements Closeable {
         }
     }
 
+    /** Returns the id of the directory's last start since the machine booted, or an empty string. */
+    String readStartId() throws IOException {
+        return Files.exists(startPath) ? Files.readString(startPath) : "";
+    }
+
+    void writeStartId(String startId) {
+        try {
+            Files.writeString(startPath, startId);
+        } catch (IOException exception) {
+            LOGGER.warn("cannot write {}, so a restore may go unnoticed: {}", startPath, exception.toString());
+        }
+    }
+
     @Override
     public void close() throws IOException {
         channel.close();
@@ -94,6 +110,7 @@ final class WatermarkFile implements Closeable {
                 Path watermark = parent.resolve(link.getFileName().toString().replace(LINK_SUFFIX, ""));
                 if (Files.notExists(link) && isUnused(watermark)) {
                     Files.deleteIfExists(watermark);
+                    Files.deleteIfExists(Path.of(watermark + START_SUFFIX));
                     Files.deleteIfExists(link);
                 }
             }

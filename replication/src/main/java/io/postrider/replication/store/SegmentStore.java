@@ -64,7 +64,7 @@ public final class SegmentStore {
                 environment.settings().reserveBytes(), environment.disk().getTotalBytes() / 3);
         freeBytes = environment.disk().getFreeBytes();
         reserveFile = new ReserveFile(environment, bulkQueue, isDiskFull());
-        copyTimeMs = environment.disk().readCopyTimeMs(environment.loop().getWallClockMs());
+        copyTimeMs = environment.disk().readCopyTimeMs(environment.loop().getWallClockMs(), !logs.isEmpty());
     }
 
     /** Returns the logs in the order of their shard ids, including those of deleted replicas. */

@@ -8,6 +8,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -83,14 +84,55 @@ class FileDiskTest {
     void noticesThatTheDirectoryIsACopy(@TempDir Path original, @TempDir Path copy) throws IOException {
         try (FileDisk originalDisk = new FileDisk(original);
                 FileDisk copiedDisk = new FileDisk(copy)) {
-            assertThat(originalDisk.readCopyTimeMs(1)).isZero();
+            assertThat(originalDisk.readCopyTimeMs(1, true)).isZero();
             for (String name : originalDisk.listFiles()) {
                 Files.copy(original.resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
             }
 
-            assertThat(originalDisk.readCopyTimeMs(2)).isZero();
-            assertThat(copiedDisk.readCopyTimeMs(3)).isEqualTo(3);
-            assertThat(copiedDisk.readCopyTimeMs(4)).isEqualTo(3);
+            assertThat(originalDisk.readCopyTimeMs(2, true)).isZero();
+            assertThat(copiedDisk.readCopyTimeMs(3, true)).isEqualTo(3);
+            assertThat(copiedDisk.readCopyTimeMs(4, true)).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void noticesARestoreThatKeepsTheInode() throws IOException {
+        try (FileDisk disk = new FileDisk(directory)) {
+            disk.readCopyTimeMs(1, false);
+            byte[] snapshot = Files.readAllBytes(directory.resolve("origin"));
+            assertThat(disk.readCopyTimeMs(2, true)).isZero();
+
+            Files.write(directory.resolve("origin"), snapshot);
+
+            assertThat(disk.readCopyTimeMs(3, true)).isEqualTo(3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsABackupOfAnEarlierReleaseFromAnEmptiedDirectory(boolean hasData) throws IOException {
+        try (FileDisk disk = new FileDisk(directory)) {
+            assertThat(disk.readCopyTimeMs(1, true)).as("the upgrade").isZero();
+
+            disk.deleteFile("origin");
+
+            assertThat(disk.readCopyTimeMs(2, hasData)).isEqualTo(hasData ? 2 : 0);
+        }
+    }
+
+    @Test
+    void noticesACopyInPlaceAndChangesTheModificationTimeForRsync() throws IOException {
+        Path origin = directory.resolve("origin");
+        try (FileDisk disk = new FileDisk(directory)) {
+            disk.readCopyTimeMs(1, false);
+            FileTime backupTime =
+                    FileTime.from(Files.getLastModifiedTime(origin).toInstant().minusSeconds(3600));
+
+            Files.setLastModifiedTime(origin, backupTime);
+
+            assertThat(disk.readCopyTimeMs(2, true)).isEqualTo(2);
+            assertThat(Files.getLastModifiedTime(origin)).isGreaterThan(backupTime);
+            assertThat(disk.readCopyTimeMs(3, true)).isEqualTo(2);
         }
     }
 }

@@ -106,7 +106,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public long readCopyTimeMs(long nowMs) {
+    public long readCopyTimeMs(long nowMs, boolean hasData) {
         copyTimeMs = isNewCopy ? nowMs : copyTimeMs;
         isNewCopy = false;
         return copyTimeMs;

@@ -91,7 +91,8 @@ class ReconciliationTest extends RecoveryTestBase {
         List<LogLine> lines = sendAndReadLog(lostLines.getLast().id());
 
         assertThat(lines).map(LogLine::getNumber).containsExactly(1L, 2L);
-assertThat(lines).hasSize(2)
+        assertThat(lines)
+                .hasSize(2)
                 .map(line -> Long.parseLong(line.text()))
                 .isEqualTo(fixture.await(reader.poll(60_000)).stream()
                         .map(Message::offset)
