@@ -6,3 +6,13 @@
 - **Fix:** Partial. `RecordSilence` stores it with the route, and a relay tracks each message that ends one.
 - **Test:** `WatchdogLimitsTest.relayKeepsASilenceThroughAMoveOrFailover`, `RandomTopologyTest`.
 - **Still open:** Merged periods, plain HTTP, a move or failover before the relay has run the message, and waits of over 10 s (`longWaitForAnotherDeviceDoesNotHideASilence`).
+
+## Failed attempt: no limit of 10 s during a fault
+
+Time in which a round had been open for over 5 s did not count towards the limit. `longWaitForAnotherDeviceDoesNotHideASilence` passed, but 4 of 1,200 seeds
+of the simulator then stopped accepting messages. The limit also ends deadlocks between a deferred message and the round that it waits for. The traces suggest two causes:
+
+- A query carries an age, not a time, because shards share no clock. A delayed query therefore asks about a later time, which can include the deferred message.
+- A control effect can hold a relay's send behind a deferred one on another route. Excluding such sends from the round did not free that seed.
+
+A round cannot tell these waits from a fault upstream, so they would last 10 minutes. The attempt was undone.

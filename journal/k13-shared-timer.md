@@ -2,8 +2,17 @@
 
 - **Found by:** the developers (models), who had documented it as an exception.
 - **How it showed:** While timers waited for a killed client, one sender reset an overdue timer that another had set.
-- **Cause:** A message waited only for the timers of its own sender.
-- **Attempt, undone:** A message waited for every timer that a message had set (583648ae). That gave the right verdict, but a dead client then blocked
-  the senders with pauses for up to 6 s, which `deadClientDoesNotStopSendersThatShareATimer` forbids. The order of the message and the expiration
-  depends on what the unreachable client has sent, so one cannot have both without a second queue.
-- **Tests:** `SilenceGateTest.deadClientDoesNotHideTheSilenceOfSendersThatShareATimer` and `firstResetDoesNotHideASilence` are expected to fail.
+  In a mailbox whose messages had so far only set new timers, the first reset overtook its timer.
+- **Cause:** A message waited only for the timers of its own sender, and only once the mailbox had seen a reset.
+- **Fix:** A message that ends a silence waits for every overdue timer that a message has set. The record of a mailbox's use of timers is no longer read.
+- **Test:** `SilenceGateTest.deadClientDoesNotHideTheSilenceOfSendersThatShareATimer`, `firstResetDoesNotHideASilence`.
+- **Cost:** While timers wait, so does each sender whose pause reaches the mailbox's shortest timeout: up to 6 s behind a dead client, and for the hold after a failover.
+  That now includes mailboxes with a timer for each message, and their shared relays. In the simulator, 20 or 200 such senders caught up within 40 ms of the end of a 2 s hold.
+- **Why the wait is needed:** The order of the message and the expiration depends on what the unreachable client has sent, and only a run shows which timers a message resets.
+  Accepting the message at once would need a second replicated queue.
+- **Replaced tests:** The same fix was once undone (583648ae, 2a3839c0) because two tests forbade that wait, and so required the wrong verdict.
+
+| Earlier test | Replacement |
+|---|---|
+| `deadClientDoesNotStopSendersThatShareATimer` | `deadClientDoesNotStopSendersWhosePausesAreBelowTheTimeout` |
+| `messagesDoNotWaitForTimersThatNoMessageChanges` | `messagesWithATimerEachWaitNoLongerThanTheTimers`, `sendersWithATimerPerMessageCatchUpAfterAHold` |

@@ -29,7 +29,7 @@ The rejected ones were not built.
 | | Refuse the message until the regular tick | Chosen. Only a message after a pause as long as the mailbox's shortest timeout is refused, so one dead client does not stop a hub. |
 | Which timers such a message waits for | All that are overdue | Built first. Waiting timers stopped all senders with pauses; see the measurements. |
 | | None, but the message is stored and handled later | Rejected: it needs a second replicated queue, and outputs would wait as long. |
-| | Those that its sender set, in a mailbox whose messages reset timers | Chosen. During a hold, those of all senders count, so a fault of the cluster changes no verdict. |
+| | Those that its sender set, in a mailbox whose messages reset timers | Released in 0.5.0, and [replaced by the first option](k13-shared-timer.md), because it missed alarms. |
 | A new channel | Its first message names the client | Built first. Under overload that message came 10 to 25 s after the channel had opened. |
 | | The request that opens it names the client | Chosen. A round also asks the channels that opened meanwhile. Before that request arrives, the owner would have to ask every client of the cluster. |
 | A device that waits for an acknowledgement | Lower the watermark by its blocked time until its next message | Rejected: every period of a repeating timer would be longer by that time. |

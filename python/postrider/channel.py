@@ -89,20 +89,27 @@ class Channel:
         members = f'"channel":"{self.handle}","firstSequence":{first_sequence},"silences":[{silences}]'
         return f'{{{members},"location":"{self.location}","bodies":[{",".join(bodies)}]}}'
 
-    def report_sequence(self, total_blocked_seconds: float, deferral: tuple[float, float] | None = None) -> int:
+    def report_sequence(
+        self,
+        total_blocked_seconds: float,
+        deferral: tuple[float, float] | None = None,
+        long_stall_time: float = -math.inf,
+    ) -> int:
         """Returns the answer to a timer's query.
 
         An application that was blocked by the cluster sends its next message that much later, so the answer stays open
         for as long, or until that message. `deferral` is the start and end of its last wait for a deferred message.
+        Short stalls add up in an idle channel, so the answer closes 30 s after its first query or `long_stall_time`.
         """
         now = time.monotonic()
-        blocked_seconds = min(_MAX_BLOCKED_SECONDS, total_blocked_seconds - self._covered_blocked_seconds)
+        blocked_seconds = total_blocked_seconds - self._covered_blocked_seconds
         has_sent = self._send_time >= self._timer_wait_start_time
         if blocked_seconds > 0 and not (has_sent and now - self._send_time < _MAX_QUERY_INTERVAL_SECONDS):
             self._timer_wait_start_time = now if has_sent else min(self._timer_wait_start_time, now)
-            if now - self._timer_wait_start_time < blocked_seconds:
+            limit_time = max(self._timer_wait_start_time, long_stall_time) + _MAX_BLOCKED_SECONDS
+            if now - self._timer_wait_start_time < blocked_seconds and now < limit_time:
                 return OPEN_SEQUENCE
-            is_exhausted = blocked_seconds == _MAX_BLOCKED_SECONDS
+            is_exhausted = blocked_seconds >= _MAX_BLOCKED_SECONDS
             self._covered_blocked_seconds = math.inf if is_exhausted else total_blocked_seconds
         self._timer_wait_start_time = math.inf
         if deferral and not self.bodies and not self.was_deferred:

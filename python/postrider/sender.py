@@ -18,6 +18,7 @@ from .values import encode_value
 
 _MAX_BUFFER_BYTES = 4 << 20
 _MIN_STALL_SECONDS = 0.1
+_MIN_LONG_STALL_SECONDS = 10
 _CLOSE_BATCH_SIZE = 1000
 _CLOSE_ATTEMPT_COUNT = 3
 
@@ -55,6 +56,7 @@ class Sender:
         self._stalled_seconds = 0.0
         self._deferral: tuple[float, float] | None = None
         self._blocked_seconds = 0.0
+        self._long_stall_time = -math.inf
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
         register_close(self.close)
@@ -230,6 +232,8 @@ class Sender:
                 # Two clients whose messages wait for timers would otherwise wait for each other.
                 if not channel.is_deferred():
                     self._blocked_seconds += elapsed_seconds
+                    if now - start_time >= _MIN_LONG_STALL_SECONDS:
+                        self._long_stall_time = now
                 else:
                     self._deferral = (start_time, now)
                     channel.was_deferred = True
@@ -302,7 +306,9 @@ class Sender:
             is_opening = None in channels and any(channel.is_opening() for channel in self._channels.values())
             unknown_sequence = OPEN_SEQUENCE if is_opening else 0
             return [
-                channel.report_sequence(self._blocked_seconds, self._deferral) if channel else unknown_sequence
+                channel.report_sequence(self._blocked_seconds, self._deferral, self._long_stall_time)
+                if channel
+                else unknown_sequence
                 for channel in channels
             ]
 

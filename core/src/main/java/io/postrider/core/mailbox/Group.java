@@ -232,7 +232,6 @@ public final class Group extends GroupExecution {
         rememberRunTimes(loggedRunTimes);
         mispredictedOffset = Long.MAX_VALUE;
         inheritedOffset = error == null ? inheritedOffset : 0;
-        timerTaskCount = 0;
         lastTimerEffect = null;
         List<Timer> committed = getTimers();
         liveTimers = committed.isEmpty() ? null : new LiveTimers(committed);
@@ -243,7 +242,6 @@ public final class Group extends GroupExecution {
         rememberRunTimes(getLiveTimers().rollBack());
         rememberRunTimes(loggedRunTimes);
         lastTimerEffect = null;
-        timerTaskCount = 0;
     }
 
     private void rememberRunTimes(List<RunTime> ranges) {
@@ -285,20 +283,18 @@ public final class Group extends GroupExecution {
         }
     }
 
-    /** Applies the effect of a task with {@code messageCount} messages that ended at {@code nowMs} on the shard's clock, and returns whether it is a reset. */
-    public boolean setLiveTimer(Effect.SetTimer effect, long nowMs, int senderMask, int messageCount) {
+    /** Applies the effect of a task with {@code messageCount} messages that ended at {@code nowMs} on the shard's clock. */
+    public void setLiveTimer(Effect.SetTimer effect, long nowMs, int senderMask, int messageCount) {
         LiveTimers target = getLiveTimers();
-        boolean hasSameName = lastTimerEffect != null && lastTimerEffect.name().equals(effect.name());
         recordTimerTask(senderMask, messageCount);
-        boolean isReset = applyTimerEffect(target, effect, nowMs) || hasSameName;
+        applyTimerEffect(target, effect, nowMs);
         // Storing even the same reference would make the collector scan this object.
         if (lastTimerEffect != effect) {
             lastTimerEffect = effect;
         }
-        // A first reset must pass through this method, which reports it.
-        isTimerEffectRepeatable = isReset;
+        // The first such effect of a message must reach the caller, which records its timeout.
+        isTimerEffectRepeatable = senderMask != SenderMask.EMPTY;
         repeatedTimerEffectMs = 0;
-        return isReset;
     }
 
     /** Handles the reset of a watchdog without reading another object, and returns false for other {@code effects}. */
@@ -319,10 +315,10 @@ public final class Group extends GroupExecution {
         lastTimerMessageCount = messageCount;
     }
 
-    private boolean applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
+    private void applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
         RunTime run =
                 new RunTime(lastTimerOffset, lastTimerOffset + lastTimerMessageCount, nowMs + mailbox.clockOffsetMs);
-        return target.setTimer(effect, run, lastTimerSenderMask);
+        target.setTimer(effect, run, lastTimerSenderMask);
     }
 
     public List<Timer> getTimers() {

@@ -59,9 +59,6 @@ public abstract class GroupExecution {
     /** When a run last repeated that effect, on the shard's clock, or 0. */
     long repeatedTimerEffectMs;
 
-    /** The message tasks that have set timers since the last rollback, while the mailbox's {@link TimerUsage} is unknown. */
-    public int timerTaskCount;
-
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
@@ -125,7 +122,6 @@ public abstract class GroupExecution {
         runTimes = null;
         mispredictedOffset = Long.MAX_VALUE;
         lastTimerEffect = null;
-        timerTaskCount = 0;
         proposedChanges = null;
         departureOffset = Long.MAX_VALUE;
         timerWakeMs = Long.MAX_VALUE;

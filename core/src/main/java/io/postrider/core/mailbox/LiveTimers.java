@@ -222,17 +222,14 @@ public final class LiveTimers {
         return findDueMs(Long.MIN_VALUE) < reachedTickMs;
     }
 
-    /** Returns whether the timer was already set. */
-    public boolean setTimer(Effect.SetTimer effect, RunTime run, int senderMask) {
+    public void setTimer(Effect.SetTimer effect, RunTime run, int senderMask) {
         Entry entry = beginChange(effect.name());
-        boolean wasSet = entry.isSet;
         updateEntry(entry, true, run.timeMs() + effect.delayMs(), effect.repeat() ? effect.delayMs() : 0, senderMask);
         entry.runFirstOffset = run.firstOffset();
         entry.runEndOffset = run.endOffset();
         entry.runTimeMs = run.timeMs();
         // A repeated run can set a timer in the past, which must still get a tick.
         proposedTickMs = Math.min(proposedTickMs, entry.dueMs);
-        return wasSet;
     }
 
     public void cancelTimer(String name) {

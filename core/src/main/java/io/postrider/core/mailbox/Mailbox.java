@@ -53,6 +53,7 @@ public final class Mailbox extends MailboxLeaderFields {
     /** The shortest timeout of a watchdog that the sends of this mailbox can reach, or 0 if there is none. */
     public long downstreamTimeoutMs;
 
+    /** Only entries of format 2 change it. It remains because their digests include it. */
     public TimerUsage timerUsage = TimerUsage.UNKNOWN;
 
     /** The format in which it was created or to which it was migrated, or 0 before format 3. */
@@ -94,11 +95,6 @@ public final class Mailbox extends MailboxLeaderFields {
 
     public boolean isShorterDownstreamTimeout(long timeoutMs) {
         return timeoutMs > 0 && (downstreamTimeoutMs == 0 || timeoutMs < downstreamTimeoutMs);
-    }
-
-    /** Returns whether messages have set timers, and may reset or cancel them. */
-    public boolean mayHaveWatchdog() {
-        return shortestTimeoutMs != 0 && timerUsage != TimerUsage.INDEPENDENT;
     }
 
     public @Nullable Group findGroup(int groupId) {

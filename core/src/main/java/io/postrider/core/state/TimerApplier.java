@@ -87,12 +87,17 @@ final class TimerApplier {
     /** Completes the first expiration of the tick at the cursor without a run, and returns the timer's name. */
     static String skipExpiration(ShardState state, Group group) {
         Event tick = group.mailbox.inbox.readEvent(group.cursor);
-        if (!tick.name().isEmpty()) {
+        boolean isFormat1Event = !tick.name().isEmpty();
+        if (isFormat1Event) {
             group.cursor++;
-            completeFormat1Expiration(state, group);
-            return tick.name();
+            if (state.getFormatVersion() < 3) {
+                completeFormat1Expiration(state, group);
+                return tick.name();
+            }
         }
-        Timer timer = Collections.min(group.getTimers(), DUE_ORDER);
+        Timer timer = isFormat1Event
+                ? Objects.requireNonNull(group.findTimer(tick.name()))
+                : Collections.min(group.getTimers(), DUE_ORDER);
         long dueMs = state.clockMs + group.mailbox.clockOffsetMs + timer.repeatMs();
         applyChange(
                 group,

@@ -26,4 +26,17 @@ class TimerApplierTest {
         group.setLiveTimer(effect, 9000, SenderMask.EMPTY, 0);
         assertThat(group.beginExpirations(expiration, 9000, 10)).isEmpty();
     }
+
+    @Test
+    void skippedExpirationOfFormat1StartsItsNextPeriodOnTheMailboxClock() {
+        ShardFixture upgraded = new ShardFixture(10, 3);
+        Group repeating = upgraded.createMailbox(1, ShardFixture.createGroup("watchdog")).groups[0];
+        upgraded.commit(repeating, repeating.version, 0, new Effect.SetTimer("period", 200, true));
+        upgraded.apply(new Command.ExpireTimer(1, repeating.id, "period", 1));
+        upgraded.state.timeMs += 30_000;
+
+        assertThat(TimerApplier.skipExpiration(upgraded.state, repeating)).isEqualTo("period");
+        assertThat(repeating.cursor).isOne();
+        assertThat(repeating.findTimer("period").dueMs()).isEqualTo(upgraded.state.clockMs + 200);
+    }
 }

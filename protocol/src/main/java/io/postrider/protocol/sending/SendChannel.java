@@ -242,14 +242,16 @@ public final class SendChannel extends MailboxTracker
      */
     long reportSequence() {
         long nowMs = context.loop.getMonotonicMs();
-        long blockedMs = Math.min(MAX_BLOCKED_MS, context.stalls.getBlockedMs() - coveredBlockedMs);
+        long blockedMs = context.stalls.getBlockedMs() - coveredBlockedMs;
         boolean hasSent = lastSendMs >= timerWaitStartMs;
         if (blockedMs > 0 && !(hasSent && nowMs - lastSendMs < MAX_QUERY_INTERVAL_MS)) {
             timerWaitStartMs = hasSent ? nowMs : Math.min(timerWaitStartMs, nowMs);
-            if (nowMs - timerWaitStartMs < blockedMs) {
+            // Short stalls add up in an idle channel, so only a long one extends the limit.
+            long limitMs = Math.max(timerWaitStartMs, context.stalls.getLastLongStallMs()) + MAX_BLOCKED_MS;
+            if (nowMs - timerWaitStartMs < blockedMs && nowMs < limitMs) {
                 return DataRequest.SequenceAnswer.OPEN;
             }
-            coveredBlockedMs = blockedMs == MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
+            coveredBlockedMs = blockedMs >= MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
         }
         timerWaitStartMs = NOT_WAITING;
         long deferralMs =

@@ -15,6 +15,8 @@ final class StallDetector {
     /** Bounds the wait for a deferred message whose mailbox no longer answers. */
     private static final int MAX_RETRY_MS = 30_000;
 
+    private static final int MIN_LONG_STALL_MS = 10_000;
+
     private final EventLoop loop;
     private final CoalescedTask check;
     private int waitingChannelCount;
@@ -24,6 +26,7 @@ final class StallDetector {
     private long lastSendMs;
 
     private long lastStallMs = Long.MIN_VALUE / 2;
+    private long lastLongStallMs = lastStallMs;
     private long stalledMs;
     private long endedStallsMs;
     private long currentStallMs;
@@ -40,6 +43,11 @@ final class StallDetector {
     /** Returns the total time for which the application may have been blocked. It falls if a stall proves not to block it. */
     long getBlockedMs() {
         return endedStallsMs + currentStallMs;
+    }
+
+    /** Returns the last time at which the application may have been blocked for 10 s without a break. */
+    long getLastLongStallMs() {
+        return lastLongStallMs;
     }
 
     /** Returns the total time of all stalls, including those that {@link #getBlockedMs} omits. */
@@ -99,6 +107,7 @@ final class StallDetector {
                 lastStallMs = nowMs;
                 stalledMs += elapsedMs;
                 currentStallMs += isStallIgnored ? 0 : elapsedMs;
+                lastLongStallMs = currentStallMs >= MIN_LONG_STALL_MS ? nowMs : lastLongStallMs;
             }
         }
         lastCheckMs = nowMs;

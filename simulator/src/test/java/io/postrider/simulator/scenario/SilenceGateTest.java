@@ -17,10 +17,10 @@ import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While timers wait, only a message that would hide a silence waits with them. */
 class SilenceGateTest {
@@ -49,7 +49,7 @@ class SilenceGateTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void messagesDoNotWaitForTimersThatNoMessageChanges(boolean isClusterPaused) {
+    void messagesWithATimerEachWaitNoLongerThanTheTimers(boolean isClusterPaused) {
         setTimerNames(message -> message.sender() + "/" + message.sequence());
         sendMessages(deadSender.getStream("rig"), first, second, first);
         if (isClusterPaused) {
@@ -58,32 +58,34 @@ class SilenceGateTest {
             deadSender.client.kill();
         }
 
-        for (int count = 0; count < 2; count++) {
-            scheduler.runFor(SILENCE_MS);
-            sendMessages(first);
-            assertThat(first.getUnansweredCount()).isZero();
-        }
+        scheduler.runFor(SILENCE_MS);
+        sendMessages(first);
         assertThat(expirationCount).isZero();
+        assertThat(scheduler.runUntil(() -> first.getUnansweredCount() == 0, isClusterPaused ? 1600 : 6000))
+                .isTrue();
+        scheduler.runFor(SILENCE_MS);
+        sendMessages(first);
+        assertThat(first.getUnansweredCount()).isZero();
         scenario.finishAndCheck();
         assertThat(expirationCount).isEqualTo(6);
     }
 
     @Test
-    void deadClientDoesNotStopSendersThatShareATimer() {
-        setTimerNames(_ -> "silence");
+    void deadClientDoesNotStopSendersWhosePausesAreBelowTheTimeout() {
+        setTimerNames(ReceivedMessage::sender);
         sendMessages(first, second, deadSender.getStream("rig"));
         deadSender.client.kill();
 
-        for (SendStream stream : List.of(first, second, first, second)) {
-            scheduler.runFor(SILENCE_MS);
-            sendMessages(stream);
-            assertThat(stream.getUnansweredCount()).isZero();
+        for (int count = 0; count < 12; count++) {
+            sendMessages(first, second);
+            assertThat(List.of(first, second)).allMatch(stream -> stream.getUnansweredCount() == 0);
+            scheduler.runFor(100);
         }
+        assertThat(expirationCount).isZero();
         scenario.finishAndCheck();
     }
 
     @Test
-    @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
     void deadClientDoesNotHideTheSilenceOfSendersThatShareATimer() {
         setTimerNames(_ -> "silence");
         sendMessages(first, second, deadSender.getStream("rig"));
@@ -121,7 +123,6 @@ class SilenceGateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K13", withExceptions = AssertionError.class)
     void firstResetDoesNotHideASilence() {
         setTimerNames(message -> String.valueOf(message.sequence() % 4));
         sendMessages(first, first, first, first);
@@ -130,6 +131,27 @@ class SilenceGateTest {
         sendMessages(first);
         scenario.finishAndCheck();
         assertThat(expirationCount).isEqualTo(5);
+    }
+
+    @Test
+    void sendersWithATimerPerMessageCatchUpAfterAHold() {
+        int senderCount = 20;
+        setTimerNames(message -> message.sender() + "/" + message.sequence());
+        List<SendStream> streams = Stream.generate(
+                        () -> scenario.openSender(null).getStream("rig"))
+                .limit(senderCount)
+                .toList();
+        for (int count = 0; count < 15; count++) {
+            if (count == 3) {
+                pauseCluster();
+            }
+            for (SendStream stream : streams) {
+                // The hold lasts 2 s.
+                assertThat(count < 8 || stream.getUnansweredCount() == 0).isTrue();
+                stream.sendMessage(20);
+                scheduler.runFor(SILENCE_MS / senderCount);
+            }
+        }
     }
 
     @Test

@@ -358,7 +358,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K10, K62", withExceptions = AssertionError.class)
     void clientThatIsBlockedForOver30SecondsRaisesNoAlarm() {
         WatchdogOracle.Device device = startDevice("rig");
         blockAppends("relay");

@@ -438,9 +438,11 @@ class WatchdogPathTest {
     }
 
     @Test
-    void deviceThatStaysBlockedRaisesAlarm() {
+    void deviceThatStaysBlockedRaisesAlarmAfterTenMinutes() {
         startDeviceThatAwaitsAnotherShard();
-        scheduler.runFor(32_000);
+        scheduler.runFor(595_000);
+        assertThat(alarmCount).isZero();
+        scheduler.runFor(7000);
 
         assertThat(alarmCount).isOne();
     }

@@ -112,6 +112,9 @@ final class SenderWatermarks extends WatermarkSource {
         /** The client may be gone or have discarded the messages, so it is asked again. That can be slow, and the checks go on. */
         private void checkSequence(long intervalMs) {
             Channel channel = findChannel();
+            if (channel != null && stalledMs > TimerDriver.MAX_OUTAGE_MS && client.equals(channel.client)) {
+                channel.ignoreClient();
+            }
             if (channel == null
                     || channel.getLastSequence() >= targetSequence
                     || stalledMs > TimerDriver.MAX_OUTAGE_MS

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a message that ends a silence from overtaking an overdue timer, which it would reset although the silence was real.
  *
- * <p>Timers can wait for seconds, so only the messages that are likely to reset such a timer wait with them. See journal/timers.md.
+ * <p>Only its run shows which timers a message resets, so it waits for all that messages have set. See journal/timers.md.
  */
 public final class SilenceGate {
     /** Exceeds the holds and the timeout of a client. After it, accepting messages matters more than their order with a timer. */
@@ -267,10 +267,6 @@ public final class SilenceGate {
                         > group.mailbox.shortestTimeoutMs + ShardClock.TOLERATED_DELAY_MS;
     }
 
-    private static boolean mayResetWatchdog(Mailbox mailbox, Silence silence) {
-        return mailbox.mayHaveWatchdog() && reachesTimeout(silence, mailbox.shortestTimeoutMs);
-    }
-
     private static boolean hasOneSender(Mailbox mailbox) {
         return mailbox.channels.asList().stream()
                         .filter(channel -> !channel.closed)
@@ -322,16 +318,14 @@ public final class SilenceGate {
 
     /**
      * Returns the earliest due time of an overdue timer that the selected channel's message must follow, or
-     * {@link Long#MAX_VALUE}. Another sender's timer counts only while a delay of the cluster holds it, or for a new sender,
-     * which may be the same device after a restart. One dead client would otherwise stop all senders with pauses.
+     * {@link Long#MAX_VALUE}. Another sender's timer gets the whole tolerance, so that one tick releases several messages.
      */
     private long findWatchdogDueMs(Mailbox mailbox, Silence silence) {
-        if (!mayResetWatchdog(mailbox, silence)) {
+        if (!reachesTimeout(silence, mailbox.shortestTimeoutMs)) {
             return Long.MAX_VALUE;
         }
         long overdueMs = leadership.clock.getNowMs() - ShardClock.TOLERATED_DELAY_MS;
         int senderMask = silence.sequence() == 1 ? SenderMask.EMPTY : mailbox.hashSelectedSender();
-        long heldFromMs = TimerDriver.limitWatermark(mailbox, leadership.clock.predictWatermarkMs(overdueMs));
         long tickDueMs = Math.min(silence.endMs() - ShardClock.TOLERATED_DELAY_MS, overdueMs) + mailbox.clockOffsetMs;
         long toMs = Math.min(silence.endMs(), overdueMs) + mailbox.clockOffsetMs;
         long dueMs = Long.MAX_VALUE;
@@ -347,9 +341,7 @@ public final class SilenceGate {
             if (group.hasLiveTimers()) {
                 LiveTimers timers = group.getLiveTimers();
                 dueMs = Math.min(dueMs, timers.findSenderDueMs(timers.proposedTickMs, toMs, senderMask));
-                dueMs = Math.min(
-                        dueMs,
-                        timers.findSenderDueMs(Math.max(timers.proposedTickMs, heldFromMs), toMs, SenderMask.EMPTY));
+                dueMs = Math.min(dueMs, timers.findSenderDueMs(timers.proposedTickMs, tickDueMs, SenderMask.EMPTY));
             }
         }
         return dueMs == Long.MAX_VALUE ? dueMs : dueMs - mailbox.clockOffsetMs;

@@ -29,7 +29,7 @@ public final class TimeoutAnnouncer {
     }
 
     public void onMailboxChanged(Mailbox mailbox) {
-        long timeoutMs = mailbox.mayHaveWatchdog() && mailbox.isShorterDownstreamTimeout(mailbox.shortestTimeoutMs)
+        long timeoutMs = mailbox.isShorterDownstreamTimeout(mailbox.shortestTimeoutMs)
                 ? mailbox.shortestTimeoutMs
                 : mailbox.downstreamTimeoutMs;
         int afterChannelId = timeoutMs == mailbox.announcedTimeoutMs ? mailbox.announcedChannelId : 0;

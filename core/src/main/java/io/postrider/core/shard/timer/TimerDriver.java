@@ -179,39 +179,25 @@ public final class TimerDriver {
         clock.enablePauseChecks();
         List<Effect> otherEffects = List.of();
         long timeoutMs = 0;
-        boolean isReset = false;
         for (int index = 0; index < effects.size(); index++) {
             Effect effect = effects.get(index);
             if (effect instanceof Effect.SetTimer timer) {
-                isReset |= group.setLiveTimer(timer, nowMs, senderMask, messageCount);
+                group.setLiveTimer(timer, nowMs, senderMask, messageCount);
                 if (!timer.repeat() && (timeoutMs == 0 || timer.delayMs() < timeoutMs)) {
                     timeoutMs = Math.max(1, timer.delayMs());
                 }
                 scheduleGroup(group, nowMs + timer.delayMs());
             } else if (effect instanceof Effect.CancelTimer(String name)) {
                 group.getLiveTimers().cancelTimer(name);
-                isReset = true;
             } else {
                 otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
                 otherEffects.add(effect);
             }
         }
-        if (senderMask != SenderMask.EMPTY) {
-            recordUsage(group, timeoutMs, isReset);
+        if (senderMask != SenderMask.EMPTY && group.mailbox.isShorterTimeout(timeoutMs)) {
+            leadership.proposeLazily(new Command.RecordTimeout(group.mailbox.id, timeoutMs, TimerUsage.UNKNOWN));
         }
         return otherEffects;
-    }
-
-    private void recordUsage(Group group, long timeoutMs, boolean isReset) {
-        Mailbox mailbox = group.mailbox;
-        TimerUsage usage = isReset ? TimerUsage.RESET : mailbox.timerUsage;
-        if (usage == TimerUsage.UNKNOWN
-                && ++group.timerTaskCount > mailbox.channels.asList().size()) {
-            usage = TimerUsage.INDEPENDENT;
-        }
-        if (usage != mailbox.timerUsage || mailbox.isShorterTimeout(timeoutMs)) {
-            leadership.proposeLazily(new Command.RecordTimeout(mailbox.id, timeoutMs, usage));
-        }
     }
 
     public void completeExpirations(Group group, List<String> names) {

@@ -1,0 +1,11 @@
+# A client that was blocked for over 30 s got a false alarm
+
+- **Found by:** the developers (models), who had documented it as an exception.
+- **How it showed:** A full backlog blocked a sender's thread, and 30 s later the watchdog of its other mailbox expired.
+- **Cause:** The Java and Python clients postponed an expiration by at most 30 s, also while the block lasted.
+- **Fix:** The 30 s count from the end of a block of 10 s or more. The owner stops waiting after 10 minutes, as for any client that does not deliver, and then ignores it until its next message.
+- **Test:** `WatchdogLimitsTest.clientThatIsBlockedForOver30SecondsRaisesNoAlarm`, `test_timers_wait_until_30_seconds_after_a_long_stall`.
+  `WatchdogPathTest.deviceThatStaysBlockedRaisesAlarm` required the alarm after 30 s, and now requires it after 10 minutes and no earlier.
+- **Cost:** A client with a channel that stays refused, and that sends nothing else, delays all timers of its mailboxes once by 10 minutes instead of 30 s.
+- **Rejected without a build:** No limit at all. Short stalls add up in an idle channel, and would postpone an unrelated timer by minutes.
+- **Still open:** A timeout above 30 s gets only 30 s after the block. Messages inside a plain HTTP device or behind a load balancer cannot be seen.
