@@ -26,6 +26,12 @@
       <type>pom</type>
       <scope>runtime</scope>
     </dependency>
+    <!-- Only VariableSlot uses its classes. -->
+    <dependency>
+      <groupId>org.graalvm.js</groupId>
+      <artifactId>js-language</artifactId>
+      <version>${graal.version}</version>
+    </dependency>
     <dependency>
       <groupId>org.jline</groupId>
       <artifactId>jline</artifactId>

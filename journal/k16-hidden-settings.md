@@ -1,9 +1,19 @@
 # A setting in a closure or a package's variable is lost
 
-Open. A known limitation, which a tester (a model) reproduced: after a script calls a package's `setLimit(50)`, handlers use the default. Nodes evaluate the package again, and `defineGroup` compares only what it exports.
+A known limitation, which a tester (a model) reproduced: after a script calls a package's `setLimit(50)`, handlers use the default. Nodes evaluate the package again, and `defineGroup` compared only what it exports.
 
 **Failed attempt.** Comparing the top-level variables of ES module packages refused 2 of 13 working scripts that had only called a package: `lodash-es` for `idCounter`, and `fraction.js` for the scratch variable `opN`.
-That did not yet cover closures or CommonJS. Nothing distinguishes these from a setting, so it was reverted. Shipping the changed variables would avoid the distinction,
-but must copy all hidden state to keep it consistent, and was not tried.
+Their values do not distinguish these from a setting.
 
-**Test.** The expected failure `HandlerModulesTest.unexportedSettingOfAPackageIsShippedOrRefused`.
+**Rejected.** Shipping the changed variables would make the code hash depend on the script's caches, so a rerun would conflict with its own group. It would also have to copy all hidden state, including new closures, to keep it consistent.
+
+**Fix.** The script's text does distinguish them: a setter is called in a statement that discards its result. `HiddenStateCheck` compares the variables that such a function assigns or uses, and those that its direct callees assign,
+and `defineGroup` refuses a difference. In the user's own modules it compares every closure. A first version accepted `z.config(...)`, because the copy that the console evaluates found zod's settings in the script's global object.
+
+Of 17 scripts with 12 packages, `defineGroup` refuses the 5 that configure moment, dayjs, date-fns, bignumber.js or zod. Of the 12 that only call a package it refuses one, as 0.5.0 does: `lodash-es` exports its cache of paths.
+
+**Cost.** `VariableSlot` reads closures through the internals of GraalJS, so an upgrade of that library may need a change there. Instrumenting each module instead would change the text of its functions. The added time of `defineGroup` was not measured.
+
+**Still open.** A setting stays unnoticed if the script uses the result of its call, if the assignment is two or more calls deep, or if handlers call the same function.
+
+**Test.** `HandlerModulesTest.unexportedSettingOfAPackageIsShippedOrRefused`. The expected failure is `settingWhoseCallReturnsAValueIsRefused`.

@@ -1,7 +1,60 @@
-import { assertMatches, findProjectError, formatScript } from './support.js';
+// Nodes evaluate modules again, so defineGroup must refuse a setting that the script has stored where no export shows it.
+import { assertEqual, assertMatches, findProjectError, formatScript, runProject } from './support.js';
 
-const files = {
-  'node_modules/limits/index.js': 'let max = 100; export function setMax(value) { max = value; } export const getMax = () => max;',
-  'main.js': formatScript(`import { getMax, setMax } from 'limits'; setMax(50)`, 'getMax()'),
-};
-assertMatches(await findProjectError(files), /\[50,50]|would have another value/);
+const source = `let max = 100, min, table, scratch = 0, nextId = 0;
+  const options = { max: 100 }, cache = new Map(), shared = (globalThis.sharedOptions ??= {});
+  function storeMax(value) { max = value; }
+  const createChecker = () => { let limit = 100; return { setLimit(value) { limit = value; }, getLimit: () => limit }; };
+  const lookUp = (key) => { table ??= [1]; cache.set(key, table[0]); return table[0] + 0 * nextId++; };
+  const api = {
+    setMax(value) { max = value; return max; },
+    setMin: (value) => void (min = value),
+    update(value) { storeMax(value); },
+    configure: (values) => Object.assign(options, values),
+    share(values) { Object.assign(shared, values); },
+    checker: createChecker(),
+    other: createChecker(),
+    settings: { set max(value) { max = value; } },
+    visit(key) { lookUp(key); },
+    parse(value) { scratch = value; return scratch; },
+    read: () => [max, min ?? shared.min ?? 0, options.max, api.checker.getLimit(), api.other.getLimit(), lookUp('a')].join(),
+  };`;
+const names = 'setMax, setMin, update, configure, share, checker, settings, visit, parse, read';
+for (const exports of [`export const { ${names} } = api`, 'module.exports = api']) {
+  const createFiles = (/** @type {string} */ statement) => ({
+    'node_modules/limits/index.js': `${source} ${exports};`,
+    'main.js': formatScript(`import { ${names} } from 'limits'; ${statement}`, 'read() + parse(0)'),
+  });
+  for (const statement of [
+    'setMax(50)',
+    'setMin(5)',
+    'update(50)',
+    'configure({ max: 50 })',
+    'checker.setLimit(50)',
+    'share({ max: 50 })',
+    'settings.max = 50',
+    'function setUp() { setMax(50); } setUp()',
+    `const limits = await import('limits'); limits.setMax(50)`,
+  ]) {
+    assertMatches(`${statement}: ${await findProjectError(createFiles(statement))}`, /has set, would have another value in handlers/);
+  }
+  // Caches, counters and scratch variables are no settings, and neither is the default.
+  const expected = '100,0,100,100,100,10';
+  for (const statement of ['', 'setMax(100)', 'const text = read()', 'visit("b"); read()', 'parse(7)']) {
+    assertEqual([statement, await runProject(createFiles(statement))], [statement, [expected, expected]]);
+  }
+  const configured = { ...createFiles(''), 'main.js': formatScript(`import { read } from './configured.js'`, 'read()') };
+  configured['configured.js'] = `import { read as readAll, setMax } from 'limits'; setMax(50); export const read = () => readAll();`;
+  assertMatches(JSON.stringify(await runProject(configured)), /^\["50,/);
+}
+
+// The user's own modules have no caches, so it does not matter how the script has changed a closure.
+const createOwnFiles = (/** @type {string} */ statement) => ({
+  'limits.js': `const create = (limit) => ({ setLimit: (value) => (limit = value), getLimit: () => limit });
+    export const low = create(5), high = create(100), rules = [85, 95].map((max) => () => max);`,
+  'main.js': formatScript(`import { high, low, rules } from './limits.js'; ${statement}`, 'high.getLimit() + low.getLimit() + rules[0]()'),
+});
+assertEqual(await runProject(createOwnFiles('')), [190, 190]);
+for (const statement of ['const limit = high.setLimit(5)', 'rules.reverse()']) {
+  assertMatches(await findProjectError(createOwnFiles(statement)), /(limit|max) in .*limits.js would have another value/);
+}

@@ -1,5 +1,8 @@
 package io.postrider.cli.definition;
 
+import io.postrider.cli.module.DiscardedCall;
+import io.postrider.script.definition.ParsedSource;
+import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import io.postrider.cli.module.Bundle;
 import io.postrider.cli.module.LoadedModule;
 import io.postrider.cli.module.MappedText;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Other objects are copied, and those with several references become variables, so that each stays one object.
  */
 final class BundlePrinter extends DefinitionPrinter {
+    private final ModuleLoader loader;
     private final Bundle bundle;
     private final List<LoadedModule> modules;
     private final ObjectIndex<String> builtIns;
@@ -38,6 +42,7 @@ final class BundlePrinter extends DefinitionPrinter {
     private final Map<Object, Declaration> declarations = new LinkedHashMap<>();
 
     private final Set<String> usedNames = new HashSet<>(DefinitionChecker.GLOBAL_NAMES);
+    private final Set<String> calleeTexts = new HashSet<>();
     private final Queue<Declaration> unprinted = new ArrayDeque<>();
     private ObjectIndex<LoadedModule.Root> shippedObjects;
 
@@ -69,6 +74,7 @@ final class BundlePrinter extends DefinitionPrinter {
             @Nullable List<Value> ownerClasses) {
         super(inspector, functions, limits, subject);
         staticMembers = ObjectIndex.ofClasses(inspector, ownerClasses == null ? List.of() : ownerClasses);
+        this.loader = loader;
         bundle = new Bundle(loader);
         modules = loader.listShippableModules();
         builtIns = ObjectIndex.ofBuiltIns(inspector, functions);
@@ -113,7 +119,7 @@ final class BundlePrinter extends DefinitionPrinter {
     }
 
     /** Throws unless {@code evaluated}, the value of the printed text, has the values that the script sees. */
-    void checkEquivalence(Value evaluated, Value comparison) {
+    void checkEquivalence(Value evaluated, Value comparison, HiddenStateCheck hiddenState) {
         Value evaluatedModules = evaluated.getMember("modules");
         for (LoadedModule module : modules) {
             int index = bundle.findIndex(module);
@@ -125,6 +131,7 @@ final class BundlePrinter extends DefinitionPrinter {
                             root.name(),
                             " in " + module.getDisplayName(),
                             comparison.execute(root.value(), values.getMember(root.name()), true));
+                    hiddenState.addRoots(root.value(), values.getMember(root.name()));
                 }
             }
         }
@@ -136,6 +143,22 @@ final class BundlePrinter extends DefinitionPrinter {
                     declaration.path,
                     "",
                     comparison.execute(declaration.value, variables.getMember(declaration.name), false));
+        }
+        if (modules.stream().anyMatch(module -> bundle.findIndex(module) >= 0)) {
+            checkHiddenState(hiddenState);
+        }
+    }
+
+    /** A function that handlers call too is no setter, and may leave scratch variables behind. */
+    private void checkHiddenState(HiddenStateCheck hiddenState) {
+        for (DiscardedCall call : loader.listDiscardedCalls()) {
+            if (!calleeTexts.contains(call.text())) {
+                hiddenState.addCall(call);
+            }
+        }
+        HiddenStateCheck.Difference difference = hiddenState.findDifference();
+        if (difference != null) {
+            checkValue(difference.name(), difference.location(), difference.expression());
         }
     }
 
@@ -161,6 +184,9 @@ final class BundlePrinter extends DefinitionPrinter {
     String formatFunction(FunctionReader.FunctionCode code) {
         SourceEditor editor = new SourceEditor(code.source().text());
         StateTracker.instrumentSource(code.source(), editor);
+        for (ParseTree call : code.source().scopes().calls) {
+            calleeTexts.add(code.source().getText(ParsedSource.listChildren(call).getFirst().location));
+        }
         code.captures().forEach((reference, value) -> {
             String memberName = reference.findMemberName();
             if (memberName != null && inspector.getType(value).equals("namespace")) {

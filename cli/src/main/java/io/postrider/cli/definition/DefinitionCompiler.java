@@ -85,7 +85,7 @@ public final class DefinitionCompiler {
         }
         SourceMap sourceMap = new SourceMap(subject, literal.getOrigin());
         Value evaluated = evaluateText(literal.getText(), sourceMap);
-        if (!createComparison(sourceMap, true)
+        if (!createComparison(sourceMap, true, false)
                 .execute(definition, evaluated, false)
                 .isNull()) {
             return compileBundle(kind, subject, definition);
@@ -113,7 +113,7 @@ public final class DefinitionCompiler {
     }
 
     /** Returns {@code findDifference} of {@code comparison.js}. Its calls share one table of the objects that correspond. */
-    private Value createComparison(SourceMap sourceMap, boolean isLiteral) {
+    private Value createComparison(SourceMap sourceMap, boolean isLiteral, boolean ignoresCaches) {
         Set<LoadedModule> modules = Set.copyOf(loader.listShippableModules());
         ProxyExecutable hasOtherLocation = arguments -> {
             // A class without a constructor has no location of its own.
@@ -131,7 +131,7 @@ public final class DefinitionCompiler {
                             .formatLocation(arguments[1].getSourceLocation().getStartLine())
                             .endsWith(":" + live.getStartLine());
         };
-        return evaluateResource("comparison.js").execute(inspector.functions(), hasOtherLocation, isLiteral);
+        return evaluateResource("comparison.js").execute(inspector.functions(), hasOtherLocation, isLiteral, ignoresCaches);
     }
 
     /** Distinguishes two functions on one line: the source of {@code live} has the text of {@code shipped} outside that section. */
@@ -153,7 +153,7 @@ public final class DefinitionCompiler {
         SourceMap sourceMap = new SourceMap(subject, modules.getOrigin());
         List<String> entryPoints = checkMembers(kind, sourceMap, definition);
         Value evaluated = evaluateText(modules.getText(), sourceMap);
-        printer.checkEquivalence(evaluated, createComparison(sourceMap, false));
+        printer.checkEquivalence(evaluated, createComparison(sourceMap, false, false), new HiddenStateCheck(inspector, functions, createComparison(sourceMap, false, true)));
         TimeZoneCheck.checkBundle(subject, inspector, modules.getText(), evaluated);
         return new Definition(Bundle.addStateGuard(modules.getText(), entryPoints), sourceMap.origin(), entryPoints);
     }

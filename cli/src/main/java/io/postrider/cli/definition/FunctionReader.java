@@ -1,5 +1,9 @@
 package io.postrider.cli.definition;
 
+import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import com.google.javascript.jscomp.parsing.parser.trees.ClassDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
 import io.postrider.cli.module.LoadedModule;
@@ -24,10 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the source text of a live function or class, and the values of the variables that it uses. */
 final class FunctionReader {
+    private static final Pattern PACKAGE_PATH = Pattern.compile("(^|/)node_modules/");
+
     private final Context context;
     private final Inspector inspector;
     private final ModuleLoader loader;
-    private final RecentCache<Source, Map<Integer, Reference>> referencesBySource = new RecentCache<>(32);
+    private final RecentCache<Source, NavigableMap<Integer, Reference>> referencesBySource = new RecentCache<>(32);
 
     /**
      * The code of a function.
@@ -70,6 +76,30 @@ final class FunctionReader {
         return function.canExecute()
                 && function.getSourceLocation() != null
                 && !inspector.getText("getSourceText", function).endsWith("[native code] }");
+    }
+
+    boolean isPackageFunction(Value value) {
+        return hasSource(value) && PACKAGE_PATH.matcher(getFileName(value)).find();
+    }
+
+    String getFileName(Value function) {
+        Source source = function.getSourceLocation().getSource();
+        return Objects.requireNonNullElse(source.getPath(), source.getName());
+    }
+
+    /** Returns the references of {@code function} to the variables that its file declares outside it. */
+    List<Reference> listCaptures(Value function) {
+        SourceSection section = function.getSourceLocation();
+        int start = section.getCharIndex();
+        int end = section.getCharEndIndex();
+        return referencesBySource.get(section.getSource(), () -> indexReferences(section.getSource())).subMap(start, end).values().stream()
+                .filter(reference -> {
+                    Scope.Variable variable = reference.findVariable();
+                    return variable != null
+                            && !List.of("this", "arguments").contains(variable.name)
+                            && variable.offsets.stream().noneMatch(offset -> offset >= start && offset < end);
+                })
+                .toList();
     }
 
     /** Throws {@link IllegalArgumentException} if the function is async or uses a variable that cannot be shipped. */
@@ -173,16 +203,16 @@ final class FunctionReader {
         }
     }
 
-    private static Map<Integer, Reference> indexReferences(Source file) {
+    private static NavigableMap<Integer, Reference> indexReferences(Source file) {
         try {
             return ParsedSource.parse(file.getCharacters().toString(), new SourceMap(file.getName(), ""))
                     .scopes()
                     .references
                     .stream()
-                    .collect(Collectors.toMap(reference -> reference.range().start.offset, reference -> reference));
+                    .collect(Collectors.toMap(reference -> reference.range().start.offset, reference -> reference, (first, _) -> first, TreeMap::new));
         } catch (IllegalArgumentException _) {
             // A script may have syntax that the parser lacks. Its self-contained functions can still be shipped.
-            return Map.of();
+            return new TreeMap<>();
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.cli.module;
 
+import java.util.ArrayList;
 import com.google.javascript.jscomp.parsing.parser.trees.DynamicImportTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ImportDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
@@ -115,6 +116,35 @@ public final class ModuleLoader {
                 .filter(module -> !scripts.contains(module.file))
                 .sorted(Comparator.comparing(module -> !imported.contains(module.file)))
                 .toList();
+    }
+
+    /** Returns those of the scripts and of the console's inputs. */
+    public List<DiscardedCall> listDiscardedCalls() {
+        Set<LoadedModule> shippable = Set.copyOf(listShippableModules());
+        List<DiscardedCall> calls = new ArrayList<>();
+        for (LoadedModule module : loadedModules.values()) {
+            if (!shippable.contains(module)) {
+                calls.addAll(DiscardedCall.listCalls(module.file.getSource(), module::findVariable));
+            }
+        }
+        for (Object input : evaluationIndexes.keySet()) {
+            if (input instanceof String text) {
+                ModuleFile file = new ModuleFile(Path.of("console").toAbsolutePath(), text);
+                calls.addAll(file.isParsed() ? DiscardedCall.listCalls(file.getSource(), this::findConsoleVariable) : List.of());
+            }
+        }
+        return calls;
+    }
+
+    private @Nullable Value findConsoleVariable(String name) {
+        try {
+            return getSupport().getContext().eval("js", name);
+        } catch (PolyglotException exception) {
+            if (exception.isInterrupted()) {
+                throw exception;
+            }
+            return null;
+        }
     }
 
     /** Returns the {@code file:line} of each {@code throw} statement in the user's files whose operand matches. */

@@ -1,6 +1,6 @@
 // Compares the objects of a script with those that the printed text of its definition creates.
-/** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral */
-({ getType, listMembers, nestExpression, getSourceText, formatKey }, hasOtherLocation, isLiteral) => {
+/** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral @param {boolean} ignoresCaches Whether a `_` property may have been added. */
+({ getType, listMembers, nestExpression, getSourceText, formatKey }, hasOtherLocation, isLiteral, ignoresCaches) => {
   /** The names that the printed text gives to default exports, handlers and hooks. */
   const INFERRED_NAME = /^((bound )?__default|__shared|on[A-Z]|allow[A-Z]|\w+Briefcase$)/;
   const isObject = (value) => Object(value) === value;
@@ -78,6 +78,7 @@
     if (type === 'function' && isOtherFunction(live, shipped, isInModule)) return '$';
     const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listComparableMembers(object)));
     for (const expression of new Set([...liveMembers.keys(), ...shippedMembers.keys()])) {
+      if (ignoresCaches && expression.startsWith('$["_') && !shippedMembers.has(expression)) continue;
       const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule);
       if (difference !== null) return nestExpression(difference, expression);
     }

@@ -78,7 +78,38 @@
     return texts;
   }
 
+  /** Returns each object or accessor of `live`, followed by the same member of `shipped`. @param {any} live @param {any} shipped */
+  function pairMembers(live, shipped) {
+    if (!isObject(shipped) || live === globalThis || getType(live) === 'namespace' || ArrayBuffer.isView(live)) return [];
+    const pairs = [[getPrototypeOf(live), getPrototypeOf(shipped)]];
+    for (const key of Reflect.ownKeys(live)) {
+      const [first, second] = [live, shipped].map((object) => getOwnPropertyDescriptor(object, key) ?? {});
+      pairs.push([first.value, second.value], [first.get, second.get], [first.set, second.set]);
+    }
+    if (['Map', 'Set'].includes(getType(live)) && getType(shipped) === getType(live)) {
+      const shippedMembers = [...shipped.entries()].flat();
+      for (const [index, member] of [...live.entries()].flat().entries()) pairs.push([member, shippedMembers[index]]);
+    }
+    return pairs.filter((pair) => pair.every(isObject)).flat();
+  }
+
+  /** Returns the function or setter at `path`. Calls only the getters of exports. @param {any} root @param {string} path @param {boolean} isSetter */
+  function findCallee(root, path, isSetter) {
+    const keys = path === '' ? [] : path.split('.');
+    return keys.reduce((object, key, index) => {
+      let owner = isObject(object) ? object : null;
+      while (owner !== null && !Object.hasOwn(owner, key)) owner = getPrototypeOf(owner);
+      if (owner === null) return undefined;
+      if (isSetter && index === keys.length - 1) return getOwnPropertyDescriptor(owner, key).set;
+      return Object.hasOwn(owner, '__esModule') ? owner[key] : getOwnPropertyDescriptor(owner, key).value;
+    }, root);
+  }
+
   return {
+    isObject,
+    isAddedGlobal: (value) => getType(value) === 'Object' && value !== globalThis && Object.values(globalThis).includes(value),
+    pairMembers,
+    findCallee,
     getType,
     getPrototypeOf,
     isData,

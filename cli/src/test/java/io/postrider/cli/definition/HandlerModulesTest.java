@@ -49,9 +49,14 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
     void unexportedSettingOfAPackageIsShippedOrRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("hidden-setting", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+    void settingWhoseCallReturnsAValueIsRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("returned-setting", directory);
     }
 
     @Test
