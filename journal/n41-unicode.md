@@ -8,13 +8,15 @@ Found by two testers (models). `normalize` returned its input, `localeCompare` a
 in literals and in the `RegExp` constructor. A group from storage format 1 gets the results of that release's engine, which ignored the arguments.
 A controller does not record its format, so it gets the standard results. The first call for each locale is not timed, because it loads classes.
 
-**Still different.** With the flags `iu`, letters above U+FFFF and the signs U+212A, U+2126 and U+1E9E do not match their other case. Expanding those needs a parser of
-patterns, which was not built. `Date.parse` accepts more nonstandard text than in 0.4.0.
+**Case folding.** With the flags `iu`, letters above U+FFFF and signs such as U+212A did not match their other case. `CaseFolding` now adds the other cases to each letter and range, and `source` hides them.
+Each of the 2,981 cased characters then matched the same characters as in Node.js. `definitions/case-folding.js` compares classes and escapes with the script's engine.
+
+**Still different.** Backreferences, `\w`, `\b`, `\P{...}` and patterns with set operations or `(?-i:...)` keep V8's folding. `Date.parse` accepts more nonstandard text than in 0.4.0.
 
 **Cost.** A million calls of `toUpperCase` took 55 ms instead of 41 (one run on a busy host).
 The `source` of a pattern shows the expanded ranges.
 
-**Test.** `definitions/unicode.js` in `HandlerModulesTest` compares handlers with the script. `UnicodeTest` has format 1, and the expected failure for `iu`.
+**Test.** `definitions/unicode.js` in `HandlerModulesTest` compares handlers with the script. `UnicodeTest` has format 1, and the expected failure for a backreference.
 
 **Regressions.** A tester (a model) found that the first fix suspended groups of 0.5.0. It threw for most options, such as `useGrouping`, and it called the host for each comparison,
 so a sort of 30,000 names timed out. The standard options are now translated to ICU skeletons, which `definitions/unicode.js` checks. English ASCII text is compared in JavaScript, other text by cached

@@ -8,9 +8,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnicodeTest {
     @Test
-    @ExpectedToFail(value = "N41", withExceptions = AssertionError.class)
     void regularExpressionFoldsTheCaseOfTheOhmSign() {
         try (TestGroup group = new TestGroup("{ createBriefcase: () => /\\u03c9/iu.test('\\u2126') }")) {
+            assertThat(group.getBriefcase()).isEqualTo(true);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N41", withExceptions = AssertionError.class)
+    void backreferenceFoldsTheCaseOfTheOhmSign() {
+        try (TestGroup group = new TestGroup("{ createBriefcase: () => /(.)\\1/iu.test('\\u03c9\\u2126') }")) {
             assertThat(group.getBriefcase()).isEqualTo(true);
         }
     }

@@ -1,9 +1,8 @@
 package io.postrider.cli.definition;
 
-import io.postrider.cli.module.DiscardedCall;
-import io.postrider.script.definition.ParsedSource;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import io.postrider.cli.module.Bundle;
+import io.postrider.cli.module.DiscardedCall;
 import io.postrider.cli.module.LoadedModule;
 import io.postrider.cli.module.MappedText;
 import io.postrider.cli.module.ModuleLoader;
@@ -11,6 +10,7 @@ import io.postrider.cli.module.SourceEditor;
 import io.postrider.cli.module.StateTracker;
 import io.postrider.protocol.model.Limits;
 import io.postrider.script.definition.DefinitionChecker;
+import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.Reference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -185,7 +185,8 @@ final class BundlePrinter extends DefinitionPrinter {
         SourceEditor editor = new SourceEditor(code.source().text());
         StateTracker.instrumentSource(code.source(), editor);
         for (ParseTree call : code.source().scopes().calls) {
-            calleeTexts.add(code.source().getText(ParsedSource.listChildren(call).getFirst().location));
+            calleeTexts.add(
+                    code.source().getText(ParsedSource.listChildren(call).getFirst().location));
         }
         code.captures().forEach((reference, value) -> {
             String memberName = reference.findMemberName();

@@ -131,7 +131,8 @@ public final class DefinitionCompiler {
                             .formatLocation(arguments[1].getSourceLocation().getStartLine())
                             .endsWith(":" + live.getStartLine());
         };
-        return evaluateResource("comparison.js").execute(inspector.functions(), hasOtherLocation, isLiteral, ignoresCaches);
+        return evaluateResource("comparison.js")
+                .execute(inspector.functions(), hasOtherLocation, isLiteral, ignoresCaches);
     }
 
     /** Distinguishes two functions on one line: the source of {@code live} has the text of {@code shipped} outside that section. */
@@ -153,7 +154,10 @@ public final class DefinitionCompiler {
         SourceMap sourceMap = new SourceMap(subject, modules.getOrigin());
         List<String> entryPoints = checkMembers(kind, sourceMap, definition);
         Value evaluated = evaluateText(modules.getText(), sourceMap);
-        printer.checkEquivalence(evaluated, createComparison(sourceMap, false, false), new HiddenStateCheck(inspector, functions, createComparison(sourceMap, false, true)));
+        printer.checkEquivalence(
+                evaluated,
+                createComparison(sourceMap, false, false),
+                new HiddenStateCheck(inspector, functions, createComparison(sourceMap, false, true)));
         TimeZoneCheck.checkBundle(subject, inspector, modules.getText(), evaluated);
         return new Definition(Bundle.addStateGuard(modules.getText(), entryPoints), sourceMap.origin(), entryPoints);
     }

@@ -1,9 +1,5 @@
 package io.postrider.cli.definition;
 
-import java.util.Objects;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
 import com.google.javascript.jscomp.parsing.parser.trees.ClassDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
 import io.postrider.cli.module.LoadedModule;
@@ -18,6 +14,10 @@ import io.postrider.script.worker.RecentCache;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.PolyglotException;
@@ -92,7 +92,11 @@ final class FunctionReader {
         SourceSection section = function.getSourceLocation();
         int start = section.getCharIndex();
         int end = section.getCharEndIndex();
-        return referencesBySource.get(section.getSource(), () -> indexReferences(section.getSource())).subMap(start, end).values().stream()
+        return referencesBySource
+                .get(section.getSource(), () -> indexReferences(section.getSource()))
+                .subMap(start, end)
+                .values()
+                .stream()
                 .filter(reference -> {
                     Scope.Variable variable = reference.findVariable();
                     return variable != null
@@ -209,7 +213,11 @@ final class FunctionReader {
                     .scopes()
                     .references
                     .stream()
-                    .collect(Collectors.toMap(reference -> reference.range().start.offset, reference -> reference, (first, _) -> first, TreeMap::new));
+                    .collect(Collectors.toMap(
+                            reference -> reference.range().start.offset,
+                            reference -> reference,
+                            (first, _) -> first,
+                            TreeMap::new));
         } catch (IllegalArgumentException _) {
             // A script may have syntax that the parser lacks. Its self-contained functions can still be shipped.
             return new TreeMap<>();

@@ -125,7 +125,8 @@ final class HiddenStateCheck {
             Setting setting = settingsBySlot.get(slot);
             if (!isPackage || (setting != null && !(setting.needsDefault && shippedValue.isNull()))) {
                 // The shipped code found this object in the script's globals, which nodes lack.
-                boolean isShared = setting != null && value.equals(shippedValue) && inspector.getFlag("isAddedGlobal", value);
+                boolean isShared =
+                        setting != null && value.equals(shippedValue) && inspector.getFlag("isAddedGlobal", value);
                 Value expression = isShared ? context.asValue("$") : comparison.execute(value, shippedValue, true);
                 if (!expression.isNull()) {
                     String file = functions.getFileName(live);

@@ -1,6 +1,5 @@
 package io.postrider.cli.definition;
 
-import com.oracle.truffle.js.runtime.interop.InteropFunction;
 import com.oracle.truffle.api.frame.Frame;
 import com.oracle.truffle.api.frame.FrameDescriptor;
 import com.oracle.truffle.api.frame.FrameSlotKind;
@@ -8,6 +7,7 @@ import com.oracle.truffle.api.strings.TruffleString;
 import com.oracle.truffle.js.nodes.access.ScopeFrameNode;
 import com.oracle.truffle.js.runtime.JSFrameUtil;
 import com.oracle.truffle.js.runtime.builtins.JSFunctionObject;
+import com.oracle.truffle.js.runtime.interop.InteropFunction;
 import com.oracle.truffle.js.runtime.objects.Dead;
 import com.oracle.truffle.js.runtime.objects.ExportResolution;
 import java.lang.reflect.Field;
@@ -33,7 +33,9 @@ record VariableSlot(Frame frame, int index) {
             VariableSlot slot = findInFrame(frame, name);
             if (slot != null) {
                 return slot.readObject() instanceof ExportResolution export && !export.isNamespace()
-                        ? findInFrame(export.getModule().getEnvironment(), export.getBindingName().toString())
+                        ? findInFrame(
+                                export.getModule().getEnvironment(),
+                                export.getBindingName().toString())
                         : slot;
             }
         }

@@ -164,7 +164,7 @@ final class EsModule {
             if (offset == defaultOffset && new Binding(null, DEFAULT_VARIABLE).equals(exports.get("default"))) {
                 output.append("const " + DEFAULT_VARIABLE + "=");
             }
-            output.append(editor.getText(tree.location.start.offset, tree.location.end.offset));
+            output.append(editor.getText(ParsedSource.getStartOffset(tree), tree.location.end.offset));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.postrider.cli.module;
 
-import java.util.ArrayList;
 import com.google.javascript.jscomp.parsing.parser.trees.DynamicImportTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ImportDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
@@ -8,6 +7,7 @@ import io.postrider.cli.io.TextFiles;
 import io.postrider.script.definition.ScopeAnalysis;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -130,7 +130,10 @@ public final class ModuleLoader {
         for (Object input : evaluationIndexes.keySet()) {
             if (input instanceof String text) {
                 ModuleFile file = new ModuleFile(Path.of("console").toAbsolutePath(), text);
-                calls.addAll(file.isParsed() ? DiscardedCall.listCalls(file.getSource(), this::findConsoleVariable) : List.of());
+                calls.addAll(
+                        file.isParsed()
+                                ? DiscardedCall.listCalls(file.getSource(), this::findConsoleVariable)
+                                : List.of());
             }
         }
         return calls;

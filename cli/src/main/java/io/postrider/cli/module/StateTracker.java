@@ -111,14 +111,14 @@ public final class StateTracker {
         ParseTree body = scope.tree instanceof BlockTree
                 ? scope.tree
                 : ParsedSource.listChildren(scope.tree).getLast();
-        int start = body.location.start.offset;
+        int start = ParsedSource.getStartOffset(body);
         switch (scope.tree) {
             case SwitchStatementTree statement -> {
                 for (ParseTree clause : statement.caseClauses) {
                     ParsedSource.listChildren(clause).stream()
                             .skip(clause instanceof CaseClauseTree ? 1 : 0)
                             .limit(1)
-                            .forEach(first -> editor.insertText(first.location.start.offset, expression + ";"));
+                            .forEach(first -> editor.insertText(ParsedSource.getStartOffset(first), expression + ";"));
                 }
             }
             case ForStatementTree _, ForInStatementTree _, ForOfStatementTree _, ForAwaitOfStatementTree _ ->

@@ -31,6 +31,8 @@ class HandlerModulesTest {
                 "member-aliases",
                 "constants",
                 "unicode",
+                "template-literals",
+                "case-folding",
                 "module-settings",
                 "package-objects",
                 "tree-definitions",

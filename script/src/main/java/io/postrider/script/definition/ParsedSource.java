@@ -5,6 +5,7 @@ import com.google.javascript.jscomp.parsing.parser.SourceFile;
 import com.google.javascript.jscomp.parsing.parser.trees.Comment;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ProgramTree;
+import com.google.javascript.jscomp.parsing.parser.trees.TemplateLiteralExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.util.ErrorReporter;
 import com.google.javascript.jscomp.parsing.parser.util.SourcePosition;
 import com.google.javascript.jscomp.parsing.parser.util.SourceRange;
@@ -73,6 +74,18 @@ public record ParsedSource(String text, ProgramTree tree, List<Comment> comments
         }
         children.sort(Comparator.comparingInt(child -> child.location.start.offset));
         return children;
+    }
+
+    /** The parser starts a template literal, and each tree that begins with one, after its backtick. */
+    public static int getStartOffset(ParseTree tree) {
+        int start = tree.location.start.offset;
+        if (tree instanceof TemplateLiteralExpressionTree template && template.operand == null) {
+            return start - 1;
+        }
+        List<ParseTree> children = listChildren(tree);
+        return !children.isEmpty() && children.getFirst().location.start.offset == start
+                ? getStartOffset(children.getFirst())
+                : start;
     }
 
     public String getText(SourceRange range) {

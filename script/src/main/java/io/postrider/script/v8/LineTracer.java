@@ -53,7 +53,7 @@ final class LineTracer {
         for (ParseTree child : ParsedSource.listChildren(tree)) {
             if (tree instanceof BlockTree) {
                 framesByOffset.put(
-                        child.location.start.offset,
+                        ParsedSource.getStartOffset(child),
                         "    at " + functionName + " (definition:" + (child.location.start.line + 1) + ")");
             }
             collectStatements(

@@ -34,7 +34,7 @@ final class UnicodeProperties {
             return pattern;
         }
         StringBuilder result = new StringBuilder();
-        Matcher token = TOKEN.matcher(pattern);
+        Matcher token = TOKEN.matcher(CaseFolding.addOtherCases(pattern, flags));
         boolean isInClass = false;
         while (token.find()) {
             if (token.group(1) != null) {

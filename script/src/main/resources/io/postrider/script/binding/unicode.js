@@ -6,6 +6,11 @@ const MAX_UNTIMED_CALL_COUNT = 256;
 const MAX_CACHED_PATTERN_COUNT = 32;
 const MAX_CACHED_CODE_POINT_COUNT = 8192;
 const PROPERTY_ESCAPE = /\\[pP]\{/;
+const FOLDING_FLAGS = /i.*[uv]|[uv].*i/;
+const FOLDING_LITERAL = /\/(?=[dgimsuvy]*i)(?=[dgimsuvy]*[uv])[dgimsuvy]+\b/;
+/** What CaseFolding.java adds: a class around one atom, or ranges in a class. */
+const ADDED_RANGES = String.raw`(?:\\u\{0000[\da-f]{6}\}-\\u\{0000[\da-f]{6}\})+`;
+const ADDED_CASES = new RegExp(String.raw`\[${ADDED_RANGES}([^\]]+)\]|${ADDED_RANGES}`, 'g');
 const NOT_LATIN1 = /[\u0100-\uffff]/;
 const NOT_ASCII = /[\u0080-\uffff]/;
 /** The only letter whose case mapping depends on its neighbors. */
@@ -34,12 +39,15 @@ export function callUnicodeFunction(name, dataKey, values, ErrorType = RangeErro
 
 /** @type {(source: string) => string} */
 export const expandUnicodeProperties = (source) =>
-  PROPERTY_ESCAPE.test(source) ? callUntimed(() => callUnicodeFunction('expandSource', '', [source])) : source;
+  PROPERTY_ESCAPE.test(source) || FOLDING_LITERAL.test(source)
+    ? callUntimed(() => callUnicodeFunction('expandSource', '', [source]))
+    : source;
 
 /** @type {(pattern: string, flags: string) => string} */
 function expandPattern(pattern, flags) {
   const key = `${flags}/${pattern}`;
-  const expanded = expandedPatterns.get(key) ?? callUnicodeFunction('expandPattern', '', [pattern, flags], SyntaxError);
+  const expanded =
+    expandedPatterns.get(key) ?? callUnicodeFunction('expandPattern', flags, [pattern, flags], SyntaxError);
   if (expandedPatterns.size === MAX_CACHED_PATTERN_COUNT) expandedPatterns.clear();
   expandedPatterns.set(key, expanded);
   return expanded;
@@ -50,14 +58,28 @@ function replaceRegExpConstructor() {
   /** @param {any} pattern @param {any} flags */
   function createRegExp(pattern, flags) {
     const text = pattern instanceof NativeRegExp ? pattern.source : pattern;
-    const hasProperty = typeof flags === 'string' && typeof text === 'string' && PROPERTY_ESCAPE.test(text);
-    const expanded = hasProperty ? expandPattern(text, flags) : pattern;
+    let expanded = typeof flags === 'string' ? text : pattern;
+    if (
+      typeof flags === 'string' &&
+      typeof text === 'string' &&
+      (PROPERTY_ESCAPE.test(text) || FOLDING_FLAGS.test(flags))
+    )
+      expanded = expandPattern(text, flags);
     if (new.target === undefined)
       return flags === undefined && pattern instanceof NativeRegExp ? pattern : NativeRegExp(expanded, flags);
     return Reflect.construct(NativeRegExp, [expanded, flags], new.target === createRegExp ? NativeRegExp : new.target);
   }
   Object.defineProperties(createRegExp, Object.getOwnPropertyDescriptors(NativeRegExp));
-  replaceMembers(NativeRegExp.prototype, { constructor: createRegExp });
+  const getSource = /** @type {() => string} */ (
+    Object.getOwnPropertyDescriptor(NativeRegExp.prototype, 'source')?.get
+  );
+  replaceMembers(NativeRegExp.prototype, {
+    constructor: createRegExp,
+    get source() {
+      const source = getSource.call(this);
+      return source.includes('\\u{0000') ? source.replace(ADDED_CASES, '$1') : source;
+    },
+  });
   replaceMembers(globalThis, { RegExp: createRegExp });
 }
 

@@ -1,0 +1,23 @@
+// Compares regular expressions that ignore case in a handler with those of the script, whose engine has Unicode data.
+import { assertEqual } from './support.js';
+
+function listMatches() {
+  const letters = [...'aAkKsSzZ-^[]\\_1\u017f\u212a\u03c9\u03a9\u2126\u00df\u1e9e\u00e5\u212b\u00b5\u03bc\u03c2\u03a3\u0131\u0130iI\u{10400}\u{10428}'];
+  const patterns = String.raw`k K s i \u212a \u{2126} \xdf \ud801\udc00 [a-z] [^a-z] [k-] [-k] [a-k-z] [^-k] [[-k] [!-~] [\t-K] [(?<k>] \p{Lu} [^\p{Ll}]
+    [\u03b1-\u03c9] (?<ks>k)\k<ks>? (?<!s)k{1,2} (?=s). \[ [\]k] [\d\u00e5] \cK|\s`.split(/\s+/);
+  const expressions = [
+    ...[...patterns, ...letters.slice(14)].map((pattern) => new RegExp(`^(?:${pattern})$`, 'iu')),
+    ...['k', '[[a-k][s]]', '[^k]'].map((pattern) => new RegExp(pattern, 'iv')),
+    /[k\u03c9]|s/iu,
+    new RegExp(/k/iu, 'u'),
+    new RegExp(/k/u, 'iu'),
+    new RegExp(/k/iu),
+  ];
+  return expressions.map(
+    (expression) => `${expression.source.length < 40 && !expression.source.includes('p{') ? expression : ''} ${letters.filter((letter) => expression.test(letter))}`,
+  );
+}
+
+const group = defineGroup('g', { createBriefcase: () => listMatches() });
+const actual = createTestMailbox('m', { groups: group, timeoutMs: 60_000 }).getBriefcase('g');
+for (const [index, expected] of listMatches().entries()) assertEqual(actual[index], expected);
