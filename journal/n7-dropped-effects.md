@@ -21,13 +21,18 @@ dropped new sends to a destination that the lost history had created again. The 
 **Timers.** That tester also showed that the fix delivered the send of a timer twice, because its second tick counted as a new event.
 A recovery now marks the timers that were due before it. The sends of a commit with such an expiration become dead letters in doubt,
 up to the number that the lost history delivered on the route. That includes the sends of new messages in the same commit.
-`RepeatedEffectTest` shows this, and the first two limits.
+`RepeatedEffectTest` shows this.
 
-**Limits.** A handler that runs again repeats its control effects. Its sends are matched by count, so those of several groups can
-be delivered twice if the groups run in another order. So can the send of a timer that is queued behind a new send before the route has
-read its channel, or whose mailbox arrives again.
+**Third fix: other orders and control effects.** Sends were matched by one count for each route, so a group that ran first used up the count of another. Each group now
+has the whole count (`RepeatCounts`). Control effects were simply repeated. Each history now has its own request session, so a target keeps the last request of the lost one.
+The n-th control effect that a group emits again cannot have had a number below n. It becomes a dead letter in doubt if its target has applied that number or a later one.
 
-**Test.** `LostHistoryTest`: `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`
+**Rejected.** Dead letters for all control effects of the old backlog need no query, but such a letter cannot be replayed, and most of those effects never ran.
+
+**Limits.** All rest on evidence at the destination, and have no test. A create or delete is repeated if the name was deleted or created again in between, because the evidence went with
+the mailbox. A send is repeated if the lost history opened its route under another id, which needs groups that first send to different destinations in another order.
+
+**Test.** `RepeatedEffectTest`, and in `LostHistoryTest` `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`
 and `controlEffectOfANewMessageApplies`.
 
-**Cost.** One read and one command for each route, and an empty outbox for each recovered mailbox.
+**Cost.** One read and one command for each route, and an empty outbox for each recovered mailbox. With several groups, more sends are in doubt than were delivered.

@@ -24,8 +24,10 @@ public final class Route {
     /** If not 0, a history that a forced recovery has lost may have used the sequences from this one for other sends. */
     public long firstUncertainSequence;
 
-    /** The number of sends that a lost history delivered and that no repeated send has been matched with. */
-    public long unmatchedSendCount;
+    /** The number of sends that a lost history delivered. */
+public long lostSendCount;
+
+private @Nullable RepeatCounts matchedSends;
 
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
@@ -43,7 +45,7 @@ public final class Route {
             int idleMinutes,
             long firstUncertainSequence,
             List<Silence> silences,
-            long unmatchedSendCount) {}
+            long lostSendCount, @Nullable RepeatCounts matchedSends) {}
 
     Route(Image image) {
         destination = image.destination();
@@ -54,8 +56,16 @@ public final class Route {
         idleMinutes = image.idleMinutes();
         image.silences().forEach(this::addSilence);
         firstUncertainSequence = image.firstUncertainSequence();
-        unmatchedSendCount = image.unmatchedSendCount();
-    }
+        lostSendCount = image.lostSendCount();
+matchedSends = image.matchedSends(); }
+
+/** Returns whether the lost history may have delivered the next send that {@code group} emits again, and then counts it. */
+public boolean tryMatchLostSend(String group) {
+RepeatCounts counts = matchedSends == null ? RepeatCounts.NONE : matchedSends;
+if (counts.getCount(group) >= lostSendCount) { return false; }
+matchedSends = counts.addEffect(group);
+return true;
+}
 
     public void addSilence(Silence silence) {
         silences = silences == null ? new TreeMap<>() : silences;
@@ -97,6 +107,6 @@ public final class Route {
                 silences == null
                         ? List.of()
                         : List.copyOf(silences.tailMap(deliveredSequence, false).values()),
-                unmatchedSendCount);
+                lostSendCount, matchedSends);
     }
 }

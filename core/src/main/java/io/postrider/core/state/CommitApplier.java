@@ -87,11 +87,10 @@ final class CommitApplier {
     private void applyCommit(Group group, Command.Commit commit) {
         // A lifecycle handler runs before the event at the cursor.
         long causeOffset = Math.min(group.cursor, commit.nextOffset() - 1);
-        boolean mayRepeatExpiration = TimerApplier.mayRepeatExpiration(group, commit);
-        if (mayRepeatExpiration) {
+        if (TimerApplier.mayRepeatExpiration(group, commit)) {
             // The routes then treat these sends like those of a message that runs again.
             causeOffset = Math.min(
-                    causeOffset, group.mailbox.readerOffsets.recoveryOffsets().getLast() - 1);
+                    causeOffset, group.mailbox.getOrCreateOutbox().getRecoveryEndOffset() - 1);
         }
         group.cursor = commit.nextOffset();
         group.releaseRunTimes();
@@ -110,8 +109,7 @@ final class CommitApplier {
         }
         for (int index = 0; index < commit.effects().size(); index++) {
             Effect effect = commit.effects().get(index);
-            if (!(mayRepeatExpiration
-                    && effect instanceof Effect.Send send
+            if (!(effect instanceof Effect.Send send
                     && outboxes.tryMatchLostSend(group, causeOffset, send))) {
                 applyEffect(group, causeOffset, effect, commit.deliversLocally());
             }

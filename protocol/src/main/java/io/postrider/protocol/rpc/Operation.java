@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.SenderIdentity;
@@ -78,6 +79,10 @@ public sealed interface Operation {
     /** Returns {@code Located}, and waits for a mailbox that is about to arrive. */
     @Tag(4)
     record Locate() implements Read {}
+
+/** Nodes only. Returns {@code Completed} unless the mailbox has applied {@code requestId} or a later request of its session. */
+@Tag(187)
+record CheckUnapplied(RequestId requestId) implements Read {}
 
     /**
      * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent {@code ageMs} before the first attempt, and

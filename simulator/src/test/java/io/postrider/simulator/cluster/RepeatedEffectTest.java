@@ -1,5 +1,6 @@
 package io.postrider.simulator.cluster;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -56,7 +57,6 @@ class RepeatedEffectTest extends RecoveryTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
     void controlEffectIsNotRepeated() {
         suspendGroups();
         setMessageHandler(run -> run.emitEffect(
@@ -67,10 +67,28 @@ class RepeatedEffectTest extends RecoveryTestBase {
         resumeGroup("check");
 
         assertThat(fixture.describeMailbox(OTHER_NAME).groups()).isEmpty();
-    }
+assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME)))).singleElement().matches(letter -> letter.inDoubt()); }
+
+@Test
+void controlEffectsThatTheLostHistoryDidNotReachApply() {
+suspendGroups();
+sendMessages(2);
+AtomicLong maxOffset = new AtomicLong();
+setMessageHandler(run -> {
+long offset = run.getInvocation().message().offset();
+if (offset > maxOffset.get()) { run.throwError("the group must be resumed"); }
+else { run.emitEffect(new Effect.AttachGroups(OTHER_NAME, List.of(HandlerRuntime.defineGroup("added-" + offset, "version 1")))); }
+});
+
+loseChanges(() -> resumeGroup("check"), sourceShardId);
+assertThat(fixture.describeMailbox(OTHER_NAME).groups()).hasSize(1);
+maxOffset.set(2);
+resumeGroup("check");
+
+assertThat(fixture.describeMailbox(OTHER_NAME).groups()).hasSize(3);
+}
 
     @Test
-    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
     void sendIsNotRepeatedIfGroupsRunInAnotherOrder() {
         fixture.await(fixture.getOperator()
                 .attachGroup(Selector.of(NAME), List.of(HandlerRuntime.defineGroup("second", "version 1"))));

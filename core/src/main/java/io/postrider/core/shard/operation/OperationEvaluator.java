@@ -1,5 +1,6 @@
 package io.postrider.core.shard.operation;
 
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.DetachPreview;
 import io.postrider.core.mailbox.Diagnostics;
@@ -130,7 +131,9 @@ public final class OperationEvaluator {
             }
             case Operation.VerifyCreation creation -> creations.verifyMailbox(mailbox, creation);
             case Operation.GetChannel get -> readChannel(mailbox, get.sender(), get.returnsDigest());
-            case Operation.Locate _ ->
+            case Operation.CheckUnapplied check -> mailbox.requests.find(check.requestId()) == null ? OperationResult.COMPLETED
+ : new Failure(ErrorCode.CANCELLED, "the handler ran again after a forced recovery; '" + mailbox.name + "' may have applied this effect before", true);
+case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
             case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);
             case Operation.AnnounceTimeout(long timeoutMs) ->

@@ -43,14 +43,16 @@ final class ControlEffectRunner {
     }
 
     private static long getSessionId(Mailbox source) {
-        return -source.id;
-    }
+        Outbox outbox = source.getOrCreateOutbox();
+return outbox.getRequestId(outbox.getControlSequence()).sessionId(); }
+
+private static RequestId getFirstAttemptId(RequestId effectId) {
+return new RequestId(effectId.sessionId(), effectId.sequence() * MAX_MOVE_ATTEMPTS);
+}
 
     /** {@code sequence} numbers the control effects of {@code source}. Reports null on success. */
     Cancellable runEffect(Mailbox source, Effect effect, long sequence, Consumer<@Nullable Failure> callback) {
-        RequestId requestId = new RequestId(
-                getSessionId(source),
-                (sequence + source.getOrCreateOutbox().getRequestOffset(sequence)) * MAX_MOVE_ATTEMPTS);
+        RequestId requestId = getFirstAttemptId(source.getOrCreateOutbox().getRequestId(sequence));
         ClusterAccess cluster = leadership.context.cluster();
         ClusterAccess.OperationCallback onResult =
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
@@ -186,7 +188,7 @@ final class ControlEffectRunner {
             String target,
             boolean awaitsDetaches,
             LongFunction<Cancellable> action,
-            Consumer<@Nullable Failure> onUnknownTarget) {
+            Consumer<@Nullable Failure> onRefused) {
         ClusterAccess cluster = leadership.context.cluster();
         Outbox outbox = source.getOrCreateOutbox();
         long boundId = target.equals(source.name) ? source.id : outbox.controlTargetId;
@@ -194,9 +196,11 @@ final class ControlEffectRunner {
             return action.apply(boundId);
         }
         CancellableSlot slot = new CancellableSlot();
-        slot.setStep(cluster.execute(target, 0, RequestId.NONE, new Operation.Locate(), (targetId, result) -> {
+        RequestId lostId = outbox.findLostRequestId();
+Operation query = lostId == null ? new Operation.Locate() : new Operation.CheckUnapplied(getFirstAttemptId(lostId));
+slot.setStep(cluster.execute(target, 0, RequestId.NONE, query, (targetId, result) -> {
             if (result instanceof Failure failure) {
-                onUnknownTarget.accept(failure);
+                onRefused.accept(failure);
                 return;
             }
             Runnable onBound = () -> slot.setStep(action.apply(targetId));
