@@ -1,18 +1,18 @@
 package io.postrider.core.mailbox;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import io.postrider.protocol.model.RequestId;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.RequestId;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +69,17 @@ public final class Outbox {
      * Separates the request ids of control effects from those of a history that a forced recovery has lost.
      *
      * @param lastKnownSequence the last effect that both histories have, which keeps {@code previousOffset}
- * @param lostOffset what the lost history added to the sequences after {@code lastKnownSequence}
- * @param endOffset the end of the inbox at the recovery
- * @param repeatedControls the completed control effects of the events before {@code endOffset}
- */ public record RequestOffsets(long lastKnownSequence, long previousOffset, long offset, long lostOffset, long endOffset, RepeatCounts repeatedControls) {}
+     * @param lostOffset what the lost history added to the sequences after {@code lastKnownSequence}
+     * @param endOffset the end of the inbox at the recovery
+     * @param repeatedControls the completed control effects of the events before {@code endOffset}
+     */
+    public record RequestOffsets(
+            long lastKnownSequence,
+            long previousOffset,
+            long offset,
+            long lostOffset,
+            long endOffset,
+            RepeatCounts repeatedControls) {}
 
     Outbox(Mailbox mailbox, Counters counters) {
         this.mailbox = mailbox;
@@ -238,50 +245,69 @@ public final class Outbox {
         return completedControlCount + 1;
     }
 
-/**
- * Returns the id of the control effect with {@code sequence}. Each history has a session of its own, so that a target keeps the last request of
- * a lost one.
- */
-public RequestId getRequestId(long sequence) {
-return createRequestId(sequence, getRequestOffset(sequence));
-}
+    /**
+     * Returns the id of the control effect with {@code sequence}. Each history has a session of its own, so that a target keeps the last request of
+     * a lost one.
+     */
+    public RequestId getRequestId(long sequence) {
+        return createRequestId(sequence, getRequestOffset(sequence));
+    }
 
-/** Returns the lowest id that a lost history can have given to the first control effect, or null if it cannot have run that. */
-public @Nullable RequestId findLostRequestId() {
-RequestOffsets offsets = requestOffsets;
-return offsets == null || !isFirstControlRepeated(offsets) ? null
- : createRequestId(offsets.lastKnownSequence() + offsets.repeatedControls().getCount(controls.getFirst().group()) + 1, offsets.lostOffset());
-}
+    /** Returns the lowest id that a lost history can have given to the first control effect, or null if it cannot have run that. */
+    public @Nullable RequestId findLostRequestId() {
+        RequestOffsets offsets = requestOffsets;
+        return offsets == null || !isFirstControlRepeated(offsets)
+                ? null
+                : createRequestId(
+                        offsets.lastKnownSequence()
+                                + offsets.repeatedControls()
+                                        .getCount(controls.getFirst().group())
+                                + 1,
+                        offsets.lostOffset());
+    }
 
-/** Returns the offset before which events may have run in a history that a forced recovery has lost, or 0. */
-public long getRecoveryEndOffset() {
-return requestOffsets == null ? 0 : requestOffsets.endOffset();
-}
+    /** Returns the offset before which events may have run in a history that a forced recovery has lost, or 0. */
+    public long getRecoveryEndOffset() {
+        return requestOffsets == null ? 0 : requestOffsets.endOffset();
+    }
 
-private boolean isFirstControlRepeated(RequestOffsets offsets) {
-return getControlSequence() > offsets.lastKnownSequence() && controls.getFirst().causeOffset() < offsets.endOffset();
-}
+    private boolean isFirstControlRepeated(RequestOffsets offsets) {
+        return getControlSequence() > offsets.lastKnownSequence()
+                && controls.getFirst().causeOffset() < offsets.endOffset();
+    }
 
-private RequestId createRequestId(long sequence, long offset) {
-long sessionId = offset == 0 ? -mailbox.id : HashCommon.murmurHash3(mailbox.id + HashCommon.murmurHash3(offset)) | Long.MIN_VALUE;
-return new RequestId(sessionId, sequence + offset);
-}
+    private RequestId createRequestId(long sequence, long offset) {
+        long sessionId = offset == 0
+                ? -mailbox.id
+                : HashCommon.murmurHash3(mailbox.id + HashCommon.murmurHash3(offset)) | Long.MIN_VALUE;
+        return new RequestId(sessionId, sequence + offset);
+    }
 
-private long getRequestOffset(long sequence) {
-if (requestOffsets == null) { return 0; }
-return sequence <= requestOffsets.lastKnownSequence() ? requestOffsets.previousOffset() : requestOffsets.offset();
-}
+    private long getRequestOffset(long sequence) {
+        if (requestOffsets == null) {
+            return 0;
+        }
+        return sequence <= requestOffsets.lastKnownSequence()
+                ? requestOffsets.previousOffset()
+                : requestOffsets.offset();
+    }
 
-/** Removes and returns the queued sends of {@code route} that match {@code filter}, none of which may have been sent. */
-public List<OutboxEntry> removeSends(Route route, Predicate<OutboxEntry> filter) {
-List<OutboxEntry> removed = new ArrayList<>();
-order = null;
-for (int count = route.entries.size(); count > 0; count--) {
-OutboxEntry entry = route.entries.removeFirst();
-if (filter.test(entry)) { removed.add(entry); completedSendCount++; removeEntry(entry); } else { route.entries.add(entry); }
-}
-return removed;
-}
+    /** Removes and returns the queued sends of {@code route} that match {@code filter}, none of which may have been sent. */
+    public List<OutboxEntry> removeSends(Route route, Predicate<OutboxEntry> filter) {
+        List<OutboxEntry> removed = new ArrayList<>();
+        order = null;
+        for (int count = route.entries.size(); count > 0; count--) {
+            OutboxEntry entry = route.entries.removeFirst();
+            if (filter.test(entry)) {
+                removed.add(entry);
+                completedSendCount++;
+                removeEntry(entry);
+            } else {
+                route.entries.add(entry);
+            }
+        }
+        return removed;
+    }
 
     /** The queued effects keep their identities, because the lost history may have delivered them. */
     public void recordRecovery(int recoveryCount) {
@@ -295,14 +321,23 @@ return removed;
                 getRequestOffset(getControlSequence()),
                 Math.max(
                         getRequestOffset(Long.MAX_VALUE) + REQUESTS_PER_RECOVERY,
-                        recoveryCount * REQUESTS_PER_RECOVERY), getRequestOffset(Long.MAX_VALUE), mailbox.inbox.getNextOffset(), RepeatCounts.NONE);
+                        recoveryCount * REQUESTS_PER_RECOVERY),
+                getRequestOffset(Long.MAX_VALUE),
+                mailbox.inbox.getNextOffset(),
+                RepeatCounts.NONE);
     }
 
     public OutboxEntry completeControl() {
-RequestOffsets offsets = requestOffsets;
-if (offsets != null && isFirstControlRepeated(offsets)) {
-requestOffsets = new RequestOffsets(offsets.lastKnownSequence(), offsets.previousOffset(), offsets.offset(), offsets.lostOffset(), offsets.endOffset(), offsets.repeatedControls().addEffect(controls.getFirst().group()));
-}
+        RequestOffsets offsets = requestOffsets;
+        if (offsets != null && isFirstControlRepeated(offsets)) {
+            requestOffsets = new RequestOffsets(
+                    offsets.lastKnownSequence(),
+                    offsets.previousOffset(),
+                    offsets.offset(),
+                    offsets.lostOffset(),
+                    offsets.endOffset(),
+                    offsets.repeatedControls().addEffect(controls.getFirst().group()));
+        }
         OutboxEntry entry = controls.removeFirst();
         completedControlCount++;
         controlTargetId = 0;

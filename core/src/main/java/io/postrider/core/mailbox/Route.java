@@ -25,9 +25,9 @@ public final class Route {
     public long firstUncertainSequence;
 
     /** The number of sends that a lost history delivered. */
-public long lostSendCount;
+    public long lostSendCount;
 
-private @Nullable RepeatCounts matchedSends;
+    private @Nullable RepeatCounts matchedSends;
 
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
@@ -45,7 +45,8 @@ private @Nullable RepeatCounts matchedSends;
             int idleMinutes,
             long firstUncertainSequence,
             List<Silence> silences,
-            long lostSendCount, @Nullable RepeatCounts matchedSends) {}
+            long lostSendCount,
+            @Nullable RepeatCounts matchedSends) {}
 
     Route(Image image) {
         destination = image.destination();
@@ -57,15 +58,18 @@ private @Nullable RepeatCounts matchedSends;
         image.silences().forEach(this::addSilence);
         firstUncertainSequence = image.firstUncertainSequence();
         lostSendCount = image.lostSendCount();
-matchedSends = image.matchedSends(); }
+        matchedSends = image.matchedSends();
+    }
 
-/** Returns whether the lost history may have delivered the next send that {@code group} emits again, and then counts it. */
-public boolean tryMatchLostSend(String group) {
-RepeatCounts counts = matchedSends == null ? RepeatCounts.NONE : matchedSends;
-if (counts.getCount(group) >= lostSendCount) { return false; }
-matchedSends = counts.addEffect(group);
-return true;
-}
+    /** Returns whether the lost history may have delivered the next send that {@code group} emits again, and then counts it. */
+    public boolean tryMatchLostSend(String group) {
+        RepeatCounts counts = matchedSends == null ? RepeatCounts.NONE : matchedSends;
+        if (counts.getCount(group) >= lostSendCount) {
+            return false;
+        }
+        matchedSends = counts.addEffect(group);
+        return true;
+    }
 
     public void addSilence(Silence silence) {
         silences = silences == null ? new TreeMap<>() : silences;
@@ -107,6 +111,7 @@ return true;
                 silences == null
                         ? List.of()
                         : List.copyOf(silences.tailMap(deliveredSequence, false).values()),
-                lostSendCount, matchedSends);
+                lostSendCount,
+                matchedSends);
     }
 }

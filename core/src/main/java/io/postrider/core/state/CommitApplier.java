@@ -89,8 +89,8 @@ final class CommitApplier {
         long causeOffset = Math.min(group.cursor, commit.nextOffset() - 1);
         if (TimerApplier.mayRepeatExpiration(group, commit)) {
             // The routes then treat these sends like those of a message that runs again.
-            causeOffset = Math.min(
-                    causeOffset, group.mailbox.getOrCreateOutbox().getRecoveryEndOffset() - 1);
+            causeOffset =
+                    Math.min(causeOffset, group.mailbox.getOrCreateOutbox().getRecoveryEndOffset() - 1);
         }
         group.cursor = commit.nextOffset();
         group.releaseRunTimes();
@@ -109,8 +109,7 @@ final class CommitApplier {
         }
         for (int index = 0; index < commit.effects().size(); index++) {
             Effect effect = commit.effects().get(index);
-            if (!(effect instanceof Effect.Send send
-                    && outboxes.tryMatchLostSend(group, causeOffset, send))) {
+            if (!(effect instanceof Effect.Send send && outboxes.tryMatchLostSend(group, causeOffset, send))) {
                 applyEffect(group, causeOffset, effect, commit.deliversLocally());
             }
         }

@@ -116,33 +116,42 @@ final class OutboxApplier {
         return OperationResult.COMPLETED;
     }
 
-/** An event from before the recovery may have run in the lost history too, so its sends may repeat accepted ones. */
-private void skipLostSends(Mailbox mailbox, Route route, long lastSequence) {
-Outbox outbox = mailbox.getOrCreateOutbox();
-long lastKnownSequence = Math.min(lastSequence, route.firstUncertainSequence - 1);
-while (route.deliveredSequence < lastKnownSequence && !route.entries.isEmpty() && outbox.isReleased(route.entries.getFirst())) {
-outbox.completeSend(route);
-}
-if (route.firstUncertainSequence != 0 && route.deliveredSequence >= lastKnownSequence) {
-route.firstUncertainSequence = 0;
-if (route.deliveredSequence < lastSequence) {
-route.lostSendCount += lastSequence - route.deliveredSequence;
-route.deliveredSequence = lastSequence;
-outbox.removeSends(route, entry -> entry.causeOffset() < outbox.getRecoveryEndOffset() && route.tryMatchLostSend(entry.group()))
-.forEach(entry -> addDeadLetter(mailbox, entry, POSSIBLE_REPEAT));
-}
-}
-state.listener.onRouteReset(mailbox, route);
-}
+    /** An event from before the recovery may have run in the lost history too, so its sends may repeat accepted ones. */
+    private void skipLostSends(Mailbox mailbox, Route route, long lastSequence) {
+        Outbox outbox = mailbox.getOrCreateOutbox();
+        long lastKnownSequence = Math.min(lastSequence, route.firstUncertainSequence - 1);
+        while (route.deliveredSequence < lastKnownSequence
+                && !route.entries.isEmpty()
+                && outbox.isReleased(route.entries.getFirst())) {
+            outbox.completeSend(route);
+        }
+        if (route.firstUncertainSequence != 0 && route.deliveredSequence >= lastKnownSequence) {
+            route.firstUncertainSequence = 0;
+            if (route.deliveredSequence < lastSequence) {
+                route.lostSendCount += lastSequence - route.deliveredSequence;
+                route.deliveredSequence = lastSequence;
+                outbox.removeSends(
+                                route,
+                                entry -> entry.causeOffset() < outbox.getRecoveryEndOffset()
+                                        && route.tryMatchLostSend(entry.group()))
+                        .forEach(entry -> addDeadLetter(mailbox, entry, POSSIBLE_REPEAT));
+            }
+        }
+        state.listener.onRouteReset(mailbox, route);
+    }
 
-/** Makes a dead letter of a send that may repeat one which its route has already skipped, and returns whether it did. */
-boolean tryMatchLostSend(Group group, long causeOffset, Effect.Send send) {
-Outbox outbox = group.mailbox.outbox;
-Route route = outbox == null || causeOffset >= outbox.getRecoveryEndOffset() ? null : outbox.findRoute(send.mailbox());
-if (route == null || !route.tryMatchLostSend(group.getName())) { return false; }
-addDeadLetter(group.mailbox, new OutboxEntry(0, causeOffset, group.getName(), send), POSSIBLE_REPEAT);
-return true;
-}
+    /** Makes a dead letter of a send that may repeat one which its route has already skipped, and returns whether it did. */
+    boolean tryMatchLostSend(Group group, long causeOffset, Effect.Send send) {
+        Outbox outbox = group.mailbox.outbox;
+        Route route = outbox == null || causeOffset >= outbox.getRecoveryEndOffset()
+                ? null
+                : outbox.findRoute(send.mailbox());
+        if (route == null || !route.tryMatchLostSend(group.getName())) {
+            return false;
+        }
+        addDeadLetter(group.mailbox, new OutboxEntry(0, causeOffset, group.getName(), send), POSSIBLE_REPEAT);
+        return true;
+    }
 
     /** A route without sends leads transitive waits to {@code destination}. */
     private static void addRoute(Mailbox mailbox, String destination, int idleMinutes) {

@@ -1,8 +1,8 @@
 package io.postrider.protocol.rpc;
 
-import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.Target;
 import java.util.List;
@@ -80,9 +80,9 @@ public sealed interface Operation {
     @Tag(4)
     record Locate() implements Read {}
 
-/** Nodes only. Returns {@code Completed} unless the mailbox has applied {@code requestId} or a later request of its session. */
-@Tag(187)
-record CheckUnapplied(RequestId requestId) implements Read {}
+    /** Nodes only. Returns {@code Completed} unless the mailbox has applied {@code requestId} or a later request of its session. */
+    @Tag(187)
+    record CheckUnapplied(RequestId requestId) implements Read {}
 
     /**
      * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent {@code ageMs} before the first attempt, and

@@ -102,6 +102,17 @@ class LostHistoryTest extends RecoveryTestBase {
     }
 
     @Test
+    void sendsOfAnIntactMailboxReachADestinationThatLostEarlierOnes() {
+        forwardMessages();
+        sendAndWait(1);
+        loseChanges(() -> sendAndWait(2), destinationShardId);
+
+        sendAndWait(3);
+
+        assertThat(fixture.describeMailbox(OTHER_NAME).backlog()).isEqualTo(4);
+    }
+
+    @Test
     void sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt() {
         forwardMessages();
         fixture.cluster.getHandlers().setBehavior(run -> {

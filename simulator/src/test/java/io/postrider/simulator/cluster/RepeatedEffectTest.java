@@ -1,6 +1,5 @@
 package io.postrider.simulator.cluster;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -10,11 +9,11 @@ import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effects of handlers that ran in a lost history and run again after the forced recovery. */
 class RepeatedEffectTest extends RecoveryTestBase {
@@ -67,26 +66,33 @@ class RepeatedEffectTest extends RecoveryTestBase {
         resumeGroup("check");
 
         assertThat(fixture.describeMailbox(OTHER_NAME).groups()).isEmpty();
-assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME)))).singleElement().matches(letter -> letter.inDoubt()); }
+        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME))))
+                .singleElement()
+                .matches(letter -> letter.inDoubt());
+    }
 
-@Test
-void controlEffectsThatTheLostHistoryDidNotReachApply() {
-suspendGroups();
-sendMessages(2);
-AtomicLong maxOffset = new AtomicLong();
-setMessageHandler(run -> {
-long offset = run.getInvocation().message().offset();
-if (offset > maxOffset.get()) { run.throwError("the group must be resumed"); }
-else { run.emitEffect(new Effect.AttachGroups(OTHER_NAME, List.of(HandlerRuntime.defineGroup("added-" + offset, "version 1")))); }
-});
+    @Test
+    void controlEffectsThatTheLostHistoryDidNotReachApply() {
+        suspendGroups();
+        sendMessages(2);
+        AtomicLong maxOffset = new AtomicLong();
+        setMessageHandler(run -> {
+            long offset = run.getInvocation().message().offset();
+            if (offset > maxOffset.get()) {
+                run.throwError("the group must be resumed");
+            } else {
+                run.emitEffect(new Effect.AttachGroups(
+                        OTHER_NAME, List.of(HandlerRuntime.defineGroup("added-" + offset, "version 1"))));
+            }
+        });
 
-loseChanges(() -> resumeGroup("check"), sourceShardId);
-assertThat(fixture.describeMailbox(OTHER_NAME).groups()).hasSize(1);
-maxOffset.set(2);
-resumeGroup("check");
+        loseChanges(() -> resumeGroup("check"), sourceShardId);
+        assertThat(fixture.describeMailbox(OTHER_NAME).groups()).hasSize(1);
+        maxOffset.set(2);
+        resumeGroup("check");
 
-assertThat(fixture.describeMailbox(OTHER_NAME).groups()).hasSize(3);
-}
+        assertThat(fixture.describeMailbox(OTHER_NAME).groups()).hasSize(3);
+    }
 
     @Test
     void sendIsNotRepeatedIfGroupsRunInAnotherOrder() {

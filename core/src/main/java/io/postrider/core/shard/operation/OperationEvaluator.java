@@ -1,6 +1,5 @@
 package io.postrider.core.shard.operation;
 
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.DetachPreview;
 import io.postrider.core.mailbox.Diagnostics;
@@ -22,6 +21,7 @@ import io.postrider.core.state.ShardState;
 import io.postrider.core.state.SubscriptionApplier;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.SenderIdentity;
@@ -131,9 +131,15 @@ public final class OperationEvaluator {
             }
             case Operation.VerifyCreation creation -> creations.verifyMailbox(mailbox, creation);
             case Operation.GetChannel get -> readChannel(mailbox, get.sender(), get.returnsDigest());
-            case Operation.CheckUnapplied check -> mailbox.requests.find(check.requestId()) == null ? OperationResult.COMPLETED
- : new Failure(ErrorCode.CANCELLED, "the handler ran again after a forced recovery; '" + mailbox.name + "' may have applied this effect before", true);
-case Operation.Locate _ ->
+            case Operation.CheckUnapplied check ->
+                mailbox.requests.find(check.requestId()) == null
+                        ? OperationResult.COMPLETED
+                        : new Failure(
+                                ErrorCode.CANCELLED,
+                                "the handler ran again after a forced recovery; '" + mailbox.name
+                                        + "' may have applied this effect before",
+                                true);
+            case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
             case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);
             case Operation.AnnounceTimeout(long timeoutMs) ->

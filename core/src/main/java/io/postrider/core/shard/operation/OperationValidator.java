@@ -102,7 +102,8 @@ final class OperationValidator {
                     Operation.AnnounceTimeout _,
                     Operation.AwaitDetaches _,
                     Operation.AdvanceWatermark _,
-                    Operation.CheckUnapplied _, Operation.ReleaseRoute _ -> Role.NODE;
+                    Operation.CheckUnapplied _,
+                    Operation.ReleaseRoute _ -> Role.NODE;
             default -> Role.OPERATOR;
         };
     }

@@ -44,11 +44,12 @@ final class ControlEffectRunner {
 
     private static long getSessionId(Mailbox source) {
         Outbox outbox = source.getOrCreateOutbox();
-return outbox.getRequestId(outbox.getControlSequence()).sessionId(); }
+        return outbox.getRequestId(outbox.getControlSequence()).sessionId();
+    }
 
-private static RequestId getFirstAttemptId(RequestId effectId) {
-return new RequestId(effectId.sessionId(), effectId.sequence() * MAX_MOVE_ATTEMPTS);
-}
+    private static RequestId getFirstAttemptId(RequestId effectId) {
+        return new RequestId(effectId.sessionId(), effectId.sequence() * MAX_MOVE_ATTEMPTS);
+    }
 
     /** {@code sequence} numbers the control effects of {@code source}. Reports null on success. */
     Cancellable runEffect(Mailbox source, Effect effect, long sequence, Consumer<@Nullable Failure> callback) {
@@ -197,8 +198,9 @@ return new RequestId(effectId.sessionId(), effectId.sequence() * MAX_MOVE_ATTEMP
         }
         CancellableSlot slot = new CancellableSlot();
         RequestId lostId = outbox.findLostRequestId();
-Operation query = lostId == null ? new Operation.Locate() : new Operation.CheckUnapplied(getFirstAttemptId(lostId));
-slot.setStep(cluster.execute(target, 0, RequestId.NONE, query, (targetId, result) -> {
+        Operation query =
+                lostId == null ? new Operation.Locate() : new Operation.CheckUnapplied(getFirstAttemptId(lostId));
+        slot.setStep(cluster.execute(target, 0, RequestId.NONE, query, (targetId, result) -> {
             if (result instanceof Failure failure) {
                 onRefused.accept(failure);
                 return;
