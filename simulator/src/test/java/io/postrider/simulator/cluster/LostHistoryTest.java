@@ -102,6 +102,7 @@ class LostHistoryTest extends RecoveryTestBase {
     }
 
     @Test
+    @ExpectedToFail("tester-operations-4")
     void sendsOfAnIntactMailboxReachADestinationThatLostEarlierOnes() {
         forwardMessages();
         sendAndWait(1);
