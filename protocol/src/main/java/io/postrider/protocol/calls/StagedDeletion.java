@@ -180,8 +180,15 @@ final class StagedDeletion {
                 .map(name -> new SelectedMailbox(name, getMailbox(name).location(), true))
                 .toList();
         BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, onSucceeded);
-        run.setExceptionMapper(this::extendException);
+        run.setExceptionMapper(exception -> extendException(removeDoubt(exception)));
         run.startItems(action);
+    }
+
+    /** Only a pause can be in doubt before a stage, and the failure of the call ends that. */
+    private static BulkException removeDoubt(BulkException exception) {
+        Map<String, PostriderException> failed = new LinkedHashMap<>(exception.getFailed());
+        exception.getUnknown().forEach((name, error) -> failed.put(name, new PostriderException(new Failure(error.getCode(), error.getMessage()), false)));
+        return new BulkException(exception.getCode(), exception.getMessage(), Map.of(), failed, Map.of());
     }
 
     private List<String> filterRemaining(Collection<String> names) {

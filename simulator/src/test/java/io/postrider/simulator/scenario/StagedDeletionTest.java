@@ -1,5 +1,9 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.client.BulkException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -177,6 +181,24 @@ class StagedDeletionTest {
         cluster.getNetwork().removeFilter(filter);
 
         assertDeletion(deletion);
+    }
+
+    @Test
+    void timeoutOfThePauseIsNotApplied() {
+        createMailbox("hub", 0, true);
+        createMailbox("rig", 1, false);
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
+                                && execute.groups().getFirst().operation() instanceof Operation.PauseInputs));
+
+        BulkException exception = (BulkException) scenario.assertFailure(
+                operator.withOptions(CallOptions.DEFAULT.withTimeoutMs(1000)).deleteMailbox(Selector.of("*"), false),
+                ErrorCode.TIMEOUT,
+                "no progress");
+
+        assertThat(exception.getFailed()).containsOnlyKeys("hub", "rig");
+        assertThat(exception.getUnknown()).isEmpty();
     }
 
     @Test
