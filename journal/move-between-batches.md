@@ -39,4 +39,6 @@ by itself lowers that percentile. The table uses maxima for this reason.
   refusal. Such a rest is now urgent. For the same reason a departure resets the pacer's message rate, whose own gain was not measured.
 - `MoveBetweenBatchesTest` counts seven redirects for six moves with 6 of 800 seeds. In the traced one, the sender's next batch left about 1 ms before the redirect arrived,
   and was refused too. The sender had already repeated it at the destination, so that refusal delayed nothing.
+  A later run of the same seeds failed for 148, 365 and 737, and all three traces show this crossing. The source cannot prevent it, because the sender's clock starts that batch
+  while the redirect is on the wire. The exact count is thus a property of the test's fixed seed, and the test is unchanged.
 - Tests that treat every mailbox as busy made idle ones wait 50 ms for batches. The wait now needs 2,400 messages in the last one to two minutes.

@@ -140,7 +140,10 @@ final class ShardLeader implements ShardListener {
             return;
         }
         switch (request) {
-            case DataRequest.Append append -> appends.onAppend(append, principal, responder);
+            case DataRequest.Append append -> {
+                sweeps.sweepIfDue();
+                appends.onAppend(append, principal, responder);
+            }
             case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
             case DataRequest.PollQueries poll -> timers.clients.onPoll(poll, responder);
             case DataRequest.CloseClient close -> timers.clients.onClose(close, responder);

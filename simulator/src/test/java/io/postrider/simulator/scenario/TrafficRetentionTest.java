@@ -63,6 +63,30 @@ class TrafficRetentionTest {
         }
     }
 
+    @Test
+    void lateSweepDoesNotShortenTheAging() {
+        int slotMs = SWEEP_PERIOD_MS / Sweeper.BUCKET_COUNT;
+        scenario.sendMessages(stream, 1);
+        scenario.createMailbox("busy", scenario.getMachine(0));
+        scenario.startTraffic(scenario.openStream("busy"), 20_000);
+        scenario.scheduler.runFor(2 * SWEEP_PERIOD_MS);
+        long sweepNumber = getSweepNumber();
+        while (getSweepNumber() == sweepNumber) {
+            scenario.scheduler.runFor(1);
+        }
+        scenario.scheduler.runFor(SWEEP_PERIOD_MS - 50);
+        // The slot begins, and its timer is as late as after a stall of the event loop.
+        scenario.getMachine(0).getHost().setWallClockOffsetMs(slotMs - 50);
+        long startMs = scenario.scheduler.getNowMs();
+        scenario.sendMessages(stream, 1);
+
+        while (hasTraffic()) {
+            scenario.scheduler.runFor(20);
+        }
+
+        assertThat(scenario.scheduler.getNowMs() - startMs).isGreaterThanOrEqualTo(SWEEP_PERIOD_MS);
+    }
+
     /** Sends one message shortly before a sweep, and repeats {@code step} until the mailbox reports no traffic. */
     private long measureRetentionMs(IntConsumer step) {
         scenario.scheduler.runFor(SWEEP_PERIOD_MS * 3 / 4);

@@ -31,7 +31,7 @@ public final class SweepDriver {
         onSlotStarted();
     }
 
-    /** Must precede an arrival, or a late timer would repeat the sweep that the mailbox has had on its source. */
+    /** Must precede an arrival and a batch of messages, which a late timer would age too early. */
     public void sweepIfDue() {
         long slot = Math.floorDiv(leadership.context.loop().getWallClockMs(), slotMs);
         if (slot == currentSlot) {
