@@ -5,7 +5,7 @@ The manual listed these. No fix was built, for the reasons below. The tests are 
 | Id | Limit | Why it stays |
 |---|---|---|
 | K5 | A first group misses acknowledged messages above 1 MiB, and the attach reports their number. | Nothing tells a mailbox that a group will come. Keeping all would fill each mailbox that has only subscribers, and then refuse its senders. Any finite bound has this effect. |
-| K33 | A cycle stops when all its backlogs and outboxes are full. | Mailboxes handle messages in order, so a cycle that doubles a message of 150 kB ten times holds 150 MB at once. Limits of 48 MiB cannot hold that, and a message must not be dropped. A cycle that only forwards can also stop if its backlog limit is below a few MiB. That case is not inherent, and was not attempted. |
+| K33 | A cycle stops when all its backlogs and outboxes are full. | Mailboxes handle messages in order, so a cycle that doubles a message of 150 kB ten times holds 150 MB at once. Limits of 48 MiB cannot hold that, and a message must not be dropped. A cycle that only forwards [is fixed](k49-outbox-limit.md). |
 | K67 | A rerun of a script throws at a second detach, or at the attach of replaced code. | The cluster cannot tell a rerun from a wrong group name or outdated code, for which success would be a wrong answer. |
 | K27 | A repeated create of a mailbox of format 1 can be judged wrongly (`GroupLifecycleTest`). | Format 1 stored no creation, so two mailboxes with different creations can have the same state. |
 

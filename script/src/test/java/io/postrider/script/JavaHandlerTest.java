@@ -26,6 +26,7 @@ import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 public class JavaHandlerTest {
     private static final String SOURCE = """
@@ -139,6 +140,22 @@ public class JavaHandlerTest {
         assertThat(Fixtures.prepare(
                         defineSource(SOURCE.replace("public void", "int count; public void"), 1000), Slice.EMPTY))
                 .contains("non-final field 'count'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void taskEndsAfterTheRunThatReachesMaxEffectBytes(boolean isJava) {
+        GroupDefinition definition = isJava
+                ? defineSource(SOURCE, 60_000)
+                : Fixtures.defineGroup("{ onMessage(message, ctx) { ctx.send('alerts', 1); } }");
+        try (TestGroup group = new TestGroup(definition)) {
+            group.maxEffectBytes = 32;
+
+            assertThat(group.handle(Map.of("command", "send"), Map.of("command", "send")))
+                    .isInstanceOfSatisfying(
+                            TaskResult.Committed.class,
+                            result -> assertThat(result.effects()).hasSize(1));
+        }
     }
 
     static GroupDefinition defineSource(String source, int timeoutMs) {

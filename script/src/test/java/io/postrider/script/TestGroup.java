@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
 public final class TestGroup implements AutoCloseable {
     private static final Pattern TYPED_ARRAY = Pattern.compile("\\dArray\\(");
 
+    int maxEffectBytes = WorkBatch.MAX_TASK_EFFECT_BYTES;
     private final HandlerWorker worker;
     private GroupDefinition definition;
     private GroupDefinition previousDefinition;
@@ -146,6 +147,7 @@ public final class TestGroup implements AutoCloseable {
         if (!loaded) {
             batch.loads.add(new WorkBatch.Load(0, "rig/1", definition, committed, previousDefinition));
         }
+        batch.getTask(0).maxEffectBytes = maxEffectBytes;
         Fixtures.runBatch(worker, batch);
         if (batch.results.isEmpty() && !batch.getTask(0).mustCommit) {
             loaded = true;

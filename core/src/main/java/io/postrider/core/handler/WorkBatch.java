@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkBatch {
     public static final int PROBE_MS = 1;
+    /** Keeps commit records small. */
+    public static final int MAX_TASK_EFFECT_BYTES = 1 << 20;
 
     /** Slots to free. A slot may already be empty. */
     public final IntArrayList unloads = new IntArrayList();
@@ -83,6 +85,9 @@ public final class WorkBatch {
         public List<String> timerNames = List.of();
         /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */
         public boolean mustCommit;
+
+        /** The task ends after the run with which its effects reach this size, as the worker estimates it. */
+        public int maxEffectBytes = MAX_TASK_EFFECT_BYTES;
 
         /** Whether the scheduler uses the result only if the previous task, of the same group in another slot, has failed. */
         public boolean isSpeculative;

@@ -187,7 +187,10 @@ final class StagedDeletion {
     /** Only a pause can be in doubt before a stage, and the failure of the call ends that. */
     private static BulkException removeDoubt(BulkException exception) {
         Map<String, PostriderException> failed = new LinkedHashMap<>(exception.getFailed());
-        exception.getUnknown().forEach((name, error) -> failed.put(name, new PostriderException(new Failure(error.getCode(), error.getMessage()), false)));
+        exception
+                .getUnknown()
+                .forEach((name, error) -> failed.put(
+                        name, new PostriderException(new Failure(error.getCode(), error.getMessage()), false)));
         return new BulkException(exception.getCode(), exception.getMessage(), Map.of(), failed, Map.of());
     }
 

@@ -56,6 +56,7 @@ public final class JavaProtocol {
         }
         output.writeByte(task.handler.ordinal());
         output.writeBoolean(task.mustCommit);
+        output.writeInt(task.maxEffectBytes);
         output.writeInt(task.runCount);
         output.writeInt(task.recordPosition);
         output.writeLong(task.handler == Handler.MESSAGE ? task.firstOffset : task.nowMs);
@@ -71,6 +72,7 @@ public final class JavaProtocol {
         }
         task.handler = HANDLERS[input.readByte()];
         task.mustCommit = input.readBoolean();
+        task.maxEffectBytes = input.readInt();
         task.runCount = input.readInt();
         task.recordPosition = input.readInt();
         task.firstOffset = input.readLong();

@@ -131,7 +131,9 @@ final class RequestWriter {
             boolean hasMessages = task.handler == Handler.MESSAGE;
             firstTaskIndex = isOwn ? Math.min(firstTaskIndex, index) : firstTaskIndex;
             tasks.writeInt(isOwn ? SlotTable.toWorkerSlot(task.slot) : -1);
-            tasks.writeInt(task.handler.ordinal() | (task.mustCommit ? 1 << Byte.SIZE : 0));
+            tasks.writeInt(task.handler.ordinal()
+                    | (task.mustCommit ? 1 << Byte.SIZE : 0)
+                    | Math.ceilDiv(task.maxEffectBytes, WorkerProtocol.EFFECT_UNIT_BYTES) << Short.SIZE);
             tasks.writeInt(task.runCount);
             tasks.writeInt(hasMessages ? task.recordPosition : namesPosition + names.getSize());
             tasks.writeDouble((double) (hasMessages ? task.firstOffset : task.nowMs));

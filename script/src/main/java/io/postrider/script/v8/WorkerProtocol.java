@@ -18,14 +18,15 @@ import java.util.Arrays;
  * <ol>
  *   <li>six int32: the task count, the first task to run, a task's time slice in ticks, 1 if each task must be announced
  *       by a {@link Frame#PROGRESS}, the position of the records, and the position of the commands
- *   <li>for each task: int32 slot or -1 to skip it, int8 handler, int8 mustCommit, two unused bytes, int32 run count,
- *       int32 position of its first record or timer name, and float64 first offset or time
+ *   <li>for each task: int32 slot or -1 to skip it, int8 handler, int8 mustCommit, uint16 maxEffectBytes in units,
+ *       int32 run count, int32 position of its first record or timer name, and float64 first offset or time
  *   <li>timer names, message records and {@link Command}s
  * </ol>
  */
 public final class WorkerProtocol {
     public static final int REQUEST_HEADER_BYTES = 24;
     public static final int TASK_BYTES = 24;
+    public static final int EFFECT_UNIT_BYTES = 32;
     public static final int TICK_MS = 8;
     public static final int PREEMPTIVE_FLAG = 1;
     public static final int PROBE_FLAG = 2;

@@ -292,7 +292,7 @@ public final class BatchJob implements Job {
             completedCount++;
             if (watchdog.getTickCount() - startTick >= getTaskTicks()
                     || effects.hasRunChangedTimer(laterNames)
-                    || !effects.tryBeginRun()) {
+                    || !effects.tryBeginRun(task.maxEffectBytes)) {
                 return;
             }
         }
@@ -312,7 +312,7 @@ public final class BatchJob implements Job {
             position += message.getLength();
             completedCount++;
             if (watchdog.getTickCount() - startTick >= taskTicks
-                    || !context.getEffects().tryBeginRun()) {
+                    || !context.getEffects().tryBeginRun(task.maxEffectBytes)) {
                 return;
             }
         }

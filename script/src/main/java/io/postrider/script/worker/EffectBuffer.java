@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class EffectBuffer {
     /** The estimated size of an effect without its names and values. */
     private static final int EFFECT_OVERHEAD_BYTES = 64;
-    /** A task ends after the run that exceeds this size, which keeps commit records small. */
-    private static final int TASK_BYTES = 1 << 20;
 
     private static final long MAX_TIMER_DELAY_MS = TimeUnit.DAYS.toMillis(36_500);
 
@@ -76,10 +74,10 @@ public final class EffectBuffer {
     }
 
     /** Returns false if the task must end, and otherwise starts the accounting for its next run. */
-    boolean tryBeginRun() {
+    boolean tryBeginRun(int maxTaskBytes) {
         runStartByteCount = byteCount;
         runStartIndex = effects.size();
-        return byteCount < TASK_BYTES;
+        return byteCount < maxTaskBytes;
     }
 
     List<Effect> takeEffects() {

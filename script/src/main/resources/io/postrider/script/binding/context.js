@@ -31,6 +31,8 @@ class TaskState {
   effectsEnd = 0;
   effectBytes = 0;
   runStartEffectBytes = 0;
+  /** The task ends after the run with which its effects reach this size. */
+  maxEffectBytes = 0;
   needsCommit = false;
   isEncoding = false;
   /** @type {string | null} The name of the last effect, if that set a timer that does not repeat. */

@@ -18,6 +18,7 @@ import { collectTypeFeedback } from './type-feedback.js';
 
 const HEADER_BYTES = 24;
 const TASK_BYTES = 24;
+const EFFECT_UNIT_BYTES = 32;
 const PREFETCH_TASK_COUNT = 128;
 const MAX_FAILURE_LENGTH = 4096;
 /** A batch starts no task after this many time slices of a task. */
@@ -110,6 +111,7 @@ function runTask(slot, taskPosition) {
   words[CODE_ID] = code.id;
   words[CODE_RUN_COUNT] = code.runCount;
   task.beginTask(slot, runCount);
+  task.maxEffectBytes = view.getUint16(taskPosition + 6, true) * EFFECT_UNIT_BYTES;
   input.usesPool = code.allowsPooledBytes;
   if (runCount === 0 || (handlerIndex !== ATTACH && code.handlers[handlerIndex] === undefined)) {
     words[COMPLETED_COUNT] = runCount;

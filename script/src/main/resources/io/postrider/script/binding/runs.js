@@ -14,9 +14,6 @@ import { decodeUtf8 } from './text-encoding.js';
 /** @import { Decoder } from './decoder.js' */
 /** @import { Slot } from './slot.js' */
 
-/** A task ends after the run whose effects exceed this size, which keeps commit records small. */
-const MAX_TASK_EFFECT_BYTES = 1 << 20;
-
 // The layout of EventRecord.java.
 const SENDER_LENGTH = 6;
 const ACCEPTED_AT_MS = 8;
@@ -52,7 +49,7 @@ function endRun(endTick) {
     task.needsCommit = true;
     return false;
   }
-  return words[TICK_COUNT] < endTick && task.effectBytes < MAX_TASK_EFFECT_BYTES;
+  return words[TICK_COUNT] < endTick && task.effectBytes < task.maxEffectBytes;
 }
 
 /** @type {(input: Decoder, start: number, end: number, bodyReader: BodyReader | null) => unknown} */

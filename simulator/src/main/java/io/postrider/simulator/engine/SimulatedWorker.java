@@ -5,6 +5,7 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.environment.Scheduler;
@@ -119,6 +120,7 @@ final class SimulatedWorker implements HandlerWorker {
             records.skip(task.recordPosition);
         }
         List<Effect> effects = new ArrayList<>();
+        long effectBytes = 0;
         int completedCount = 0;
         while (completedCount < task.runCount) {
             Invocation invocation = createInvocation(slot, task, records, completedCount);
@@ -132,9 +134,14 @@ final class SimulatedWorker implements HandlerWorker {
                 }
                 slot.applyRun(run);
                 effects.addAll(run.getEffects());
+                effectBytes += run.getEffects().stream()
+                        .filter(effect -> getTimerName(effect).isEmpty())
+                        .mapToLong(OutboxEntry::measureEffect)
+                        .sum();
             }
             completedCount++;
             if (scheduler.drawChance(runtime.faults.partialCommit())
+                    || effectBytes >= task.maxEffectBytes
                     || (task.handler == Handler.TIMER
                             && effects.stream()
                                     .map(SimulatedWorker::getTimerName)

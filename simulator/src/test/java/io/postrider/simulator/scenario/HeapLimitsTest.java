@@ -192,7 +192,6 @@ class HeapLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K49", withExceptions = AssertionError.class)
     void outboxExceedsItsLimitByOneRunAtMost() {
         MailboxHistory backlog = scenario.createMailbox("backlog", scenario.getMachine(0));
         scenario.sendMessages(scenario.openStream("backlog"), 50);

@@ -1,14 +1,11 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.runtime.FrameType;
-import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.RequestFrame;
-import io.postrider.protocol.client.BulkException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
@@ -16,7 +13,10 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;

@@ -38,6 +38,7 @@ final class TaskPlanner {
     private long copiedFirstOffset;
     private int copiedCount;
     private int copiedPosition;
+    private long outboxLimitBytes;
 
     TaskPlanner(Leadership leadership, Lane lane) {
         this.lane = lane;
@@ -53,6 +54,7 @@ final class TaskPlanner {
 
     void startBatch() {
         copiedMailbox = null;
+        outboxLimitBytes = growth.getOutboxLimitBytes();
     }
 
     /** Returns null if the group has nothing to do, or must wait for a command that will schedule it again. */
@@ -265,6 +267,7 @@ final class TaskPlanner {
         task.recordPosition = 0;
         task.firstOffset = group.mailbox.readerOffsets.toReaderOffset(group.executedOffset);
         task.mustCommit = mustCommit;
+        task.maxEffectBytes = growth.computeTaskEffectBytes(group, outboxLimitBytes);
         return task;
     }
 }

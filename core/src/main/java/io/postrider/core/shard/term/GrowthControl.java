@@ -1,5 +1,6 @@
 package io.postrider.core.shard.term;
 
+import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
@@ -35,6 +36,9 @@ public final class GrowthControl {
     private static final long MAX_KEEPING_SHARD_BYTES = 8 << 20;
 
     private static final long MIN_OUTBOX_BYTES = 1024;
+    /** Keeps the tasks of a group that is near its limit from shrinking to single runs. */
+    private static final int MAX_TASKS_PER_OUTBOX = 256;
+
     private static final int PAUSE_CHECK_INTERVAL_MS = 1000;
 
     public final HeapBudget budget;
@@ -163,6 +167,27 @@ public final class GrowthControl {
                 && exceedsLimit(group, group.getOutboxBytes() + group.proposedEffectBytes);
     }
 
+    /** Returns the size above which the effects of one group pause it at present. */
+    public long getOutboxLimitBytes() {
+        return getLimitBytes(budget.getMaxOutboxBytes());
+    }
+
+    /**
+     * Returns the size of effects at which a task of {@code group} must end to exceed {@code limitBytes} by little more than one
+     * run. A larger excess could use up the backlog that lets a cycle drain.
+     */
+    public int computeTaskEffectBytes(Group group, long limitBytes) {
+        Mailbox mailbox = group.mailbox;
+        // Workers count as little as half of an effect's size in the outbox.
+        if ((limitBytes - mailbox.getUndeliveredBytes() - mailbox.proposedEffectBytes) / 2
+                >= WorkBatch.MAX_TASK_EFFECT_BYTES) {
+            return WorkBatch.MAX_TASK_EFFECT_BYTES;
+        }
+        long freeBytes = limitBytes - group.getOutboxBytes() - getDeadLetterBytes(group) - group.proposedEffectBytes;
+        long minBytes = Math.min(limitBytes, leadership.context.getLimits().maxBacklogBytes()) / MAX_TASKS_PER_OUTBOX;
+        return Math.clamp(Math.max(freeBytes / 2, minBytes), 1, WorkBatch.MAX_TASK_EFFECT_BYTES);
+    }
+
     public boolean isPausedByAppliedState(Group group) {
         // The total of the mailbox is cheaper to read, and usually decides.
         return exceedsLimit(group, group.mailbox.getOutboxBytes()) && exceedsLimit(group, group.getOutboxBytes());
@@ -256,7 +281,7 @@ public final class GrowthControl {
     }
 
     private boolean exceedsOutboxLimit(long byteCount) {
-        return byteCount > getLimitBytes(0) && byteCount > getLimitBytes(budget.getMaxOutboxBytes());
+        return byteCount > getLimitBytes(0) && byteCount > getOutboxLimitBytes();
     }
 
     /** Once a group has dead letters, each of its effects in the outbox may become one too. */
