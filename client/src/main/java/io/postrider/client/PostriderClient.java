@@ -14,6 +14,8 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.sending.SenderSession;
+import io.postrider.protocol.value.ValueMap;
+import io.postrider.protocol.value.Values;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.FileErrors;
 import io.postrider.transport.Transport;
@@ -22,7 +24,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -237,6 +244,25 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         byte[] encodedParams =
                 params == null ? null : BodyEncoder.encodeValue(params).copyBytes();
         return new GroupSpec(
-                name, new GroupCode(language, content, className, Handler.ALL_MASK), encodedParams, null, 0);
+                name,
+                new GroupCode(language, content, className, Handler.ALL_MASK),
+                encodedParams,
+                null,
+                0,
+                encodedParams == null || (!Values.hasReferences(encodedParams) && hasDefinedOrder(params)));
+    }
+
+    /** Returns whether each {@code Set} and {@link ValueMap} in the tree {@code value} has the same order in every JVM. */
+    private static boolean hasDefinedOrder(@Nullable Object value) {
+        return switch (value) {
+            case ValueMap map ->
+                (map.entries() instanceof SequencedMap || map.entries().size() < 2)
+                        && map.entries().keySet().stream().allMatch(PostriderClient::hasDefinedOrder)
+                        && hasDefinedOrder(map.entries());
+            case Map<?, ?> object -> object.values().stream().allMatch(PostriderClient::hasDefinedOrder);
+            case Set<?> set when !(set instanceof SequencedSet) && set.size() > 1 -> false;
+            case Collection<?> elements -> elements.stream().allMatch(PostriderClient::hasDefinedOrder);
+            case null, default -> true;
+        };
     }
 }

@@ -72,7 +72,7 @@ final class TestMailbox {
         Group attached = groups.get(spec.name());
         if (attached == null) {
             runEvent(List.of(new Group(definition, null, new HashMap<>())), Handler.ATTACH, _ -> {});
-        } else if (!attached.definition.isEquivalentTo(definition)) {
+        } else if (!attached.definition.isEquivalentTo(definition, spec.hasOrderedParams())) {
             throw new PostriderException(
                     ErrorCode.GROUP_CONFLICT, "group '" + spec.name() + "' is attached with other code or options");
         }

@@ -72,7 +72,8 @@ public final class ScriptBridge {
                         restoreSource(spec.code(), parts.getMember("sources")),
                         spec.params(),
                         spec.onError(),
-                        spec.timeoutMs()))
+                        spec.timeoutMs(),
+                        spec.hasOrderedParams()))
                 .toList();
     }
 

@@ -67,7 +67,6 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N95", withExceptions = AssertionError.class)
     void paramsWithAnotherSetOrderConflict(@TempDir Path directory) {
         scriptPassesItsAssertions("params-order", directory);
     }

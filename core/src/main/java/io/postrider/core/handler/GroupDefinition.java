@@ -30,13 +30,13 @@ public record GroupDefinition(
     }
 
     public boolean hasSameContent(GroupDefinition other) {
-        return Arrays.equals(params, other.params) && isEquivalentTo(other);
+        return Arrays.equals(params, other.params) && isEquivalentTo(other, false);
     }
 
-    /** Unlike {@link #hasSameContent}, ignores the order of keys in the params. */
-    public boolean isEquivalentTo(GroupDefinition other) {
+    /** Unlike {@link #hasSameContent}, ignores the order of an object's keys, and unless {@code comparesOrder} that of a Set or Map. */
+    public boolean isEquivalentTo(GroupDefinition other, boolean comparesOrder) {
         return codeHash.equals(other.codeHash)
-                && Values.areEquivalent(params, other.params)
+                && Values.areEquivalent(params, other.params, comparesOrder)
                 && onError == other.onError
                 && timeoutMs == other.timeoutMs;
     }

@@ -50,7 +50,7 @@ public final class Interner {
 
     private record ParamsKey(int byteCount, ByteBuffer contentOrDigest) {}
 
-    private record ComparisonKey(DefinitionKey first, DefinitionKey second) {}
+    private record ComparisonKey(DefinitionKey first, DefinitionKey second, boolean comparesOrder) {}
 
     /** Defines new groups. One log entry passes the same {@code specs} for thousands of mailboxes, so it must be immutable. */
     public List<GroupDefinition> defineAll(List<GroupSpec> specs, Limits limits) {
@@ -86,20 +86,28 @@ public final class Interner {
     }
 
     /** Caches {@link GroupDefinition#isEquivalentTo}. */
-    public boolean areEquivalent(GroupDefinition first, GroupDefinition second) {
-        return internValue(new ComparisonKey(createKey(first), createKey(second)), () -> first.isEquivalentTo(second));
+    public boolean areEquivalent(GroupDefinition first, GroupDefinition second, boolean comparesOrder) {
+        return internValue(
+                new ComparisonKey(createKey(first), createKey(second), comparesOrder),
+                () -> first.isEquivalentTo(second, comparesOrder));
     }
 
     /** Caches {@link GroupDefinition#hasSameContent}. */
     public boolean haveSameContent(GroupDefinition first, GroupDefinition second) {
-        return Objects.equals(createKey(first).params(), createKey(second).params()) && areEquivalent(first, second);
+        return Objects.equals(createKey(first).params(), createKey(second).params())
+                && areEquivalent(first, second, false);
     }
 
     /** Returns {@code specs} with shared params. */
     public List<GroupSpec> internSpecs(List<GroupSpec> specs) {
         return specs.stream()
                 .map(spec -> new GroupSpec(
-                        spec.name(), spec.code(), internParams(spec.params()), spec.onError(), spec.timeoutMs()))
+                        spec.name(),
+                        spec.code(),
+                        internParams(spec.params()),
+                        spec.onError(),
+                        spec.timeoutMs(),
+                        spec.hasOrderedParams()))
                 .toList();
     }
 

@@ -10,19 +10,31 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies the groups and the controller with which a mailbox is created. Mailboxes store the hash, so it must not change. */
 public final class SpecHash {
     private SpecHash() {}
 
-    /** Returns a hash that is never 0, and that ignores the order of {@code groups} and of the keys in their params. */
+    /** Returns a hash that is never 0, and that ignores the order of {@code groups} and of the keys of objects in their params. */
     public static long computeHash(List<GroupSpec> groups, @Nullable String controller, Limits limits) {
+        return computeHash(groups, controller, limits, true);
+    }
+
+    /** Also ignores {@link GroupSpec#hasOrderedParams}. */
+    public static long computeUnorderedHash(List<GroupSpec> groups, @Nullable String controller, Limits limits) {
+        return computeHash(groups, controller, limits, false);
+    }
+
+    private static long computeHash(
+            List<GroupSpec> groups, @Nullable String controller, Limits limits, boolean mayHashOrder) {
         Interner interner = new Interner();
         Map<String, Object> groupsByName = new TreeMap<>();
         for (GroupSpec spec : groups) {
@@ -31,32 +43,36 @@ public final class SpecHash {
                     group.name(),
                     List.of(
                             group.codeHash(),
-                            hashParams(group.params()),
+                            hashParams(group.params(), mayHashOrder && spec.hasOrderedParams()),
                             group.onError().name(),
                             group.timeoutMs()));
         }
-        return hashValue(Arrays.asList(groupsByName, controller)) | 1;
+        return hashValue(Arrays.asList(groupsByName, controller), false) | 1;
     }
 
-    private static long hashParams(byte @Nullable [] params) {
+    private static long hashParams(byte @Nullable [] params, boolean hashesOrder) {
         if (params == null) {
-            return hashValue(Map.of());
+            return hashValue(Map.of(), false);
         }
         try {
-            return hashValue(Values.hasReferences(params) ? params : Values.decode(params));
+            return hashValue(Values.hasReferences(params) ? params : Values.decode(params), hashesOrder);
         } catch (MalformedDataException _) {
-            return hashValue(params);
+            return hashValue(params, false);
         }
     }
 
-    private static long hashValue(@Nullable Object value) {
+    private static long hashValue(@Nullable Object value, boolean hashesOrder) {
         List<?> content = switch (value) {
-            case Map<?, ?> object -> List.of("object", hashUnordered(object.entrySet()));
-            case ValueMap map -> List.of("map", hashUnordered(map.entries().entrySet()));
-            case Map.Entry<?, ?> entry -> List.of(hashValue(entry.getKey()), hashValue(entry.getValue()));
-            case Set<?> set -> List.of("set", hashUnordered(set));
+            case Map<?, ?> object ->
+                List.of(
+                        "object",
+                        hashElements(object.entrySet(), hashesOrder).sorted().toList());
+            case ValueMap map -> hashCollection("map", map.entries().entrySet(), hashesOrder);
+            case Map.Entry<?, ?> entry ->
+                List.of(hashValue(entry.getKey(), hashesOrder), hashValue(entry.getValue(), hashesOrder));
+            case Set<?> set -> hashCollection("set", set, hashesOrder);
             case List<?> list ->
-                List.of("array", list.stream().map(SpecHash::hashValue).toList());
+                List.of("array", hashElements(list, hashesOrder).toList());
             case null, default -> Collections.singletonList(value);
         };
         return computeDigest(Values.encode(content)).getLong();
@@ -70,7 +86,15 @@ public final class SpecHash {
         }
     }
 
-    private static List<Long> hashUnordered(Set<?> elements) {
-        return elements.stream().map(SpecHash::hashValue).sorted().toList();
+    /** An ordered hash has another type name, so that it never equals the unordered hash of another order. */
+    private static List<?> hashCollection(String type, Set<?> elements, boolean hashesOrder) {
+        Stream<Long> hashes = hashElements(elements, hashesOrder);
+        return hashesOrder && elements.size() > 1
+                ? List.of("ordered " + type, hashes.toList())
+                : List.of(type, hashes.sorted().toList());
+    }
+
+    private static Stream<Long> hashElements(Collection<?> elements, boolean hashesOrder) {
+        return elements.stream().map(element -> hashValue(element, hashesOrder));
     }
 }

@@ -49,13 +49,16 @@ final class GroupLifecycle {
 
     OperationResult attach(Mailbox mailbox, List<GroupSpec> specs) {
         List<GroupDefinition> additions = new ArrayList<>();
-        for (GroupDefinition definition : state.interner.defineAll(specs, state.limits)) {
+        List<GroupDefinition> definitions = state.interner.defineAll(specs, state.limits);
+        for (int index = 0; index < specs.size(); index++) {
+            GroupDefinition definition = definitions.get(index);
             Group existing = mailbox.findGroup(definition.name());
             if (existing == null) {
                 additions.add(definition);
             } else if (existing.isDetaching()) {
                 return Failures.describeSuspension(existing);
-            } else if (!state.interner.areEquivalent(existing.getLatestDefinition(), definition)) {
+            } else if (!state.interner.areEquivalent(
+                    existing.getLatestDefinition(), definition, specs.get(index).hasOrderedParams())) {
                 return new Failure(
                         ErrorCode.GROUP_CONFLICT,
                         "group '" + definition.name() + "' is attached to '" + mailbox.name

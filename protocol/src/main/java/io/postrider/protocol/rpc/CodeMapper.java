@@ -83,6 +83,12 @@ public interface CodeMapper {
     }
 
     private GroupSpec mapGroup(GroupSpec group) {
-        return new GroupSpec(group.name(), mapCode(group.code()), group.params(), group.onError(), group.timeoutMs());
+        return new GroupSpec(
+                group.name(),
+                mapCode(group.code()),
+                group.params(),
+                group.onError(),
+                group.timeoutMs(),
+                group.hasOrderedParams());
     }
 }

@@ -4,9 +4,12 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,8 +120,8 @@ public final class Values {
         return fields;
     }
 
-    /** Ignores the order of keys, which for {@code Map.of} and {@code Set.of} differs from one JVM to the next. */
-    public static boolean areEquivalent(byte @Nullable [] first, byte @Nullable [] second) {
+    /** Ignores the order of an object's keys, and unless {@code comparesOrder} that of a Set or Map. In Java it can differ between JVMs. */
+    public static boolean areEquivalent(byte @Nullable [] first, byte @Nullable [] second, boolean comparesOrder) {
         if (Arrays.equals(first, second)) {
             return true;
         }
@@ -128,10 +131,33 @@ public final class Values {
                     && first.length == second.length
                     && !hasReferences(first)
                     && !hasReferences(second)
-                    && Objects.equals(decode(first), decode(second));
+                    && Objects.equals(decode(first), decode(second))
+                    && (!comparesOrder || haveSameOrder(decode(first), decode(second)));
         } catch (MalformedDataException _) {
             return false;
         }
+    }
+
+    /** The values are equal trees. */
+    private static boolean haveSameOrder(@Nullable Object first, @Nullable Object second) {
+        if (first instanceof ValueMap map && second instanceof ValueMap other) {
+            return haveSameOrder(map.entries().keySet(), other.entries().keySet())
+                    && haveSameOrder(map.entries(), other.entries());
+        }
+        if (first instanceof Map<?, ?> object && second instanceof Map<?, ?> other) {
+            return object.entrySet().stream()
+                    .allMatch(entry -> haveSameOrder(entry.getValue(), other.get(entry.getKey())));
+        }
+        if (first instanceof Collection<?> elements && second instanceof Collection<?> others) {
+            Iterator<?> iterator = others.iterator();
+            for (Object element : elements) {
+                Object other = iterator.next();
+                if ((first instanceof Set && !Objects.equals(element, other)) || !haveSameOrder(element, other)) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** Returns false if {@code value} is a tree, which a recursive traversal can visit in time proportional to its size. */

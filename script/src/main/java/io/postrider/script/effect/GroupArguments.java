@@ -73,7 +73,8 @@ public final class GroupArguments {
                 readCode(group),
                 params.isDefined() ? params.bytes().copyBytes() : null,
                 readErrorPolicy(findOption.apply("onError")),
-                (int) timeoutMs);
+                (int) timeoutMs,
+                true);
     }
 
     private static GroupCode readCode(Argument group) {

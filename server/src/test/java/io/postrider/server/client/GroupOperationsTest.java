@@ -2,10 +2,12 @@ package io.postrider.server.client;
 
 import static io.postrider.client.PostriderClient.defineGroup;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
 import io.postrider.protocol.client.DetachedGroup;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.ErrorCode;
@@ -15,8 +17,11 @@ import io.postrider.protocol.model.LogLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,6 +59,29 @@ class GroupOperationsTest extends ClientFixture {
         assertFailsWith(
                 ErrorCode.INVALID_ARGUMENT, client.attachGroup(selector, defineGroup("broken", "{ onMessage( }")));
         assertThat(awaitBriefcase(mailbox, "sum")).isEqualTo(Map.of("total", 1));
+    }
+
+    @Test
+    void orderOfParamsConflictsUnlessASetHasNoDefinedOrder() {
+        Function<Object, GroupSpec> defineSum =
+                steps -> defineGroup("sum", SUM_SOURCE, Map.of("steps", List.of(steps)));
+        GroupSpec created = defineSum.apply(new LinkedHashSet<>(List.of(2, 1)));
+        GroupSpec reversed = defineSum.apply(new LinkedHashSet<>(List.of(1, 2)));
+        GroupSpec unordered = defineSum.apply(new HashSet<>(List.of(1, 2)));
+        createMailbox(mailbox, created);
+
+        assertFailsWith(ErrorCode.GROUP_CONFLICT, client.attachGroup(selector, reversed));
+        assertThatThrownBy(() -> createMailbox(mailbox, reversed))
+                .hasMessageContaining("has other code, params or options");
+        client.attachGroup(selector, unordered).join();
+        createMailbox(mailbox, unordered);
+
+        // The record of a creation outlasts a replacement, also if it has no order, like those of release 0.5.0.
+        createMailbox(getChild("unordered"), unordered);
+        for (String name : List.of(mailbox, getChild("unordered"))) {
+            client.replaceGroup(Selector.of(name), defineSum.apply(0)).join();
+            createMailbox(name, created);
+        }
     }
 
     @Test

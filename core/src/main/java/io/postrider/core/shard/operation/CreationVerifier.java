@@ -10,6 +10,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ final class CreationVerifier {
     private final Leadership leadership;
     private Operation.@Nullable VerifyCreation hashedCreation;
     private long specHash;
+    /** A creation of an earlier release, or with a Java {@code Set.of}, has recorded no order. */
+    private long unorderedSpecHash;
 
     CreationVerifier(Leadership leadership) {
         this.leadership = leadership;
@@ -31,9 +34,14 @@ final class CreationVerifier {
         if (!creation.equals(hashedCreation)) {
             hashedCreation = creation;
             specHash = SpecHash.computeHash(creation.groups(), creation.controller(), leadership.context.getLimits());
+            unorderedSpecHash = SpecHash.computeUnorderedHash(
+                    creation.groups(), creation.controller(), leadership.context.getLimits());
         }
         boolean isEmpty = creation.groups().isEmpty() && creation.controller() == null;
-        String difference = isEmpty || specHash == mailbox.specHash || mailbox.possibleSpecHashes.contains(specHash)
+        String difference = isEmpty
+                        || specHash == mailbox.specHash
+                        || unorderedSpecHash == mailbox.specHash
+                        || mailbox.possibleSpecHashes.contains(unorderedSpecHash)
                 ? null
                 : findDifference(mailbox, creation);
         if (difference == null) {
@@ -47,12 +55,17 @@ final class CreationVerifier {
     }
 
     private @Nullable String findDifference(Mailbox mailbox, Operation.VerifyCreation creation) {
-        for (GroupDefinition definition : leadership.defineGroups(creation.groups())) {
+        List<GroupDefinition> definitions = leadership.defineGroups(creation.groups());
+        for (int index = 0; index < definitions.size(); index++) {
+            GroupDefinition definition = definitions.get(index);
             Group group = mailbox.findGroup(definition.name());
             if (group == null || group.isDetaching()) {
                 return "has no group '" + definition.name() + "'; use attachGroup";
             }
-            if (!leadership.state.interner.areEquivalent(group.getLatestDefinition(), definition)) {
+            if (!leadership.state.interner.areEquivalent(
+                    group.getLatestDefinition(),
+                    definition,
+                    creation.groups().get(index).hasOrderedParams())) {
                 return "its group '" + definition.name() + "' has other code, params or options; use replaceGroup";
             }
         }
