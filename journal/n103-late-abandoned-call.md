@@ -11,3 +11,9 @@
   other clients, but would add a round trip to every change and make concurrent ones retry.
 - **Still open:** A repeat from another process, a creation, and a controller of a site or the cluster are not fenced.
   `lateRequestCannotFollowTheCallsOfAnotherClient` is expected to fail.
+
+## Regression: the change after an expired call had no effect
+
+A tester (a model) found that after a call had expired at 12 minutes, the next `setParams` or delete of that mailbox returned normally and did nothing. The expired
+call had returned its session to the pool, so the fence and the next request had the same id. A session with an abandoned request is no longer reused.
+Test: `AbandonedCallTest.changeAfterAnExpiredCallApplies`.

@@ -43,6 +43,7 @@ assertThrows(() => deleteDeadLetters('deletion/strict'), 'DEAD_LETTERS', /has no
 const firstLetters = listDeadLetters('deletion/strict');
 [2, 3, 4].forEach(sendInvalidReading);
 assertEqual(deleteDeadLetters('deletion/strict'), 1);
+assertThrows(() => deleteDeadLetters('deletion/strict'), 'DEAD_LETTERS', /has not listed/);
 assertEqual(deleteDeadLetters(listDeadLetters('deletion/strict').filter(({ message }) => message.body === 3)), 1);
 assertEqual(listDeadLetters('deletion/strict').map(({ message }) => message.body), [2, 4]);
 deleteMailbox('deletion/strict', { force: true });

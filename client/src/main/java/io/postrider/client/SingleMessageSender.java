@@ -4,9 +4,12 @@ import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.routing.PendingItem;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.sending.ChannelRelease;
 import io.postrider.protocol.sending.SendChannel;
 import io.postrider.protocol.sending.SenderSession;
@@ -14,6 +17,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SingleMessageSender {
     private static final int MAX_IDLE_CHANNELS = 1 << 16;
+
+    /** A check before each message would make it wait for the catalog, which has the controllers of other clients. */
+    private static final long VETO_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Router router;
     private final long limitBytes;
@@ -43,9 +51,14 @@ final class SingleMessageSender {
                     "unacknowledged sendMessage calls hold " + pendingBytes + " bytes; the limit is " + limitBytes);
         }
         PendingMessage message = new PendingMessage(call, body);
-        pendingBytes += body.length;
         message.mayGetStaleRefusal = streams.containsKey(mailbox);
-        getStream(mailbox).addMessage(message);
+        Stream stream = getStream(mailbox);
+        if (stream.veto != null) {
+            call.finish(stream.veto);
+            return;
+        }
+        pendingBytes += body.length;
+        stream.addMessage(message);
         call.setAbortHandler(message::describeAbort);
         call.setStep(message);
     }
@@ -68,7 +81,7 @@ final class SingleMessageSender {
         }
         // A message on a deleted mailbox's channel would be in doubt if its former shard did not answer.
         Stream stream = streams.get(mailbox);
-        if (stream != null && stream.openCallCount == 0 && stream.channel.isSuperseded()) {
+        if (stream != null && stream.openCallCount == 0 && (stream.channel.isSuperseded() || stream.mayBeVetoed())) {
             stream.closeStream();
         }
         return streams.computeIfAbsent(mailbox, Stream::new);
@@ -120,13 +133,19 @@ final class SingleMessageSender {
     }
 
     private final class Stream implements ClusterAccess.ChannelListener {
+        private final SenderSession session = SenderSession.createUnnamed(router.getSendContext(), "");
         private final SendChannel channel;
         private final ArrayDeque<PendingMessage> messages = new ArrayDeque<>(1);
         private int openCallCount;
         private long acknowledgedSequence;
+        private final long controllerChangeCount =
+                router.getSendContext().controllerChangeCount.get();
+        private long checkedAtNs = router.getLoop().getNanoTime();
+        private @Nullable Cancellable vetoCheck;
+        private @Nullable Failure veto;
 
         Stream(String mailbox) {
-            channel = SenderSession.createUnnamed(router.getSendContext(), "").openChannel(mailbox, this);
+            channel = session.openChannel(mailbox, this);
         }
 
         void addMessage(PendingMessage message) {
@@ -136,9 +155,36 @@ final class SingleMessageSender {
             channel.send(message.body);
         }
 
+        boolean mayBeVetoed() {
+            return veto != null
+                    || controllerChangeCount
+                            != router.getSendContext().controllerChangeCount.get();
+        }
+
+        /** Repeats the opening, which asks the controllers again. Messages continue meanwhile. */
+        private void checkVetoIfDue() {
+            long nowNs = router.getLoop().getNanoTime();
+            if (vetoCheck == null && nowNs - checkedAtNs >= VETO_CHECK_INTERVAL_NS) {
+                checkedAtNs = nowNs;
+                vetoCheck = router.getOperations()
+                        .executeAt(
+                                channel.getName(),
+                                channel.getLocation(),
+                                RequestId.NONE,
+                                new Operation.OpenChannel(session.getIdentity()),
+                                (_, result) -> {
+                                    vetoCheck = null;
+                                    veto = result instanceof Failure failure && failure.code() == ErrorCode.VETOED
+                                            ? failure
+                                            : null;
+                                });
+            }
+        }
+
         /** Returns the unacknowledged messages whose calls have not ended. */
         List<PendingMessage> closeStream() {
             streams.remove(channel.getName(), this);
+            Objects.requireNonNullElse(vetoCheck, Cancellable.NONE).cancel();
             channel.close(() -> {});
             List<PendingMessage> remaining =
                     messages.stream().filter(message -> !message.ended).toList();
@@ -148,6 +194,7 @@ final class SingleMessageSender {
 
         @Override
         public void onAcknowledged(long sequence) {
+            checkVetoIfDue();
             while (acknowledgedSequence < sequence && !messages.isEmpty()) {
                 acknowledgedSequence++;
                 messages.removeFirst().call.complete(null);

@@ -52,11 +52,14 @@ public final class LogsCommand implements Callable<Integer> {
     }
 
     private void followMailbox(ClusterClient client, Output output) {
+        long mailboxId = 0;
         long lastId = 0;
         long lastNumber = 0;
         do {
-            for (LogLine line : client.readLog(mailbox, lastId, exitsAtEnd ? 0 : POLL_TIMEOUT_MS)
-                    .join()) {
+            MailboxLog log = client.readLog(mailbox, mailboxId, lastId, exitsAtEnd ? 0 : POLL_TIMEOUT_MS)
+                    .join();
+            mailboxId = log.mailboxId();
+            for (LogLine line : log.lines()) {
                 reportMissedLines(output, line.getNumber() - lastNumber - 1);
                 output.out().println(formatLine("", line));
                 lastId = line.id();

@@ -119,6 +119,12 @@ final class TailSet {
 
     /** A deleted mailbox no longer matches a glob. Every other failure is thrown. */
     private void handleFailure(String mailbox, CompletionException exception) {
+        if (exception.getCause() instanceof PostriderException expiry
+                && expiry.getCode() == ErrorCode.SUBSCRIPTION_NOT_FOUND) {
+            throw new PostriderException(
+                    expiry.getCode(),
+                    "the tail of '" + mailbox + "' has ended, because its output was read too slowly");
+        }
         if (!Selector.isGlob(pattern) || !(exception.getCause() instanceof PostriderException failure)) {
             throw exception;
         }

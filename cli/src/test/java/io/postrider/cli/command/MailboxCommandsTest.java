@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.postrider.cli.Main;
 import io.postrider.cli.support.Commands;
 import io.postrider.cli.support.SharedCluster;
 import io.postrider.protocol.client.Subscription;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -301,6 +303,31 @@ class MailboxCommandsTest {
                         .lines()
                         .count())
                 .isEqualTo(800);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void logsFailsIfItsMailboxWasRecreatedWhileItsOutputWasBlocked() throws Exception {
+        String creation =
+                "createMailbox('rig', { groups: defineGroup('g', { onAttach: (ctx) => ctx.log('attached') }) });";
+        cluster.runScript(creation).requireSuccess();
+        StringWriter out = new StringWriter() {
+            @Override
+            public void flush() {
+                if (toString().endsWith("attached\n")) {
+                    write("recreated");
+                    cluster.runScript("deleteMailbox('rig');" + creation).requireSuccess();
+                }
+            }
+        };
+        StringWriter err = new StringWriter();
+
+        assertThat(Main.createCommandLine()
+                        .setOut(new PrintWriter(out, true))
+                        .setErr(new PrintWriter(err, true))
+                        .execute("logs", "rig", cluster.getOption()))
+                .isOne();
+        assertThat(err.toString()).contains("deleted and created again");
     }
 
     @Test

@@ -137,6 +137,9 @@ final class AppendApplier {
             state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }
         checkPrediction(mailbox, startsAsPredicted && reason == null);
+        if (isBacklogFull(mailbox) && state.getFormatVersion() >= 3) {
+            SubscriptionApplier.endLaggingTails(state, mailbox);
+        }
         if (reason == null && LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE) <= previousSequence) {
             return new RunRefusal(runIndex, Reason.REPEATED, previousSequence, null);
         }

@@ -9,10 +9,16 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Principal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens, advances and deletes the subscriptions of a mailbox. */
 public final class SubscriptionApplier {
+    /** A tail that reads at full speed is not this far behind, even in a burst that fills the backlog. */
+    private static final long MAX_TAIL_LAG_MS = 5000;
+
     private SubscriptionApplier() {}
 
     static OperationResult openSubscription(Mailbox mailbox, Operation.OpenSubscription open) {
@@ -97,6 +103,34 @@ public final class SubscriptionApplier {
             releaseRetainedMessages(mailbox, subscription.withCursor(mailbox.inbox.getNextOffset(), 0));
         }
         return OperationResult.COMPLETED;
+    }
+
+    /** Ends the lagging tails that alone retain the oldest events of a full backlog. Their next poll fails, so no gap is silent. */
+    static void endLaggingTails(ShardState state, Mailbox mailbox) {
+        if (mailbox.subscriptions.isEmpty()) {
+            return;
+        }
+        long neededOffset = LongStream.concat(
+                        Arrays.stream(mailbox.groups).mapToLong(group -> group.cursor),
+                        mailbox.subscriptions.stream()
+                                .filter(subscription -> !subscription.temporary())
+                                .mapToLong(Subscription::cursor))
+                .reduce(mailbox.getGroupStartOffset(), Math::min);
+        List<Subscription> remaining = mailbox.subscriptions.stream()
+                .filter(subscription ->
+                        subscription.cursor() >= neededOffset || !isLaggingTail(mailbox, subscription, state.timeMs))
+                .toList();
+        if (remaining.size() < mailbox.subscriptions.size()) {
+            mailbox.subscriptions = remaining;
+            mailbox.releaseConsumedEvents();
+            state.listener.onMailboxChanged(mailbox);
+        }
+    }
+
+    public static boolean isLaggingTail(Mailbox mailbox, Subscription subscription, long nowMs) {
+        return subscription.temporary()
+                && subscription.cursor() < mailbox.inbox.getNextOffset()
+                && nowMs - mailbox.inbox.readEvent(subscription.cursor()).acceptedAtMs() >= MAX_TAIL_LAG_MS;
     }
 
     static void discardKeptMessages(ShardState state, long mailboxId) {

@@ -48,6 +48,7 @@ final class BulkRun<R> implements Cancellable {
     private int doneCount;
     private long lastReportAtNs;
     private boolean cancelled;
+    private boolean hasAbandonedRequest;
 
     BulkRun(
             Router router,
@@ -139,7 +140,8 @@ final class BulkRun<R> implements Cancellable {
 
     private void finishRun() {
         expiryTimer.cancel();
-        if (firstRequestId != null) {
+        // The next sequence of a session with an abandoned request belongs to its fence.
+        if (firstRequestId != null && !hasAbandonedRequest) {
             sessions.releaseRequestId(new RequestId(firstRequestId.sessionId(), lastSequence));
         }
         Map<String, R> results = collectResults();
@@ -298,6 +300,7 @@ final class BulkRun<R> implements Cancellable {
         private void cancelStep() {
             if (hasRequestInDoubt()) {
                 sessions.addAbandonedRequest(getName(), unansweredRequestId);
+                hasAbandonedRequest = true;
                 unansweredRequestId = RequestId.NONE;
             }
             step.cancel();

@@ -340,10 +340,22 @@ public class ClusterClient {
 
     /** Returns the retained {@code ctx.log} lines after {@code afterId}, or none if there is none within {@code waitMs}. */
     public final CompletableFuture<List<LogLine>> readLog(String mailbox, long afterId, long waitMs) {
-        return runner.runCall("readLog", options, call -> {
-            Arguments.checkMailboxName(mailbox, getCachedLimits());
-            logs.pollLog(call, mailbox, afterId, router.getLoop().getNanoTime(), waitMs);
-        });
+        return runner.runCall(
+                "readLog",
+                options,
+                call -> pollLog(call, mailbox, 0, afterId, waitMs, log -> call.complete(log.lines())));
+    }
+
+    /** Fails unless {@code mailbox} has {@code mailboxId} or that is 0, because each mailbox of a name numbers its lines from 1. */
+    public final CompletableFuture<MailboxLog> readLog(String mailbox, long mailboxId, long afterId, long waitMs) {
+        return runner.runCall(
+                "readLog", options, call -> pollLog(call, mailbox, mailboxId, afterId, waitMs, call::complete));
+    }
+
+    private void pollLog(
+            Call<?> call, String mailbox, long mailboxId, long afterId, long waitMs, Consumer<MailboxLog> onRead) {
+        Arguments.checkMailboxName(mailbox, getCachedLimits());
+        logs.pollLog(call, mailbox, mailboxId, afterId, router.getLoop().getNanoTime(), waitMs, onRead);
     }
 
     /**
@@ -391,6 +403,13 @@ public class ClusterClient {
 
     /** Sets the controller of {@code scope} to a JavaScript object expression, or removes it if {@code source} is null. */
     public final CompletableFuture<Void> setController(ControllerScope scope, @Nullable String source) {
+        CompletableFuture<Void> result = changeController(scope, source);
+        var _ = result.whenComplete(
+                (_, _) -> router.getSendContext().controllerChangeCount.incrementAndGet());
+        return result;
+    }
+
+    private CompletableFuture<Void> changeController(ControllerScope scope, @Nullable String source) {
         String mailbox = scope.mailbox();
         if (mailbox != null) {
             return applyOperation("setController", Selector.of(mailbox), new Operation.SetController(source));

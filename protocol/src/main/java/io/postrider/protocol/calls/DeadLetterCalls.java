@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The calls on dead letters. It remembers which ones the client has listed, so that none is deleted unseen. */
@@ -58,9 +59,21 @@ final class DeadLetterCalls {
     }
 
     void deleteListed(Call<Long> call, Selector selector, boolean force) {
-        sumCounts(call, selector, name -> {
-            DeadLetterSelection listed = listedByMailbox.get(name);
-            return force ? DELETE_ALL : listed == null ? DELETE_NONE : new Operation.DeleteDeadLetters(listed);
+        sumResults(call, selector, item -> {
+            DeadLetterSelection listed = force ? null : listedByMailbox.get(item.getName());
+            if (listed == null) {
+                countLetters(item, force ? DELETE_ALL : DELETE_NONE);
+                return;
+            }
+            item.executeOperation(new Operation.DeleteDeadLetters(listed), result -> {
+                long count = ((OperationResult.Counted) result).count();
+                if (count > 0) {
+                    item.succeed(count);
+                } else {
+                    // The listed letters are gone, so this fails if the mailbox has others.
+                    countLetters(item, DELETE_NONE);
+                }
+            });
         });
     }
 
@@ -81,13 +94,19 @@ final class DeadLetterCalls {
     }
 
     void sumCounts(Call<Long> call, Selector selector, Function<String, Operation> operationByMailbox) {
+        sumResults(call, selector, item -> countLetters(item, operationByMailbox.apply(item.getName())));
+    }
+
+    private void sumResults(Call<Long> call, Selector selector, Consumer<BulkRun<Long>.Item> action) {
         selections.<Long>runOnSelection(
                 call,
                 selector,
-                item -> item.executeOperation(
-                        operationByMailbox.apply(item.getName()),
-                        result -> item.succeed(((OperationResult.Counted) result).count())),
+                action,
                 counts -> call.complete(counts.values().stream().reduce(0L, Long::sum)));
+    }
+
+    private static void countLetters(BulkRun<Long>.Item item, Operation operation) {
+        item.executeOperation(operation, result -> item.succeed(((OperationResult.Counted) result).count()));
     }
 
     /** Of several mailboxes that have had one name, only the latest can still have dead letters. */

@@ -2,7 +2,6 @@ package io.postrider.protocol.calls;
 
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.MailboxLog;
-import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The calls that read {@code ctx.log} lines. */
 final class LogCalls {
@@ -26,25 +26,34 @@ final class LogCalls {
     }
 
     /** An empty result always rests on a response that arrived at least {@code waitMs} after {@code startedAtNs}. */
-    void pollLog(Call<List<LogLine>> call, String mailbox, long afterId, long startedAtNs, long waitMs) {
-        call.setStep(router.execute(mailbox, 0, RequestId.NONE, new Operation.ReadLog(afterId), (_, result) -> {
-            long elapsedMs = TimeUnit.NANOSECONDS.toMillis(call.getLoop().getNanoTime() - startedAtNs);
-            if (!(result instanceof OperationResult.LogLines page)) {
-                call.finish((Failure) result);
-            } else if (!page.lines().isEmpty() || elapsedMs >= waitMs) {
-                call.complete(page.lines());
-            } else {
-                call.recordProgress();
-                long delayMs = Math.min(
-                        Math.min(POLL_INTERVAL_MS, waitMs - elapsedMs),
-                        call.getOptions().timeoutMs() / 2);
-                call.setStep(call.getLoop()
-                        .schedule(
-                                delayMs,
-                                TimeUnit.MILLISECONDS,
-                                () -> pollLog(call, mailbox, afterId, startedAtNs, waitMs)));
-            }
-        }));
+    void pollLog(
+            Call<?> call,
+            String mailbox,
+            long mailboxId,
+            long afterId,
+            long startedAtNs,
+            long waitMs,
+            Consumer<MailboxLog> onRead) {
+        call.setStep(router.execute(
+                mailbox, mailboxId, RequestId.NONE, new Operation.ReadLog(afterId), (id, result) -> {
+                    long elapsedMs =
+                            TimeUnit.NANOSECONDS.toMillis(call.getLoop().getNanoTime() - startedAtNs);
+                    if (!(result instanceof OperationResult.LogLines page)) {
+                        call.finish((Failure) result);
+                    } else if (!page.lines().isEmpty() || elapsedMs >= waitMs) {
+                        onRead.accept(new MailboxLog(mailbox, id, page.lines()));
+                    } else {
+                        call.recordProgress();
+                        long delayMs = Math.min(
+                                Math.min(POLL_INTERVAL_MS, waitMs - elapsedMs),
+                                call.getOptions().timeoutMs() / 2);
+                        call.setStep(call.getLoop()
+                                .schedule(
+                                        delayMs,
+                                        TimeUnit.MILLISECONDS,
+                                        () -> pollLog(call, mailbox, id, afterId, startedAtNs, waitMs, onRead)));
+                    }
+                }));
     }
 
     /** Reads the lines of {@code matches}, which come from the directory, after the line ids in {@code afterIds}. */

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** What all senders and channels of one event loop share. */
@@ -29,6 +30,9 @@ public final class SendContext {
     long prefetchResult;
 
     public final SequenceReporter reporter;
+
+    /** The number of {@code setController} calls of this client that have ended. */
+    public final AtomicLong controllerChangeCount = new AtomicLong();
 
     public final BatchClock batchClock;
     final SmallBatchLimiter smallBatches;

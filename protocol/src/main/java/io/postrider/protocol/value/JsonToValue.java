@@ -2,6 +2,7 @@ package io.postrider.protocol.value;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ final class JsonToValue {
         }
         return switch (key) {
             case "$number" -> Double.valueOf(content.textValue());
-            case "$bigint" -> NumberInput.parseBigInteger(content.textValue(), true);
+            case "$bigint" -> parseBigInteger(content.textValue());
             case "$bytes" -> Base64.getDecoder().decode(content.textValue());
             case "$date" ->
                 Instant.ofEpochMilli(Instant.parse(content.textValue()).toEpochMilli());
@@ -97,6 +98,14 @@ final class JsonToValue {
                                 .map(element -> convertNumber(element, depth))
                                 .toList());
         };
+    }
+
+    private static BigInteger parseBigInteger(String text) {
+        if (text.isEmpty()) {
+            // The parser would throw an exception of another type.
+            throw new IllegalArgumentException("the text is empty");
+        }
+        return NumberInput.parseBigInteger(text, true);
     }
 
     private Number convertNumber(JsonNode element, int depth) {

@@ -198,6 +198,31 @@ class MailboxOperationsTest extends ClientFixture {
     }
 
     @Test
+    void newVetoReachesTheOpenChannelOfSendMessage() throws InterruptedException {
+        createMailbox(mailbox);
+        try (PostriderClient other = connectClient()) {
+            client.sendMessage(mailbox, 1).join();
+            other.sendMessage(mailbox, 1).join();
+            client.setController(ControllerScope.ofMailbox(mailbox), "{ allowSender: () => 'closed' }")
+                    .join();
+
+            assertFailsWith(ErrorCode.VETOED, client.sendMessage(mailbox, 2));
+            for (int attempt = 0;
+                    attempt < 200
+                            && other.sendMessage(mailbox, 2)
+                                    .handle((_, failure) -> failure == null)
+                                    .join();
+                    attempt++) {
+                Thread.sleep(100);
+            }
+            assertFailsWith(ErrorCode.VETOED, other.sendMessage(mailbox, 2));
+
+            client.setController(ControllerScope.ofMailbox(mailbox), null).join();
+            other.sendMessage(mailbox, 3).join();
+        }
+    }
+
+    @Test
     void deviceRoleSendsAndSubscribesOnly() {
         createMailbox(mailbox, RECORDER);
         try (PostriderClient device = PostriderClient.connect(cluster.getDeviceFile())) {

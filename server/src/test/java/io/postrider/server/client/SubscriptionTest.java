@@ -2,6 +2,8 @@ package io.postrider.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.client.PostriderClient;
+import io.postrider.client.Sender;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
@@ -63,6 +65,19 @@ class SubscriptionTest extends ClientFixture {
         assertThat(describeMailbox(mailbox).subscriptions()).isEmpty();
         client.attachGroup(selector, RECORDER).join();
         assertThat(awaitBriefcase(mailbox, "recorder")).isEqualTo(List.of(1, 2));
+    }
+
+    @Test
+    void tailThatFillsTheBacklogEndsInsteadOfBlockingSenders() {
+        createMailbox(mailbox, PostriderClient.defineGroup("empty", "{ onMessage() {} }"));
+        Subscription tail = client.openTail(mailbox).join();
+        Sender sender = client.openSender().join();
+        for (int index = 0; index < 20; index++) {
+            sender.send(mailbox, new byte[MAX_BACKLOG_BYTES / 16]);
+        }
+
+        sender.flush().join();
+        assertFailsWith(ErrorCode.SUBSCRIPTION_NOT_FOUND, tail.poll(60_000));
     }
 
     @Test

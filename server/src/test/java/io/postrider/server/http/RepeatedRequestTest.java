@@ -102,6 +102,15 @@ class RepeatedRequestTest {
         assertThat(refusal.status()).isEqualTo(409);
     }
 
+    @Test
+    void bigIntWithoutDigitsIsAnInvalidArgument() throws Exception {
+        String channel = openChannel("");
+        for (String text : List.of("", "-", "+")) {
+            assertThat(sendBodies(channel, 1, "{\"$bigint\": \"" + text + "\"}").status())
+                    .isEqualTo(400);
+        }
+    }
+
     /** Each item's body is its sequence, except that of {@code changedSequence}. */
     private Result sendItems(String channel, int firstSequence, int lastSequence, int changedSequence)
             throws Exception {

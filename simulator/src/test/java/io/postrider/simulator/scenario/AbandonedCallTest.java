@@ -16,6 +16,7 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.history.MailboxHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,26 @@ class AbandonedCallTest {
         assertThat(scenario.assertFailure(detach, ErrorCode.TIMEOUT, "apply twice")
                         .getOutcome())
                 .isEqualTo(PostriderException.Outcome.UNKNOWN);
+    }
+
+    @Test
+    void changeAfterAnExpiredCallApplies() {
+        MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        ClusterClient client = scenario.cluster
+                .addClient(Role.OPERATOR)
+                .operations()
+                .withOptions(CallOptions.DEFAULT.withTimeoutMs(3_600_000));
+        Host clientHost = scenario.cluster.getNetwork().getHosts().getLast();
+        var _ = scenario.runAtStep(
+                "DetachGroup", () -> scenario.cluster.getNetwork().isolateHost(clientHost));
+        CompletableFuture<?> detach = client.detachGroup(Selector.of("rig"), "check", true);
+        scenario.scheduler.runFor(TimeUnit.MINUTES.toMillis(14));
+        scenario.assertFailure(detach, ErrorCode.TIMEOUT, "apply twice");
+        scenario.cluster.getNetwork().healPartitions();
+
+        scenario.cluster.await(client.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "1")));
+
+        assertThat(mailbox.state.groups).hasSize(1);
     }
 
     private void assertLateDeleteIsIgnored(ClusterClient successor) {

@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.SubscriptionApplier;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.SenderIdentity;
@@ -33,7 +34,8 @@ public final class Descriptions {
                 .map(group -> describeGroup(group, nowMs))
                 .toList();
         List<MailboxDescription.Subscription> subscriptions = mailbox.subscriptions.stream()
-                .filter(subscription -> !subscription.temporary())
+                .filter(subscription ->
+                        !subscription.temporary() || SubscriptionApplier.isLaggingTail(mailbox, subscription, nowMs))
                 .map(subscription -> new MailboxDescription.Subscription(
                         subscription.name(),
                         mailbox.readerOffsets.toReaderOffset(subscription.cursor()),

@@ -1,0 +1,10 @@
+# `sendMessage` bypassed a new `allowSender` veto
+
+- **Found by:** a tester (a model).
+- **Symptom:** After `setController`, `sendMessage` kept succeeding for each mailbox to which the client had sent before.
+- **Cause:** The hook runs when a channel opens, and `sendMessage` keeps one that its caller cannot see or close.
+- **Fix:** A client's own `setController` retires its idle channels. For other clients' changes, it repeats the opening after a message, at most once a second.
+- **Test:** `MailboxOperationsTest.newVetoReachesTheOpenChannelOfSendMessage`.
+- **Cost:** Up to one more log entry and hook call a second for each mailbox that gets such messages.
+- **Limit:** After another client's change, the next message, or those of one second, still pass. A check before each message would make it wait for the
+  catalog's lease, and for 250 ms in a cut-off site. That was not built.
