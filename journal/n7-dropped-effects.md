@@ -29,18 +29,6 @@ The n-th control effect that a group emits again cannot have had a number below 
 
 **Rejected.** Dead letters for all control effects of the old backlog need no query, but such a letter cannot be replayed, and most of those effects never ran.
 
-**Third fix: other orders and control effects.** Sends were matched by one count for each route, so a group that ran first used up the count of another. Each group now
-has the whole count (`RepeatCounts`). Control effects were simply repeated. Each history now has its own request session, so a target keeps the last request of the lost one.
-The n-th control effect that a group emits again cannot have had a number below n. It becomes a dead letter in doubt if its target has applied that number or a later one.
-
-**Rejected.** Dead letters for all control effects of the old backlog need no query, but such a letter cannot be replayed, and most of those effects never ran.
-
-**Third fix: other orders and control effects.** Sends were matched by one count for each route, so a group that ran first used up the count of another. Each group now
-has the whole count (`RepeatCounts`). Control effects were simply repeated. Each history now has its own request session, so a target keeps the last request of the lost one.
-The n-th control effect that a group emits again cannot have had a number below n. It becomes a dead letter in doubt if its target has applied that number or a later one.
-
-**Rejected.** Dead letters for all control effects of the old backlog need no query, but such a letter cannot be replayed, and most of those effects never ran.
-
 **Limits.** All rest on evidence at the destination, and have no test. A create or delete is repeated if the name was deleted or created again in between, because the evidence went with
 the mailbox. A send is repeated if the lost history opened its route under another id, which needs groups that first send to different destinations in another order.
 
