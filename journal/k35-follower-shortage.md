@@ -1,10 +1,18 @@
 # K35: a follower cannot refuse its leader's state
 
-A tester (a model) found that only the leader's heap is checked, although a follower may hold other shards too. It is still open.
+A tester (a model) found that only the leader's heap is checked, although a follower may hold other shards too.
 
 **Failed attempt.** A follower reported its shortage, and its leader then refused creations, attachments, replacements,
 controllers and arrivals. One shortage thus stopped these calls on every shard with a replica on an affected node, which failed
 the scenario `test_a_shortage_of_the_owner_alone_refuses_creations`. Existing briefcases, timers and channels could still halt the
 follower. The change was undone.
 
-**Test.** `HeapLimitsTest.shortageOfAFollowerStopsTheGrowthOfExistingMailboxes` is expected to fail.
+**Fix.** A follower reports a heap that is 80% full of live data, which is well above the start of a shortage. While one does, its leader's node gives briefcases, timers,
+channels and subscriptions only the allowance of a shortage. The allowance is that of the node, because workers check briefcases without knowing their shard.
+
+**What remains.** Creations, attachments and arrivals still follow the leader's heap alone, for the reason above, and so do backlogs. A follower whose heap is much smaller than its
+leader's can be halted by one large briefcase before it reports anything.
+
+**Test.** `HeapLimitsTest.shortageOfAFollowerStopsTheGrowthOfExistingMailboxes`.
+
+**Cost.** One node with a critical heap can suspend growing groups on each node whose shards it replicates.

@@ -1,5 +1,6 @@
 package io.postrider.core.heap;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,7 +45,8 @@ public final class HeapBudget {
     private final AtomicLong movingBytes = new AtomicLong();
     private final AtomicLong oversizedMovingBytes = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
-    private final long maxHeapBytes;
+    private final AtomicInteger endangeredShardCount = new AtomicInteger();
+private final long maxHeapBytes;
     private final LongSupplier liveBytesEstimator;
 
     private volatile long liveBytes;
@@ -56,9 +58,9 @@ public final class HeapBudget {
         this.maxHeapBytes = maxHeapBytes;
         this.liveBytesEstimator = liveBytesEstimator;
         backlogLimitBytes = getMaxStateBytes();
-    }
+allowanceBytes = getFullAllowanceBytes(); }
 
-    public static HeapBudget createUnlimited() {
+public static HeapBudget createUnlimited() {
         return new HeapBudget(UNLIMITED_HEAP_BYTES, () -> 0);
     }
 
@@ -87,12 +89,23 @@ public final class HeapBudget {
         if (byteCount > Math.max(previousByteCount, getMaxStateBytes())) {
             return "the limit on this node is " + getMaxStateBytes() + " bytes, a fifth of its heap";
         }
-        if (byteCount == previousByteCount || !detectShortage() || takeAllowance(previousByteCount, byteCount)) {
-            return null;
-        }
-        recordRefusal(byteCount);
-        return describeShortage();
-    }
+        boolean isShort = byteCount != previousByteCount && detectShortage();
+if (byteCount == previousByteCount || !(isShort || hasEndangeredShard()) || takeAllowance(previousByteCount, byteCount)) { return null; }
+recordRefusal(byteCount);
+return isShort ? describeShortage() : "the heap of a node with replicas of this node's shards is over 80% full; see 'postrider status'";
+}
+
+/** Returns whether the heap is so full that the leaders of this node's replicas must limit their growth too. */
+public boolean isCritical() {
+return detectShortage() && liveBytes >= getCriticalBytes();
+}
+
+/** Counts the shards that this node leads and that have a follower with a critical heap. */
+public void addEndangeredShards(int count) { endangeredShardCount.addAndGet(count); }
+
+private boolean hasEndangeredShard() { return endangeredShardCount.get() > 0; }
+
+private long getCriticalBytes() { return maxHeapBytes / 5 * 4; }
 
     /** Counts the refusal of a value of {@code byteCount} bytes, unless it is too large even for an empty heap. */
     public void recordRefusal(long byteCount) {
@@ -214,7 +227,7 @@ public final class HeapBudget {
 
     private synchronized void adoptEstimate(long estimateBytes) {
         boolean wasShort = liveBytes > getMaxLiveBytes();
-        if (!wasShort || estimateBytes < maxHeapBytes / 5 * 4) {
+        if (!hasEndangeredShard() && (!wasShort || estimateBytes < getCriticalBytes())) {
             allowanceBytes = getFullAllowanceBytes();
         }
         if (estimateBytes <= getMaxLiveBytes()) {

@@ -59,6 +59,7 @@ public final class DataShard implements ShardService {
     private long lastEntryNs;
 
     private boolean hasLed;
+private boolean isFollowerHeapCritical;
 
     public DataShard(ShardContext context) {
         engine = new StandbyEngine(context.engine(), context.loop());
@@ -110,7 +111,17 @@ public final class DataShard implements ShardService {
     }
 
     @Override
-    public long getCheckpointIndex() {
+public boolean isHeapCritical() { return context.pages().getHeapBudget().isCritical(); }
+
+@Override
+public void setFollowerHeapCritical(boolean isCritical) {
+if (isCritical != isFollowerHeapCritical) {
+isFollowerHeapCritical = isCritical;
+context.pages().getHeapBudget().addEndangeredShards(isCritical ? 1 : -1);
+}
+}
+
+@Override public long getCheckpointIndex() {
         return checkpointIndex;
     }
 
@@ -202,7 +213,8 @@ public final class DataShard implements ShardService {
 
     @Override
     public void close() {
-        engine.closeStandby();
+        setFollowerHeapCritical(false);
+engine.closeStandby();
         state.store.clear();
     }
 }

@@ -225,7 +225,8 @@ final class ShardReplica implements ConsensusListener {
         if (download != null) {
             download.onTick();
         }
-        snapshotServer.onTick();
+        stateMachine.setFollowerHeapCritical(listFollowers().stream().anyMatch(FollowerHealth::isHeapCritical));
+snapshotServer.onTick();
         lag.onTick();
         updateLag();
         evictEntries();
@@ -363,7 +364,7 @@ final class ShardReplica implements ConsensusListener {
                 context.environment().cpuPercent().getAsInt(),
                 node.machine(),
                 context.getFailureDomain() == FailureDomain.SITE ? node.site() : "",
-                context.store().isReserveLow() ? context.store().getSnapshotSpaceBytes() : null);
+                context.store().isReserveLow() ? context.store().getSnapshotSpaceBytes() : null, stateMachine.isHeapCritical());
     }
 
     @Override

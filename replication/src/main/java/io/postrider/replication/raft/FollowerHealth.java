@@ -177,7 +177,9 @@ public final class FollowerHealth {
         return reported != null && reported.isDiskFull();
     }
 
-    public boolean isReserveLow() {
+    public boolean isHeapCritical() { return reported != null && reported.isHeapCritical() && isResponsive(); }
+
+public boolean isReserveLow() {
         return reported != null && reported.snapshotSpaceBytes() != null;
     }
 

@@ -110,5 +110,5 @@ public sealed interface Message {
             int cpuPercent,
             String machine,
             String site,
-            @Nullable Long snapshotSpaceBytes) {}
+            @Nullable Long snapshotSpaceBytes, boolean isHeapCritical) {}
 }

@@ -56,7 +56,7 @@ class DecoderFuzzTest {
                                         1,
                                         true,
                                         6,
-                                        new Message.Health(1, false, false, 0, "machine", "site", 4096L)),
+                                        new Message.Health(1, false, false, 0, "machine", "site", 4096L, true)),
                                 List.of()),
                         new Envelope(
                                 7,

@@ -131,7 +131,12 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
-    public long getCheckpointIndex() {
+public boolean isHeapCritical() { return service.isHeapCritical(); }
+
+@Override
+public void setFollowerHeapCritical(boolean isCritical) { service.setFollowerHeapCritical(isCritical); }
+
+@Override public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }
 

@@ -205,7 +205,6 @@ class HeapLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K35", withExceptions = AssertionError.class)
     void shortageOfAFollowerStopsTheGrowthOfExistingMailboxes() {
         beginFollowerShortage();
 
@@ -213,7 +212,8 @@ class HeapLimitsTest {
         scenario.scheduler.runFor(3000);
 
         assertThat(rig.state.channels.asList()).isEmpty();
-    }
+cluster.getNodes().forEach(node -> node.setLiveHeapBytes(0));
+cluster.waitUntil("the channel opens", () -> !rig.state.channels.asList().isEmpty()); }
 
     @Test
     void largeResultWaitsUntilOtherResponsesAreSent() {

@@ -154,7 +154,12 @@ public final class HostedShard implements StateMachine {
     }
 
     @Override
-    public long getCheckpointIndex() {
+public boolean isHeapCritical() { return service.isHeapCritical(); }
+
+@Override
+public void setFollowerHeapCritical(boolean isCritical) { service.setFollowerHeapCritical(isCritical); }
+
+@Override public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }
 
