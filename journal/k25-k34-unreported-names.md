@@ -13,7 +13,8 @@ mailbox of each name. `status` reports both, and calls to a lost mailbox fail at
 **Failed attempt.** With `MAILBOX_NOT_FOUND`, a creation reported that the mailbox was being deleted. The code is `UNAVAILABLE`.
 
 **Limits.** If a data shard and the directory shard have both lost entries, a lost deletion leaves the same state as a lost
-creation. The mailbox is kept.
+creation. The mailbox is kept. No fix exists: if both have lost the deletion, the surviving disks equal those of a run without it, in which discarding the
+mailbox would lose data. `LostHistoryTest.deletionThatTheShardAndTheDirectoryLostStaysInEffect` is an expected failure, and no document promises what it asserts.
 
 **Test.** `LostHistoryTest`: `nameOfALostMailboxIsReportedAndItsCallsFail` and `mailboxWithoutANameIsReported`.
 

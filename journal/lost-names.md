@@ -86,5 +86,3 @@ without this.
 - A mailbox whose name belongs to another one stays without a name until that is deleted and the command is repeated.
 - If both the directory shard and a data shard have accepted data loss, a lost deletion restores its mailbox.
 - A stale copy that moves during the rounds can be missed until the command is repeated. A deleted one is then kept for good.
-- There is no reconciliation while any shard lacks a leader.
-- `status` reports neither a lost name nor a mailbox without one.

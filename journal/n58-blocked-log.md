@@ -9,4 +9,6 @@
 | Test | `BlockedLogTest` |
 | Cost | A kill can lose the last lines. |
 
+An uncaught exception also waits up to 2 s for a blocked log. From the code, that only delays the failover: the failed thread itself waits, and the other event loops have states of their own.
+
 Workers still write to the inherited descriptor directly.

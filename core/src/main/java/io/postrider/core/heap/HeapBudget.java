@@ -1,8 +1,8 @@
 package io.postrider.core.heap;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,7 @@ public final class HeapBudget {
     private final AtomicLong oversizedMovingBytes = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
     private final AtomicInteger endangeredShardCount = new AtomicInteger();
-private final long maxHeapBytes;
+    private final long maxHeapBytes;
     private final LongSupplier liveBytesEstimator;
 
     private volatile long liveBytes;
@@ -58,9 +58,10 @@ private final long maxHeapBytes;
         this.maxHeapBytes = maxHeapBytes;
         this.liveBytesEstimator = liveBytesEstimator;
         backlogLimitBytes = getMaxStateBytes();
-allowanceBytes = getFullAllowanceBytes(); }
+        allowanceBytes = getFullAllowanceBytes();
+    }
 
-public static HeapBudget createUnlimited() {
+    public static HeapBudget createUnlimited() {
         return new HeapBudget(UNLIMITED_HEAP_BYTES, () -> 0);
     }
 
@@ -90,22 +91,34 @@ public static HeapBudget createUnlimited() {
             return "the limit on this node is " + getMaxStateBytes() + " bytes, a fifth of its heap";
         }
         boolean isShort = byteCount != previousByteCount && detectShortage();
-if (byteCount == previousByteCount || !(isShort || hasEndangeredShard()) || takeAllowance(previousByteCount, byteCount)) { return null; }
-recordRefusal(byteCount);
-return isShort ? describeShortage() : "the heap of a node with replicas of this node's shards is over 80% full; see 'postrider status'";
-}
+        if (byteCount == previousByteCount
+                || !(isShort || hasEndangeredShard())
+                || takeAllowance(previousByteCount, byteCount)) {
+            return null;
+        }
+        recordRefusal(byteCount);
+        return isShort
+                ? describeShortage()
+                : "the heap of a node with replicas of this node's shards is over 80% full; see 'postrider status'";
+    }
 
-/** Returns whether the heap is so full that the leaders of this node's replicas must limit their growth too. */
-public boolean isCritical() {
-return detectShortage() && liveBytes >= getCriticalBytes();
-}
+    /** Returns whether the heap is so full that the leaders of this node's replicas must limit their growth too. */
+    public boolean isCritical() {
+        return detectShortage() && liveBytes >= getCriticalBytes();
+    }
 
-/** Counts the shards that this node leads and that have a follower with a critical heap. */
-public void addEndangeredShards(int count) { endangeredShardCount.addAndGet(count); }
+    /** Counts the shards that this node leads and that have a follower with a critical heap. */
+    public void addEndangeredShards(int count) {
+        endangeredShardCount.addAndGet(count);
+    }
 
-private boolean hasEndangeredShard() { return endangeredShardCount.get() > 0; }
+    private boolean hasEndangeredShard() {
+        return endangeredShardCount.get() > 0;
+    }
 
-private long getCriticalBytes() { return maxHeapBytes / 5 * 4; }
+    private long getCriticalBytes() {
+        return maxHeapBytes / 5 * 4;
+    }
 
     /** Counts the refusal of a value of {@code byteCount} bytes, unless it is too large even for an empty heap. */
     public void recordRefusal(long byteCount) {

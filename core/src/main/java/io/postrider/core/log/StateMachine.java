@@ -25,12 +25,14 @@ public interface StateMachine {
     }
 
     /** Returns whether further growth of the state may halt this replica's node. A follower reports that to its leader. */
-default boolean isHeapCritical() { return false; }
+    default boolean isHeapCritical() {
+        return false;
+    }
 
-/** Tells the replica, once per heartbeat period, whether it leads and a responsive follower has a critical heap. */
-default void setFollowerHeapCritical(boolean isCritical) {}
+    /** Tells the replica, once per heartbeat period, whether it leads and a responsive follower has a critical heap. */
+    default void setFollowerHeapCritical(boolean isCritical) {}
 
-/** Captures the state as of the last applied entry. Entries keep applying. At most one snapshot is open. */
+    /** Captures the state as of the last applied entry. Entries keep applying. At most one snapshot is open. */
     SnapshotSource beginSnapshot();
 
     /** Discards the state. Never called on a leader or with a snapshot open. No entry applies until the sink finishes. */

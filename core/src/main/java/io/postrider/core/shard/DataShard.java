@@ -59,7 +59,7 @@ public final class DataShard implements ShardService {
     private long lastEntryNs;
 
     private boolean hasLed;
-private boolean isFollowerHeapCritical;
+    private boolean isFollowerHeapCritical;
 
     public DataShard(ShardContext context) {
         engine = new StandbyEngine(context.engine(), context.loop());
@@ -111,17 +111,20 @@ private boolean isFollowerHeapCritical;
     }
 
     @Override
-public boolean isHeapCritical() { return context.pages().getHeapBudget().isCritical(); }
+    public boolean isHeapCritical() {
+        return context.pages().getHeapBudget().isCritical();
+    }
 
-@Override
-public void setFollowerHeapCritical(boolean isCritical) {
-if (isCritical != isFollowerHeapCritical) {
-isFollowerHeapCritical = isCritical;
-context.pages().getHeapBudget().addEndangeredShards(isCritical ? 1 : -1);
-}
-}
+    @Override
+    public void setFollowerHeapCritical(boolean isCritical) {
+        if (isCritical != isFollowerHeapCritical) {
+            isFollowerHeapCritical = isCritical;
+            context.pages().getHeapBudget().addEndangeredShards(isCritical ? 1 : -1);
+        }
+    }
 
-@Override public long getCheckpointIndex() {
+    @Override
+    public long getCheckpointIndex() {
         return checkpointIndex;
     }
 
@@ -214,7 +217,7 @@ context.pages().getHeapBudget().addEndangeredShards(isCritical ? 1 : -1);
     @Override
     public void close() {
         setFollowerHeapCritical(false);
-engine.closeStandby();
+        engine.closeStandby();
         state.store.clear();
     }
 }

@@ -190,10 +190,13 @@ final class ShardLeader implements ShardListener {
         reporter.onMailboxAdded(mailbox);
         for (Group group : mailbox.groups) {
             onGroupReset(group);
-if (mailbox.outbox != null && group.cursor < mailbox.outbox.getRecoveryEndOffset()) {
-// A commit that also covers later events would put their effects in doubt.
-scheduler.requestCommit(group, mailbox.outbox.getRecoveryEndOffset());
-} } outboxes.onMailboxAdded(mailbox); operations.wakeItems(mailbox.id);
+            if (mailbox.outbox != null && group.cursor < mailbox.outbox.getRecoveryEndOffset()) {
+                // A commit that also covers later events would put their effects in doubt.
+                scheduler.requestCommit(group, mailbox.outbox.getRecoveryEndOffset());
+            }
+        }
+        outboxes.onMailboxAdded(mailbox);
+        operations.wakeItems(mailbox.id);
         onMailboxChanged(mailbox);
     }
 

@@ -226,7 +226,7 @@ final class ShardReplica implements ConsensusListener {
             download.onTick();
         }
         stateMachine.setFollowerHeapCritical(listFollowers().stream().anyMatch(FollowerHealth::isHeapCritical));
-snapshotServer.onTick();
+        snapshotServer.onTick();
         lag.onTick();
         updateLag();
         evictEntries();
@@ -364,7 +364,8 @@ snapshotServer.onTick();
                 context.environment().cpuPercent().getAsInt(),
                 node.machine(),
                 context.getFailureDomain() == FailureDomain.SITE ? node.site() : "",
-                context.store().isReserveLow() ? context.store().getSnapshotSpaceBytes() : null, stateMachine.isHeapCritical());
+                context.store().isReserveLow() ? context.store().getSnapshotSpaceBytes() : null,
+                stateMachine.isHeapCritical());
     }
 
     @Override

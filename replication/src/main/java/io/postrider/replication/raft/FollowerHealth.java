@@ -177,9 +177,11 @@ public final class FollowerHealth {
         return reported != null && reported.isDiskFull();
     }
 
-    public boolean isHeapCritical() { return reported != null && reported.isHeapCritical() && isResponsive(); }
+    public boolean isHeapCritical() {
+        return reported != null && reported.isHeapCritical() && isResponsive();
+    }
 
-public boolean isReserveLow() {
+    public boolean isReserveLow() {
         return reported != null && reported.snapshotSpaceBytes() != null;
     }
 

@@ -110,5 +110,6 @@ public sealed interface Message {
             int cpuPercent,
             String machine,
             String site,
-            @Nullable Long snapshotSpaceBytes, boolean isHeapCritical) {}
+            @Nullable Long snapshotSpaceBytes,
+            boolean isHeapCritical) {}
 }

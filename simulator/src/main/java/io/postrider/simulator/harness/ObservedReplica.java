@@ -131,12 +131,17 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
-public boolean isHeapCritical() { return service.isHeapCritical(); }
+    public boolean isHeapCritical() {
+        return service.isHeapCritical();
+    }
 
-@Override
-public void setFollowerHeapCritical(boolean isCritical) { service.setFollowerHeapCritical(isCritical); }
+    @Override
+    public void setFollowerHeapCritical(boolean isCritical) {
+        service.setFollowerHeapCritical(isCritical);
+    }
 
-@Override public long getCheckpointIndex() {
+    @Override
+    public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }
 

@@ -34,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that grows without end on nodes with a tiny heap. */
 class HeapLimitsTest {
@@ -212,8 +211,10 @@ class HeapLimitsTest {
         scenario.scheduler.runFor(3000);
 
         assertThat(rig.state.channels.asList()).isEmpty();
-cluster.getNodes().forEach(node -> node.setLiveHeapBytes(0));
-cluster.waitUntil("the channel opens", () -> !rig.state.channels.asList().isEmpty()); }
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(0));
+        cluster.waitUntil(
+                "the channel opens", () -> !rig.state.channels.asList().isEmpty());
+    }
 
     @Test
     void largeResultWaitsUntilOtherResponsesAreSent() {

@@ -154,12 +154,17 @@ public final class HostedShard implements StateMachine {
     }
 
     @Override
-public boolean isHeapCritical() { return service.isHeapCritical(); }
+    public boolean isHeapCritical() {
+        return service.isHeapCritical();
+    }
 
-@Override
-public void setFollowerHeapCritical(boolean isCritical) { service.setFollowerHeapCritical(isCritical); }
+    @Override
+    public void setFollowerHeapCritical(boolean isCritical) {
+        service.setFollowerHeapCritical(isCritical);
+    }
 
-@Override public long getCheckpointIndex() {
+    @Override
+    public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }
 
