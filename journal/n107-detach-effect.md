@@ -16,6 +16,8 @@ The delete must still end. If the group is suspended, paused by its dead letters
 in the entry that binds the delete to its target, and the delete proceeds. Refusing the delete instead would have left handlers unable to remove a broken mailbox.
 
 A mailbox's own deletion delays all its later effects, including those of `onDetach`, so waiting in place would deadlock. It moves to the end of the outbox every 100 ms instead (`RequeueControl`).
+A tester (a model) found that 1,000 such deletions then took 100 ms each, so that command also drops the repeats of the deletion and of the detach (`repeatedOwnDeletionsDoNotDelayEachOther`).
+It waits for an output to a full mailbox without a timeout, as it does for an earlier one.
 If its group is suspended, the dead letter would be deleted with the mailbox, so there is none. A detach that began on 0.5.0 has no record, and is not awaited.
 
 `suspensionMakesTheEffectADeadLetterAndKeepsTheDetach` required a dead letter without any delete. No document promises that, and it needs the wait of the failed attempt.

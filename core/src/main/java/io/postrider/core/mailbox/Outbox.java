@@ -346,6 +346,20 @@ public final class Outbox {
         return entry;
     }
 
+    /** Removes the control effects that match {@code filter}. None of them may have started. */
+    public void removeControls(Predicate<OutboxEntry> filter) {
+        order = null;
+        for (int count = controls.size(); count > 0; count--) {
+            OutboxEntry entry = controls.removeFirst();
+            if (filter.test(entry)) {
+                completedControlCount++;
+                removeEntry(entry);
+            } else {
+                controls.add(entry);
+            }
+        }
+    }
+
     public Position getEndPosition() {
         return new Position(sendCount, completedControlCount + controls.size());
     }

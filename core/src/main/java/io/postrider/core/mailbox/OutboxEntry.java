@@ -27,7 +27,7 @@ public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect
         };
     }
 
-    boolean isDeletionOf(String mailbox) {
+    public boolean isDeletionOf(String mailbox) {
         return effect instanceof Effect.DeleteMailbox delete && delete.mailbox().equals(mailbox);
     }
 

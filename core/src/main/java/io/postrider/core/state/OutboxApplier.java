@@ -87,6 +87,7 @@ final class OutboxApplier {
             case Command.RequeueControl requeue -> {
                 if (requeue.sequence() == outbox.getControlSequence()) {
                     OutboxEntry entry = outbox.completeControl();
+                    outbox.removeControls(later -> isRedundant(mailbox, later));
                     outbox.add(entry.causeOffset(), entry.group(), entry.effect());
                 }
             }
@@ -168,6 +169,16 @@ final class OutboxApplier {
         if (route != null && route.id == routeId) {
             update.accept(route);
         }
+    }
+
+    /** A handler may request its own detach and deletion for each message of a backlog, and each would delay the first. */
+    private static boolean isRedundant(Mailbox mailbox, OutboxEntry control) {
+        return control.isDeletionOf(mailbox.name)
+                || (control.effect() instanceof Effect.DetachGroup(String target, String group, boolean force)
+                        && !force
+                        && target.equals(mailbox.name)
+                        && mailbox.effectDetaches.stream()
+                                .anyMatch(detach -> detach.groupName().equals(group)));
     }
 
     private void bindControl(Mailbox mailbox, Outbox outbox, Command.BindControl command) {

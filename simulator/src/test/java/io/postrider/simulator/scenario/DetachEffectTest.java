@@ -163,6 +163,28 @@ class DetachEffectTest {
     }
 
     @Test
+    void repeatedOwnDeletionsDoNotDelayEachOther() {
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (run.getInvocation().handler() == Handler.DETACH) {
+                scenario.history.emitMessage(run, "results", 20);
+            } else if (message != null
+                    && message.offset() > 0
+                    && run.getInvocation().mailbox().equals("rig")) {
+                run.emitEffect(new Effect.DetachGroup("rig", "check", false));
+                run.emitEffect(new Effect.DeleteMailbox("rig", true));
+            }
+        });
+        scenario.sendMessages(scenario.openStream("rig"), 1000);
+
+        scenario.scheduler.runFor(1000);
+
+        assertThat(rig.phase).isEqualTo(MailboxHistory.Phase.DELETED);
+        assertThat(results.events).hasSize(1);
+        scenario.finishAndCheck();
+    }
+
+    @Test
     void groupsCanDetachEachOther() {
         scenario.cluster.getHandlers().setBehavior(run -> {
             Invocation invocation = run.getInvocation();

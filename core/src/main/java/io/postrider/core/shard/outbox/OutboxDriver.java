@@ -123,10 +123,9 @@ public final class OutboxDriver {
         }
         ControlProgress progress = getProgress(mailbox);
         long sequence = outbox.getControlSequence();
-        List<RouteSender> releasedSenders =
-                progress.startedSequence == sequence ? null : progress.sendersByControl.remove(progress.startedControl);
-        if (releasedSenders != null) {
-            releasedSenders.forEach(RouteSender::unblock);
+        if (progress.startedSequence != sequence && progress.startedControl != null) {
+            unblockSenders(mailbox, progress, progress.startedControl);
+            progress.startedControl = null;
         }
         OutboxEntry control = outbox.findReleasedControl();
         if (control != null && progress.startedSequence != sequence) {
@@ -140,6 +139,23 @@ public final class OutboxDriver {
         } else if (!progress.isPromotionProposed && outbox.findPromotableControl() != null) {
             progress.isPromotionProposed = true;
             leadership.propose(new Command.PromoteControl(mailbox.id, mailbox.epoch));
+        }
+    }
+
+    private static void unblockSenders(Mailbox mailbox, ControlProgress progress, OutboxEntry finishedControl) {
+        List<RouteSender> senders = progress.sendersByControl.remove(finishedControl);
+        if (finishedControl.isDeletionOf(mailbox.name)) {
+            // Its requeuing may have removed any other control effect. The order of the routes keeps simulations
+            // repeatable.
+            progress.sendersByControl.clear();
+            senders = mailbox.getRoutes().stream()
+                    .map(route -> route.sender)
+                    .filter(RouteSender.class::isInstance)
+                    .map(RouteSender.class::cast)
+                    .toList();
+        }
+        if (senders != null) {
+            senders.forEach(RouteSender::unblock);
         }
     }
 
