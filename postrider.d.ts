@@ -400,12 +400,15 @@ type TestEffect =
   | { type: 'detachGroup'; mailbox: string; group: string }
   | { type: 'deleteMailbox'; mailbox: string }
   | { type: 'deadLetter'; group: string; error: string };
+type Uncertainty = 'busyCycle' | 'clientTimeout' | 'queryLimit' | 'stalledRelay' | 'outage';
 interface HandlerContext {
   briefcase: any;
   readonly params: any;
   readonly mailbox: string;
   /** When the event was accepted. */
   readonly nowMs: number;
+  /** In `onTimer`, why the expiration may precede a delayed message. Otherwise, and for a certain expiration, `null`. */
+  readonly uncertainty: Uncertainty | null;
   readonly location: Required<Target>;
   send(mailbox: string, body: unknown): void;
   setTimer(name: string, delayMs: number, options?: { repeat?: boolean }): void;
@@ -561,6 +564,8 @@ interface GroupDetails extends GroupDescription {
   timerCount: number;
   /** The next 100. `dueInMs` is negative while an expiration waits, and `repeatMs` is 0 for a single one. */
   timers: { name: string; dueInMs: number; repeatMs: number }[];
+  /** The last 16 since the last move or failover, with the values that `ctx` had. */
+  uncertainExpirations: { name: string; nowMs: number; uncertainty: Uncertainty }[];
 }
 
 /** The state of an attached group. */

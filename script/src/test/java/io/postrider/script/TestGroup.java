@@ -11,6 +11,7 @@ import io.postrider.core.mailbox.Briefcase;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.Values;
 import java.nio.charset.StandardCharsets;
@@ -88,6 +89,13 @@ public final class TestGroup implements AutoCloseable {
     public TaskResult runEvent(Handler handler) {
         WorkBatch batch = new WorkBatch();
         Fixtures.addTask(batch, 0, handler, 1);
+        return runBatch(batch);
+    }
+
+    public TaskResult expireTimer(Uncertainty uncertainty) {
+        WorkBatch batch = new WorkBatch();
+        WorkBatch.Task task = Fixtures.addTask(batch, 0, Handler.TIMER, 1);
+        task.uncertainty = uncertainty;
         return runBatch(batch);
     }
 

@@ -3,6 +3,7 @@ package io.postrider.core.handler;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,6 +84,8 @@ public final class WorkBatch {
          * timer whose name comes later in this list.
          */
         public List<String> timerNames = List.of();
+        /** {@code NONE} unless the handler is {@code TIMER}. */
+        public Uncertainty uncertainty = Uncertainty.NONE;
         /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */
         public boolean mustCommit;
 

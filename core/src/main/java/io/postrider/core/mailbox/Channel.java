@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult.SavedDigest;
@@ -43,6 +44,8 @@ public final class Channel {
 
     /** The low bits of the last sequence number when the client was found to be gone. Not replicated. */
     private int abandonedSequence = -1;
+
+    private Uncertainty abandonedUncertainty = Uncertainty.NONE;
 
     /** The stored form. */
     public record Image(
@@ -144,8 +147,14 @@ public final class Channel {
         return closed || (int) getLastSequence() == abandonedSequence ? null : client;
     }
 
+    /** Returns why the channel's client is ignored although it may have undelivered messages. */
+    public Uncertainty getUncertainty() {
+        return !closed && (int) getLastSequence() == abandonedSequence ? abandonedUncertainty : Uncertainty.NONE;
+    }
+
     /** Treats the client as gone until its next message. */
-    public void ignoreClient() {
+    public void ignoreClient(Uncertainty uncertainty) {
+        abandonedUncertainty = uncertainty;
         abandonedSequence = (int) getLastSequence();
     }
 

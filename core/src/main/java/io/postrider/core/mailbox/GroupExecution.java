@@ -2,7 +2,11 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.MailboxDescription.UncertainExpiration;
+import io.postrider.protocol.model.Uncertainty;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class GroupExecution {
     public static final int NONE = -1;
+    private static final int MAX_UNCERTAIN_EXPIRATIONS = 16;
 
     /** The index of the lane that runs this group. */
     public int laneIndex;
@@ -97,6 +102,9 @@ public abstract class GroupExecution {
 
     public long handlerTimeMs;
 
+    /** The last ones under the current leader. */
+    public List<UncertainExpiration> uncertainExpirations = List.of();
+
     /** An earlier leader may have run the events below this offset. */
     public long inheritedOffset;
 
@@ -113,6 +121,7 @@ public abstract class GroupExecution {
         longRunFailure = null;
         completedRunCount = 0;
         handlerTimeMs = 0;
+        uncertainExpirations = List.of();
         slot = NONE;
         queuedLaneIndex = NONE;
         awaitsAgeCommit = false;
@@ -130,6 +139,14 @@ public abstract class GroupExecution {
     /** Returns the number of failed attempts at the next event, including one that is not in the log. */
     public int countFailedAttempts() {
         return proposedFailureCount + (failedOffset == executedOffset ? 1 : 0);
+    }
+
+    public void recordUncertainExpirations(List<String> names, long nowMs, Uncertainty uncertainty) {
+        uncertainExpirations = Stream.concat(
+                        uncertainExpirations.stream(),
+                        names.stream().map(name -> new UncertainExpiration(name, nowMs, uncertainty)))
+                .skip(Math.max(0, uncertainExpirations.size() + names.size() - MAX_UNCERTAIN_EXPIRATIONS))
+                .toList();
     }
 
     public int getLiveTimerCount() {

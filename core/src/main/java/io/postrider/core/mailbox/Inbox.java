@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -111,6 +112,22 @@ public class Inbox {
 
     public void addEvent(Event event) {
         addReference(storeEvent(event, Slice.EMPTY.array()));
+    }
+
+    /** The body of an uncertain tick is the ordinal of its {@code uncertainty}. */
+    public void addTick(Event tick, Uncertainty uncertainty) {
+        addReference(storeEvent(
+                tick,
+                uncertainty == Uncertainty.NONE ? Slice.EMPTY.array() : new byte[] {(byte) uncertainty.ordinal()}));
+    }
+
+    public Uncertainty readUncertainty(long tickOffset) {
+        byte[] record = readRecord(tickOffset);
+        // Only an expiration of format 1 has a name.
+        return record.length > EventRecord.HEADER_BYTES
+                        && Event.parse(record).name().isEmpty()
+                ? Uncertainty.values()[record[EventRecord.HEADER_BYTES]]
+                : Uncertainty.NONE;
     }
 
     /** Adds the message {@code record} as an event that subscriptions and all other groups skip. */

@@ -1,4 +1,14 @@
 package io.postrider.core.mailbox;
 
-/** A time without messages on a channel. The message {@code sequence} ended it, not before {@code endMs} on the shard's clock. */
-public record Silence(long sequence, int durationMs, long endMs) {}
+import io.postrider.protocol.model.Uncertainty;
+
+/**
+ * A time without messages on a channel. The message {@code sequence} ended it, not before {@code endMs} on the shard's clock.
+ *
+ * @param uncertainty why a relay may send older messages after it
+ */
+public record Silence(long sequence, int durationMs, long endMs, Uncertainty uncertainty) {
+    public Silence withPosition(long newSequence, long newEndMs) {
+        return new Silence(newSequence, durationMs, newEndMs, uncertainty);
+    }
+}

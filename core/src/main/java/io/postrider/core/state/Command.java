@@ -14,6 +14,7 @@ import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
@@ -138,7 +139,7 @@ public sealed interface Command {
 
     /** Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock. */
     @Tag(40)
-    record Tick(long mailboxId, long timeMs) implements Command {}
+    record Tick(long mailboxId, long timeMs, Uncertainty uncertainty) implements Command {}
 
     /** Has no effect beyond the clock of its entry. */
     @Tag(41)

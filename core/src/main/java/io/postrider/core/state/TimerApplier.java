@@ -26,7 +26,7 @@ final class TimerApplier {
     static void applyTick(ShardState state, Command.Tick tick) {
         Mailbox mailbox = state.findForUpdate(tick.mailboxId());
         if (mailbox != null && !mailbox.isDraining()) {
-            mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, tick.timeMs(), ""));
+            mailbox.inbox.addTick(new Event(Handler.TIMER, state.timeMs, tick.timeMs(), ""), tick.uncertainty());
             state.finishUpdate(mailbox);
         }
     }

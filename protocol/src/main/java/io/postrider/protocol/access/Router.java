@@ -1,6 +1,7 @@
 package io.postrider.protocol.access;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
@@ -16,6 +17,8 @@ import io.postrider.protocol.routing.OperationDispatcher;
 import io.postrider.protocol.routing.RemoteTopologySource;
 import io.postrider.protocol.routing.RpcCaller;
 import io.postrider.protocol.routing.ShardCaller;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -28,6 +31,7 @@ import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.sending.SendChannel;
 import io.postrider.protocol.sending.SendContext;
 import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.protocol.topology.TopologySource;
 import java.util.List;
 import java.util.Optional;
@@ -147,6 +151,22 @@ public final class Router implements ClusterAccess {
         return request instanceof DirectoryRequest.UpdateLocations
                 ? directory.sendRequest(shardId, request, callback)
                 : shards.callShard(shardId, request, callback);
+    }
+
+    @Override
+    public Cancellable checkShardAbsence(int shardId, Runnable onAbsent) {
+        TopologySnapshot snapshot = topology.getSnapshot();
+        if (snapshot.getShard(shardId) != null) {
+            return Cancellable.NONE;
+        }
+        return shards.callUntilAvailable(
+                ShardIds.CATALOG, new ClusterRequest.GetTopology(snapshot.getVersion()), response -> {
+                    if (response instanceof ClusterResponse.TopologyChanges changes
+                            && changes.topology().version() > 0
+                            && snapshot.merge(changes.topology()).getShard(shardId) == null) {
+                        onAbsent.run();
+                    }
+                });
     }
 
     @Override

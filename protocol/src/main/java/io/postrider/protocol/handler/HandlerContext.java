@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.value.ObjectView;
 import io.postrider.protocol.value.Values;
 import java.util.List;
@@ -25,6 +26,9 @@ public interface HandlerContext<B> {
 
     /** Returns the time at which the event was accepted, in milliseconds since the Unix epoch. */
     long getNowMs();
+
+    /** In {@code onTimer}, returns why the expiration may precede a delayed message. Otherwise returns {@code NONE}. */
+    Uncertainty getUncertainty();
 
     NodeInfo getLocation();
 

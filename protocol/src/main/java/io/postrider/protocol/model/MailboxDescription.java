@@ -56,8 +56,15 @@ public record MailboxDescription(
     /** {@code recentMessageCount} covers the last one to two minutes. */
     public record Sender(String name, String site, long lastSequence, long recentMessageCount, int idleMinutes) {}
 
-    /** The encoded params of the running code, and the next 100 timers. */
-    public record GroupDetails(byte @Nullable [] params, int timerCount, List<PendingTimer> timers) {}
+    /** The encoded params of the running code, the next 100 timers, and the last 16 uncertain expirations since a move or failover. */
+    public record GroupDetails(
+            byte @Nullable [] params,
+            int timerCount,
+            List<PendingTimer> timers,
+            List<UncertainExpiration> uncertainExpirations) {}
+
+    /** {@code nowMs} and {@code uncertainty} are those that the handler got. */
+    public record UncertainExpiration(String name, long nowMs, Uncertainty uncertainty) {}
 
     /** {@code dueInMs} is negative while the expiration waits, and {@code repeatMs} is 0 for a single one. */
     public record PendingTimer(String name, long dueInMs, long repeatMs) {}

@@ -3,6 +3,7 @@ package io.postrider.protocol.routing;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterAccess {
     /** Calls the leader of {@code shardId}. The response is never {@code NotLeader}. */
     Cancellable callShard(int shardId, Request request, Consumer<Response> callback);
+
+    /** Runs {@code onAbsent} if the catalog has no shard {@code shardId}, so that a call to it would never end. */
+    Cancellable checkShardAbsence(int shardId, Runnable onAbsent);
 
     /** Returns whether the location of {@code mailbox} is cached and the leader there has responded recently. */
     boolean isConnectedTo(String mailbox);
@@ -58,7 +62,7 @@ public interface ClusterAccess {
         void send(byte[] body);
 
         /** Declares that the next message ended a silence, not before {@code endMs} on the loop's monotonic clock. */
-        void markSilence(int durationMs, long endMs);
+        void markSilence(int durationMs, long endMs, Uncertainty uncertainty);
     }
 
     /** Observes an {@link OutboundChannel}. */

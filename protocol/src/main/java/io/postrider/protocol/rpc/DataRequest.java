@@ -7,6 +7,7 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,8 @@ public sealed interface DataRequest extends Request {
     record Registration(ClientId client, List<ChannelKey> channels) {}
 
     /** The message {@code sequence} followed {@code durationMs} without a message, at most {@code ageMs} before the request. */
-    record EndedSilence(long mailboxId, int channelId, long sequence, int durationMs, long ageMs) {
+    record EndedSilence(
+            long mailboxId, int channelId, long sequence, int durationMs, long ageMs, Uncertainty uncertainty) {
         public static final int MIN_DURATION_MS = 200;
     }
 

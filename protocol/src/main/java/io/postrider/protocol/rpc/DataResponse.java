@@ -66,7 +66,7 @@ public sealed interface DataResponse extends Response {
 
     /** The sequences of a {@link DataRequest.SequenceAnswer}, or none if the client has closed or timed out. */
     @Tag(31)
-    record ClientSequences(List<Long> sequences) implements DataResponse {}
+    record ClientSequences(List<Long> sequences, boolean hasTimedOut) implements DataResponse {}
 
     /** What a shard holds of a mailbox. */
     enum Presence {

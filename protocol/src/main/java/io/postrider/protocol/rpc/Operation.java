@@ -5,6 +5,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +109,7 @@ public sealed interface Operation {
 
     /** Gives the leader a watermark, on the mailbox's clock, that an earlier owner has obtained from the mailboxes upstream. */
     @Tag(141)
-    record AdvanceWatermark(long timeMs) implements Read {}
+    record AdvanceWatermark(long timeMs, Uncertainty uncertainty) implements Read {}
 
     /** Returns {@code Described}. */
     @Tag(5)

@@ -9,6 +9,7 @@ import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -128,12 +129,14 @@ public sealed interface OperationResult
      * @param upstreamMailboxes some mailboxes that send to the answering one
      * @param handledPositions for each of those, the last message that the answer covers; empty if that is unknown
      * @param deliveredPosition the last send that the answer covers, or null if the caller must ask again with a current age
+     * @param uncertainty why the mailbox has stopped waiting for some messages
      */
     @Tag(40)
     record Forwarded(
             List<String> upstreamMailboxes,
             List<ChannelPosition> handledPositions,
-            @Nullable ChannelPosition deliveredPosition)
+            @Nullable ChannelPosition deliveredPosition,
+            Uncertainty uncertainty)
             implements OperationResult {}
 
     /** A message from one mailbox to another. */

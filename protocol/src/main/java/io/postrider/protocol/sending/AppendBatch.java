@@ -50,7 +50,12 @@ final class AppendBatch {
 
     void addSilence(long mailboxId, int channelId, PendingSilence silence) {
         silences.add(new DataRequest.EndedSilence(
-                mailboxId, channelId, silence.sequence(), silence.durationMs(), createdAtMs - silence.endMs()));
+                mailboxId,
+                channelId,
+                silence.sequence(),
+                silence.durationMs(),
+                createdAtMs - silence.endMs(),
+                silence.uncertainty()));
     }
 
     int getRunCount() {

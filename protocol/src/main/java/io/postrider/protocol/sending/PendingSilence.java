@@ -1,5 +1,6 @@
 package io.postrider.protocol.sending;
 
+import io.postrider.protocol.model.Uncertainty;
 import org.jspecify.annotations.Nullable;
 
 /** A silence that the unacknowledged message {@code sequence} ended at {@code endMs} on the loop's clock, and the earlier ones. */
@@ -7,6 +8,7 @@ record PendingSilence(
         long sequence,
         int durationMs,
         long endMs,
+        Uncertainty uncertainty,
         int count,
         @Nullable PendingSilence previous) {
     /** Only the first message that the mailbox lacks matters, and it is among the oldest. */
@@ -16,12 +18,18 @@ record PendingSilence(
     static @Nullable PendingSilence renumber(@Nullable PendingSilence last, long offset) {
         return last == null
                 ? null
-                : append(renumber(last.previous, offset), last.sequence + offset, last.durationMs, last.endMs);
+                : append(
+                        renumber(last.previous, offset),
+                        last.sequence + offset,
+                        last.durationMs,
+                        last.endMs,
+                        last.uncertainty);
     }
 
-    static PendingSilence append(@Nullable PendingSilence last, long sequence, int durationMs, long endMs) {
+    static PendingSilence append(
+            @Nullable PendingSilence last, long sequence, int durationMs, long endMs, Uncertainty uncertainty) {
         return last != null && last.count == MAX_COUNT
                 ? last
-                : new PendingSilence(sequence, durationMs, endMs, last == null ? 1 : last.count + 1, last);
+                : new PendingSilence(sequence, durationMs, endMs, uncertainty, last == null ? 1 : last.count + 1, last);
     }
 }

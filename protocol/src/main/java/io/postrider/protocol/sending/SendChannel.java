@@ -5,6 +5,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.routing.MailboxTracker;
 import io.postrider.protocol.routing.OperationCall;
@@ -213,9 +214,13 @@ public final class SendChannel extends MailboxTracker
         }
     }
 
-    @Override
     public void markSilence(int durationMs, long endMs) {
-        lastSilence = PendingSilence.append(lastSilence, getLastSentSequence() + 1, durationMs, endMs);
+        markSilence(durationMs, endMs, Uncertainty.NONE);
+    }
+
+    @Override
+    public void markSilence(int durationMs, long endMs, Uncertainty uncertainty) {
+        lastSilence = PendingSilence.append(lastSilence, getLastSentSequence() + 1, durationMs, endMs, uncertainty);
     }
 
     /** Makes the mailbox's timers wait for {@code remoteClient}, or for this process if that is null. */

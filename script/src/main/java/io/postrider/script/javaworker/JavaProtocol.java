@@ -11,6 +11,7 @@ import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.script.v8.WorkerProtocol;
 import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
 import io.postrider.script.v8.WorkerProtocol.Item;
@@ -62,6 +63,7 @@ public final class JavaProtocol {
         output.writeLong(task.handler == Handler.MESSAGE ? task.firstOffset : task.nowMs);
         if (task.handler == Handler.TIMER) {
             writeStrings(output, task.timerNames);
+            output.writeByte(task.uncertainty.ordinal());
         }
     }
 
@@ -79,6 +81,7 @@ public final class JavaProtocol {
         task.nowMs = task.firstOffset;
         if (task.handler == Handler.TIMER) {
             task.timerNames = readStrings(input);
+            task.uncertainty = Uncertainty.values()[input.readByte()];
         }
     }
 

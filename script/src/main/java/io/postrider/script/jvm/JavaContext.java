@@ -9,6 +9,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.value.ObjectView;
 import io.postrider.protocol.value.ValueReader;
 import io.postrider.script.worker.LiveGroup;
@@ -68,6 +69,11 @@ final class JavaContext implements HandlerContext<Object> {
     @Override
     public long getNowMs() {
         return runContext.getNowMs();
+    }
+
+    @Override
+    public Uncertainty getUncertainty() {
+        return runContext.getUncertainty();
     }
 
     @Override

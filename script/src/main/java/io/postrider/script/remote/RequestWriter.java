@@ -138,6 +138,7 @@ final class RequestWriter {
             tasks.writeInt(hasMessages ? task.recordPosition : namesPosition + names.getSize());
             tasks.writeDouble((double) (hasMessages ? task.firstOffset : task.nowMs));
             if (task.handler == Handler.TIMER) {
+                timerNames.writeString(Objects.requireNonNullElse(task.uncertainty.getScriptName(), ""));
                 task.timerNames.forEach(timerNames::writeString);
             }
         }

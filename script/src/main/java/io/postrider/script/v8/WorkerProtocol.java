@@ -20,7 +20,7 @@ import java.util.Arrays;
  *       by a {@link Frame#PROGRESS}, the position of the records, and the position of the commands
  *   <li>for each task: int32 slot or -1 to skip it, int8 handler, int8 mustCommit, uint16 maxEffectBytes in units,
  *       int32 run count, int32 position of its first record or timer name, and float64 first offset or time
- *   <li>timer names, message records and {@link Command}s
+ *   <li>the uncertainty and the timer names of each task that has them, message records and {@link Command}s
  * </ol>
  */
 public final class WorkerProtocol {

@@ -250,6 +250,7 @@ public final class BatchJob implements Job {
     private void runTask(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
         RunContext context = workspace.getContext();
         context.getMonitor().setTimeoutMs(group.getDefinition().timeoutMs());
+        context.setUncertainty(task.uncertainty);
         if (task.handler == Handler.MESSAGE) {
             runMessages(workspace, task, group);
         } else if (task.handler == Handler.TIMER) {

@@ -2,6 +2,7 @@ package io.postrider.script.worker;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.Uncertainty;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ public final class RunContext {
     private final EffectBuffer effects;
     private @Nullable NodeInfo location;
     private long nowMs;
+    private Uncertainty uncertainty = Uncertainty.NONE;
 
     RunContext(RunMonitor monitor, Limits limits) {
         this.monitor = monitor;
@@ -31,6 +33,14 @@ public final class RunContext {
 
     public long getNowMs() {
         return nowMs;
+    }
+
+    public Uncertainty getUncertainty() {
+        return uncertainty;
+    }
+
+    void setUncertainty(Uncertainty uncertainty) {
+        this.uncertainty = uncertainty;
     }
 
     void setLocation(NodeInfo location) {

@@ -26,6 +26,8 @@ class TaskState {
   slot = /** @type {any} */ (null);
   runCount = 0;
   nowMs = 0.5;
+  /** @type {string | null} */
+  uncertainty = null;
   location = { node: '', machine: '', site: '' };
   /** The end of the last complete effect. A call that throws leaves bytes beyond it. */
   effectsEnd = 0;
@@ -53,6 +55,7 @@ class TaskState {
     this.isEncoding = false;
     this.lastTimerName = null;
     this.laterTimerNames = null;
+    this.uncertainty = null;
     this.hasChangedLaterTimer = false;
   }
 }
@@ -202,6 +205,9 @@ const accessors = {
   },
   get nowMs() {
     return task.nowMs;
+  },
+  get uncertainty() {
+    return task.uncertainty;
   },
   /** A new object each time, so a handler can keep and change it like any other value. */
   get location() {

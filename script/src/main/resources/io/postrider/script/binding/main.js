@@ -299,11 +299,12 @@ export function resumeBatch(item, message) {
   return runRemainingTasks();
 }
 
-/** @param {number} position @param {number} count */
+/** Also reads the uncertainty, which precedes the names. @param {number} position @param {number} count */
 function readTimerNames(position, count) {
   const { input } = batch;
   input.position = position;
   input.limit = batch.recordsPosition;
+  task.uncertainty = input.readString() || null;
   return Array.from({ length: count }, () => input.readString());
 }
 

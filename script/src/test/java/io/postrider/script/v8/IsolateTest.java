@@ -83,15 +83,17 @@ class IsolateTest {
 
     /** Returns a request that loads a group into slot 0, and commits the run of one timer. */
     private static byte[] createRequest() {
+        byte[] uncertainty = Values.encode("");
         byte[] timerName = Values.encode("tick");
         int namesPosition = WorkerProtocol.REQUEST_HEADER_BYTES + WorkerProtocol.TASK_BYTES;
-        int commandsPosition = namesPosition + timerName.length;
+        int commandsPosition = namesPosition + uncertainty.length + timerName.length;
         ByteWriter request = new ByteWriter();
         int[] header = {1, 0, 2, 0, commandsPosition, commandsPosition};
         int[] task = {0, Handler.TIMER.ordinal() | (1 << Byte.SIZE), 1, namesPosition};
         Arrays.stream(header).forEach(request::writeInt);
         Arrays.stream(task).forEach(request::writeInt);
         request.writeDouble(0);
+        request.writeRaw(uncertainty, 0, uncertainty.length);
         request.writeRaw(timerName, 0, timerName.length);
         request.writeByte(Command.FORGET_CODE.ordinal());
         request.writeByte(Command.FORGET_DEFINITIONS.ordinal());

@@ -207,6 +207,17 @@ public final class Views {
                         .map(timer -> createObject(
                                 "name", timer.name(), "dueInMs", timer.dueInMs(), "repeatMs", timer.repeatMs()))
                         .toList());
+        view.put(
+                "uncertainExpirations",
+                details.uncertainExpirations().stream()
+                        .map(expiration -> createObject(
+                                "name",
+                                expiration.name(),
+                                "nowMs",
+                                expiration.nowMs(),
+                                "uncertainty",
+                                expiration.uncertainty().getScriptName()))
+                        .toList());
     }
 
     private static Map<String, @Nullable Object> describeGroup(MailboxDescription.Group group) {

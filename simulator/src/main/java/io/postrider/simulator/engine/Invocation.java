@@ -3,6 +3,7 @@ package io.postrider.simulator.engine;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import org.jspecify.annotations.Nullable;
 
 /** The input of one handler run. {@code message} is null unless the handler is {@code MESSAGE}. */
@@ -13,4 +14,5 @@ public record Invocation(
         Handler handler,
         @Nullable ReceivedMessage message,
         String timerName,
-        long nowMs) {}
+        long nowMs,
+        Uncertainty uncertainty) {}

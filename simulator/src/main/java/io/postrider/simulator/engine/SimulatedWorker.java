@@ -180,7 +180,8 @@ final class SimulatedWorker implements HandlerWorker {
                 task.handler,
                 message,
                 task.handler == Handler.TIMER ? task.timerNames.get(runIndex) : "",
-                message == null ? task.nowMs : message.acceptedAtMs());
+                message == null ? task.nowMs : message.acceptedAtMs(),
+                task.uncertainty);
     }
 
     /** Returns null if the run is preempted. */

@@ -9,6 +9,7 @@ import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.shard.timer.UpstreamWatermarks;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.List;
@@ -18,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Evaluates {@link Operation.AwaitForwarding} in three stages: acceptance, handling and delivery.
  *
- * <p>The resume token holds the stage, the start of its timeout and its fixed target, so neither traffic nor a move or failover prolongs the wait.
+ * <p>The resume token holds the stage, the start of its timeout, the uncertainty so far and its fixed target, so neither traffic nor a move or failover prolongs the wait.
  */
 final class ForwardingWait {
     private static final int STAGE_BITS = 2;
-    private static final int TARGET_SHIFT = STAGE_BITS + Short.SIZE;
+    private static final int UNCERTAINTY_SHIFT = STAGE_BITS + Short.SIZE;
+    private static final int TARGET_SHIFT = UNCERTAINTY_SHIFT + 3;
+    private static final long UNCERTAINTY_MASK = (1L << TARGET_SHIFT) - (1L << UNCERTAINTY_SHIFT);
     private static final int SECONDS_MASK = 0xffff;
 
     private static final int ACCEPTANCE = 1;
@@ -49,20 +52,17 @@ final class ForwardingWait {
             startStage(item, relay, ACCEPTANCE, item.sentMs);
         }
         restartStallTimeout(item, relay);
-        if (getStage(item) == ACCEPTANCE
-                && (!operation.awaitsClients()
-                        || (isStalled(item, relay) && scheduler.timers.isRefusingMessages(relay))
-                        || scheduler.timers.awaitAcceptance(relay, operation, getTarget(item)))) {
+        if (getStage(item) == ACCEPTANCE && (!operation.awaitsClients() || awaitAcceptance(item, relay, operation))) {
             item.sourcePositions = UpstreamWatermarks.readSourcePositions(relay, operation);
             startStage(item, relay, HANDLING, relay.inbox.getNextOffset());
         }
-        if (getStage(item) == HANDLING && (awaitHandlers(relay, getTarget(item)) || isStalled(item, relay))) {
+        if (getStage(item) == HANDLING && (awaitHandlers(item, relay) || abandonWait(item, isStalled(item, relay)))) {
             startStage(item, relay, DELIVERY, route == null ? 0 : route.findLastSequence(item.sentMs));
         }
         if (getStage(item) != DELIVERY) {
             return null;
         }
-        if (route == null || isDelivered(route, getTarget(item))) {
+        if (route == null || awaitDelivery(item, route)) {
             return createAnswer(
                     item,
                     relay,
@@ -84,14 +84,34 @@ final class ForwardingWait {
         Map<String, OperationResult.ChannelPosition> sources =
                 handled == null ? UpstreamWatermarks.readSourcePositions(relay, operation) : handled;
         return new OperationResult.Forwarded(
-                List.copyOf(sources.keySet()), handled == null ? List.of() : List.copyOf(handled.values()), delivered);
+                List.copyOf(sources.keySet()),
+                handled == null ? List.of() : List.copyOf(handled.values()),
+                delivered,
+                getUncertainty(item));
     }
 
-    private boolean awaitHandlers(Mailbox relay, long targetOffset) {
-        long endOffset = Math.min(targetOffset, relay.inbox.getNextOffset());
+    private boolean awaitAcceptance(Item item, Mailbox relay, Operation.AwaitForwarding operation) {
+        Uncertainty uncertainty = scheduler.timers.awaitAcceptance(relay, operation, getTarget(item));
+        if (uncertainty == null) {
+            return abandonWait(item, isStalled(item, relay) && scheduler.timers.isRefusingMessages(relay));
+        }
+        addUncertainty(item, uncertainty);
+        return true;
+    }
+
+    /** Returns {@code isStalled}, and records it in the answer. */
+    private static boolean abandonWait(Item item, boolean isStalled) {
+        if (isStalled) {
+            addUncertainty(item, Uncertainty.STALLED_RELAY);
+        }
+        return isStalled;
+    }
+
+    private boolean awaitHandlers(Item item, Mailbox relay) {
+        long endOffset = Math.min(getTarget(item), relay.inbox.getNextOffset());
         boolean isHandled = true;
         for (Group group : relay.groups) {
-            if (group.error == null && getHandledOffset(group) < endOffset) {
+            if (!abandonWait(item, group.error != null) && getHandledOffset(group) < endOffset) {
                 scheduler.requestCommit(group, endOffset);
                 isHandled = false;
             }
@@ -127,14 +147,29 @@ final class ForwardingWait {
         return (leadership.clock.getNowMs() + relay.clockOffsetMs) / 1000;
     }
 
-    private static boolean isDelivered(Route route, long sequence) {
+    private static boolean awaitDelivery(Item item, Route route) {
         return route.entries.isEmpty()
-                || route.deliveredSequence >= sequence
-                || (route.sender instanceof RouteSender sender && sender.isRefusedFor(TimerDriver.MAX_STALL_MS));
+                || route.deliveredSequence >= getTarget(item)
+                || abandonWait(
+                        item,
+                        route.sender instanceof RouteSender sender && sender.isRefusedFor(TimerDriver.MAX_STALL_MS));
     }
 
     private void startStage(Item item, Mailbox relay, int stage, long target) {
-        item.resumeToken = (target << TARGET_SHIFT) | ((getClockSeconds(relay) & SECONDS_MASK) << STAGE_BITS) | stage;
+        item.resumeToken = (target << TARGET_SHIFT)
+                | (item.resumeToken & UNCERTAINTY_MASK)
+                | ((getClockSeconds(relay) & SECONDS_MASK) << STAGE_BITS)
+                | stage;
+    }
+
+    private static void addUncertainty(Item item, Uncertainty uncertainty) {
+        long ordinal = getUncertainty(item).mergeWith(uncertainty).ordinal();
+        item.resumeToken = (item.resumeToken & ~UNCERTAINTY_MASK) | (ordinal << UNCERTAINTY_SHIFT);
+    }
+
+    private static Uncertainty getUncertainty(Item item) {
+        Uncertainty[] values = Uncertainty.values();
+        return values[(int) Math.min(values.length - 1, (item.resumeToken & UNCERTAINTY_MASK) >> UNCERTAINTY_SHIFT)];
     }
 
     private static int getStage(Item item) {

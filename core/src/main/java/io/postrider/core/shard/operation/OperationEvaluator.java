@@ -25,6 +25,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -144,8 +145,8 @@ public final class OperationEvaluator {
             case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);
             case Operation.AnnounceTimeout(long timeoutMs) ->
                 scheduler.timers.announcer.awaitRecord(mailbox, timeoutMs) ? OperationResult.COMPLETED : null;
-            case Operation.AdvanceWatermark(long timeMs) -> {
-                scheduler.timers.advanceUpstreamWatermark(mailbox, timeMs);
+            case Operation.AdvanceWatermark(long timeMs, Uncertainty uncertainty) -> {
+                scheduler.timers.advanceUpstreamWatermark(mailbox, timeMs, uncertainty);
                 yield OperationResult.COMPLETED;
             }
             case Operation.Describe(boolean isDetailed) ->

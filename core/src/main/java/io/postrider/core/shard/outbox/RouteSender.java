@@ -190,7 +190,9 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
         Silence silence = route.findSilence(sentSequence);
         if (silence != null) {
             destination.markSilence(
-                    silence.durationMs(), leadership.clock.toMonotonicMs(silence.endMs() - mailbox.clockOffsetMs));
+                    silence.durationMs(),
+                    leadership.clock.toMonotonicMs(silence.endMs() - mailbox.clockOffsetMs),
+                    silence.uncertainty());
         }
         destination.send(((Effect.Send) entry.effect()).body());
     }

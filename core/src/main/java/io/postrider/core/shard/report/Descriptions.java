@@ -115,7 +115,10 @@ public final class Descriptions {
                         .toList(),
                 Arrays.stream(mailbox.groups)
                         .map(group -> new MailboxDescription.GroupDetails(
-                                group.definition.params(), group.getLiveTimerCount(), listTimers(group, clockMs)))
+                                group.definition.params(),
+                                group.getLiveTimerCount(),
+                                listTimers(group, clockMs),
+                                group.uncertainExpirations))
                         .toList());
     }
 

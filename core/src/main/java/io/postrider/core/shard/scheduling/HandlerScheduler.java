@@ -20,6 +20,7 @@ import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.StageLatency.Stage;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -347,6 +348,9 @@ public final class HandlerScheduler {
         }
         if (expiring != null) {
             group.executedOffset += expiring.hasExpiration() ? 0 : 1;
+            if (task.uncertainty != Uncertainty.NONE) {
+                group.recordUncertainExpirations(task.timerNames.subList(0, runCount), task.nowMs, task.uncertainty);
+            }
         } else if (task.handler.consumesEvent()) {
             group.executedOffset += runCount;
         }

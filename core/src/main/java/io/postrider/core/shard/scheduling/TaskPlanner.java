@@ -151,6 +151,7 @@ final class TaskPlanner {
         WorkBatch.Task task = addTask(group, Handler.TIMER, names.size(), true);
         task.nowMs = tick.acceptedAtMs();
         task.timerNames = names;
+        task.uncertainty = group.mailbox.inbox.readUncertainty(group.executedOffset);
         return task;
     }
 

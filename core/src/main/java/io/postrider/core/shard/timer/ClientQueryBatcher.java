@@ -2,6 +2,7 @@ package io.postrider.core.shard.timer;
 
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 
 /** Asks clients for the last sequences that they have sent, in one request at a time for each client. */
 final class ClientQueryBatcher {
@@ -20,20 +21,21 @@ final class ClientQueryBatcher {
 
     private static final int REQUEST_INTERVAL_MS = 25;
     private static final int MAX_REQUEST_CHANNELS = 8192;
+    private static final int SHARD_CHECK_DELAY_MS = 5000;
 
     private final Leadership leadership;
 
     /** The waiting items of each client that has a request in flight, or has had one within the interval. */
     private final Map<ClientId, List<Item>> queues = new HashMap<>();
 
-    private record Item(ChannelKey channel, LongConsumer callback) {}
+    private record Item(ChannelKey channel, ObjLongConsumer<Uncertainty> callback) {}
 
     ClientQueryBatcher(Leadership leadership) {
         this.leadership = leadership;
     }
 
     /** {@code callback} later gets a sequence that the client has read after this call. */
-    void querySequence(ClientId client, ChannelKey channel, LongConsumer callback) {
+    void querySequence(ClientId client, ChannelKey channel, ObjLongConsumer<Uncertainty> callback) {
         List<Item> queue = queues.get(client);
         if (queue == null) {
             List<Item> newQueue = new ArrayList<>();
@@ -59,6 +61,7 @@ final class ClientQueryBatcher {
         private final List<Item> items;
         private Cancellable call = Cancellable.NONE;
         private final Cancellable timeout;
+        private Cancellable shardCheck;
 
         Request(ClientId client, List<Item> queue) {
             this.client = client;
@@ -66,15 +69,30 @@ final class ClientQueryBatcher {
             List<Item> first = queue.subList(0, Math.min(queue.size(), MAX_REQUEST_CHANNELS));
             items = List.copyOf(first);
             first.clear();
-            timeout = leadership.schedule(TimerDriver.MAX_OUTAGE_MS, () -> finishRequest(List.of()));
+            timeout =
+                    leadership.schedule(TimerDriver.MAX_OUTAGE_MS, () -> finishRequest(List.of(), Uncertainty.OUTAGE));
+            shardCheck = leadership.schedule(SHARD_CHECK_DELAY_MS, this::checkShard);
+        }
+
+        /** After a restore, a client can name a shard that was created after the backup. */
+        private void checkShard() {
+            shardCheck = leadership.track(complete -> leadership
+                    .context
+                    .cluster()
+                    .checkShardAbsence(
+                            client.shardId(),
+                            () -> complete.accept(() -> finishRequest(List.of(), Uncertainty.CLIENT_TIMEOUT))));
         }
 
         void sendRequest() {
             List<ChannelKey> channels = items.stream().map(Item::channel).toList();
             call = leadership.callShard(
                     client.shardId(), new DataRequest.QueryClient(client.key(), channels), response -> {
-                        if (!(response instanceof DataResponse.ClientSequences(List<Long> sequences))) {
+                        if (!(response
+                                instanceof DataResponse.ClientSequences(List<Long> sequences, boolean hasTimedOut))) {
                             call = leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::sendRequest);
+                        } else if (hasTimedOut) {
+                            finishRequest(sequences, Uncertainty.CLIENT_TIMEOUT);
                         } else {
                             onAnswer(sequences);
                         }
@@ -85,21 +103,24 @@ final class ClientQueryBatcher {
         private void onAnswer(List<Long> sequences) {
             long elapsedMs = leadership.clock.getNowMs() - startMs;
             if (sequences.isEmpty() || (!client.isGateway() && elapsedMs < DataRequest.EndedSilence.MIN_DURATION_MS)) {
-                finishRequest(sequences);
+                finishRequest(sequences, Uncertainty.NONE);
             } else {
                 long delayMs = client.isGateway()
                         ? ShardClock.computeHoldMs(elapsedMs, elapsedMs)
                         : ShardClock.TOLERATED_DELAY_MS;
-                call = leadership.schedule(delayMs, () -> finishRequest(sequences));
+                call = leadership.schedule(delayMs, () -> finishRequest(sequences, Uncertainty.NONE));
             }
         }
 
-        private void finishRequest(List<Long> sequences) {
+        private void finishRequest(List<Long> sequences, Uncertainty uncertainty) {
             call.cancel();
             timeout.cancel();
+            shardCheck.cancel();
             leadership.schedule(REQUEST_INTERVAL_MS, () -> sendNextRequest(client, queue));
             for (int index = 0; index < items.size(); index++) {
-                items.get(index).callback().accept(index < sequences.size() ? sequences.get(index) : CLIENT_GONE);
+                items.get(index)
+                        .callback()
+                        .accept(uncertainty, index < sequences.size() ? sequences.get(index) : CLIENT_GONE);
             }
         }
     }

@@ -6,6 +6,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +24,16 @@ public final class ClientQueryServer {
     /** Includes the hold of the last poll. */
     private static final int CLIENT_TIMEOUT_MS = 6000;
 
-    private static final Response CLIENT_GONE = new DataResponse.ClientSequences(List.of());
+    private static final int MAX_CLOSED_CLIENTS = 16_384;
+
+    private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), false);
+    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientSequences(List.of(), true);
 
     private final Leadership leadership;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
+    /** The channels of named senders outlast their clients. A client that is forgotten counts as timed out. */
+    private final LongLinkedOpenHashSet closedKeys = new LongLinkedOpenHashSet();
+
     private long elapsedMs;
     private boolean isCheckScheduled;
 
@@ -49,8 +56,8 @@ public final class ClientQueryServer {
             }
         }
 
-        void failQueries() {
-            queries.values().forEach(query -> query.responder().accept(CLIENT_GONE));
+        void failQueries(Response response) {
+            queries.values().forEach(query -> query.responder().accept(response));
             queries.clear();
         }
     }
@@ -62,6 +69,10 @@ public final class ClientQueryServer {
 
     public void onPoll(DataRequest.PollQueries request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
+        // An HTTP device may use its id again. A poll that only overlaps the close finds its client still recorded.
+        if (!client.isClosed) {
+            closedKeys.remove(request.clientKey());
+        }
         for (DataRequest.SequenceAnswer answer : request.answers()) {
             Query query = client.queries.get(answer.queryId());
             if (query != null) {
@@ -75,7 +86,7 @@ public final class ClientQueryServer {
                     return;
                 }
                 client.queries.remove(answer.queryId());
-                query.responder().accept(new DataResponse.ClientSequences(answer.sequences()));
+                query.responder().accept(new DataResponse.ClientSequences(answer.sequences(), false));
             }
         }
         client.answerPoll();
@@ -89,7 +100,11 @@ public final class ClientQueryServer {
     public void onClose(DataRequest.CloseClient request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
         client.isClosed = true;
-        client.failQueries();
+        closedKeys.add(request.clientKey());
+        if (closedKeys.size() > MAX_CLOSED_CLIENTS) {
+            closedKeys.removeFirstLong();
+        }
+        client.failQueries(CLIENT_CLOSED);
         client.answerPoll();
         responder.accept(Response.DONE);
     }
@@ -97,8 +112,9 @@ public final class ClientQueryServer {
     /** A client that has not polled in this term has until its timeout, counted from the start of the term. */
     public void onQuery(DataRequest.QueryClient request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
-        if (client.isClosed || hasTimedOut(client)) {
-            responder.accept(CLIENT_GONE);
+        boolean isClosed = closedKeys.contains(request.clientKey());
+        if (isClosed || hasTimedOut(client)) {
+            responder.accept(isClosed ? CLIENT_CLOSED : CLIENT_TIMED_OUT);
             return;
         }
         // An answer to another leader must not match.
@@ -130,7 +146,7 @@ public final class ClientQueryServer {
             boolean ignoresQuery = !client.queries.isEmpty()
                     && elapsedMs - client.queries.values().iterator().next().startMs() > TimerDriver.MAX_STALL_MS;
             if (ignoresQuery || hasTimedOut(client)) {
-                client.failQueries();
+                client.failQueries(CLIENT_TIMED_OUT);
             }
             if (elapsedMs - client.lastPollMs >= DataRequest.PollQueries.HOLD_MS) {
                 client.answerPoll();

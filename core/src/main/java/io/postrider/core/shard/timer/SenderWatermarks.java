@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
@@ -52,6 +53,7 @@ final class SenderWatermarks extends WatermarkSource {
         Set<ClientId> clients = new HashSet<>();
         for (Channel channel : round.mailbox.channels.asList()) {
             ClientId client = channel.getLiveClient();
+            round.addUncertainty(channel.getUncertainty());
             if (client != null && channel.id > afterChannelId && round.needsQuery(channel)) {
                 clients.add(client);
                 round.openQueryCount++;
@@ -85,11 +87,15 @@ final class SenderWatermarks extends WatermarkSource {
 
         void querySequence(boolean isFirst) {
             awaitsAnswer = true;
-            queries.querySequence(client, key, sequence -> {
+            queries.querySequence(client, key, (uncertainty, sequence) -> {
                 awaitsAnswer = false;
                 Channel channel = findChannel();
                 if (channel != null && sequence == ClientQueryBatcher.CLIENT_GONE && client.equals(channel.client)) {
-                    channel.ignoreClient();
+                    channel.ignoreClient(uncertainty);
+                }
+                // A channel that has closed meanwhile has nothing more to deliver.
+                if (channel != null && !channel.closed) {
+                    round.addUncertainty(uncertainty);
                 }
                 if (sequence >= DataRequest.SequenceAnswer.DEFERRED && sequence < DataRequest.SequenceAnswer.OPEN) {
                     long blockedSinceMs =
@@ -112,8 +118,11 @@ final class SenderWatermarks extends WatermarkSource {
         /** The client may be gone or have discarded the messages, so it is asked again. That can be slow, and the checks go on. */
         private void checkSequence(long intervalMs) {
             Channel channel = findChannel();
-            if (channel != null && stalledMs > TimerDriver.MAX_OUTAGE_MS && client.equals(channel.client)) {
-                channel.ignoreClient();
+            if (channel != null && stalledMs > TimerDriver.MAX_OUTAGE_MS) {
+                round.addUncertainty(Uncertainty.OUTAGE);
+                if (client.equals(channel.client)) {
+                    channel.ignoreClient(Uncertainty.OUTAGE);
+                }
             }
             if (channel == null
                     || channel.getLastSequence() >= targetSequence

@@ -14,6 +14,7 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,7 @@ public final class SilenceGate {
     private final Leadership leadership;
     private final Predicate<Mailbox> awaitsSenders;
     private final Consumer<Mailbox> onDeferral;
+    private final Function<Mailbox, Uncertainty> getSourceUncertainty;
     private final Prefetcher prefetcher = new Prefetcher();
     private final SilenceOrdering ordering;
     /** Each mailbox's deferred messages, by channel id. */
@@ -66,7 +69,9 @@ public final class SilenceGate {
             Leadership leadership,
             Predicate<Mailbox> awaitsSenders,
             Consumer<Mailbox> onDeferral,
+            Function<Mailbox, Uncertainty> getSourceUncertainty,
             SilenceOrdering ordering) {
+        this.getSourceUncertainty = getSourceUncertainty;
         this.ordering = ordering;
         this.awaitsSenders = awaitsSenders;
         this.leadership = leadership;
@@ -86,7 +91,7 @@ public final class SilenceGate {
             DataRequest.EndedSilence ended = silences.get(index);
             Mailbox mailbox = mailboxes[index % mailboxes.length];
             long endMs = time != null && time.term() == leadership.term ? time.clockMs() - ended.ageMs() : UNKNOWN_TIME;
-            Silence silence = new Silence(ended.sequence(), ended.durationMs(), endMs);
+            Silence silence = new Silence(ended.sequence(), ended.durationMs(), endMs, ended.uncertainty());
             if (mailbox != null && !admitMessage(mailbox, ended.channelId(), device, silence)) {
                 deferred = deferred.isEmpty() ? new HashMap<>() : deferred;
                 deferred.merge(new ChannelKey(ended.mailboxId(), ended.channelId()), ended.sequence(), Math::min);
@@ -127,26 +132,23 @@ public final class SilenceGate {
                         relay.epoch,
                         route.destination,
                         route.id,
-                        new Silence(sequence, ended.durationMs(), ended.endMs() + relay.clockOffsetMs)));
+                        ended.withPosition(sequence, ended.endMs() + relay.clockOffsetMs)));
                 Mailbox destination = leadership.state.findMailbox(route.destinationId);
                 isAdmitted &= destination == null
-                        || admitMessage(
-                                destination,
-                                route.channelId,
-                                "",
-                                new Silence(sequence, ended.durationMs(), ended.endMs()));
+                        || admitMessage(destination, route.channelId, "", ended.withPosition(sequence, ended.endMs()));
             }
         }
         return isAdmitted;
     }
 
-    /** Returns a time before which the next message of {@code channel} was not sent, or 0 unless that message is deferred. */
-    long findDeferredSendMs(Mailbox mailbox, Channel channel) {
+    /** Returns the silence that the next message of {@code channel} ends, or null unless that message is deferred. */
+    @Nullable
+    Silence findDeferredSilence(Mailbox mailbox, Channel channel) {
         Int2ObjectOpenHashMap<Deferral> channels = deferrals.get(mailbox.id);
         Deferral deferral = channels == null ? null : channels.get(channel.id);
         return deferral != null && deferral.silence.sequence() == channel.getLastSequence() + 1
-                ? deferral.silence.endMs()
-                : 0;
+                ? deferral.silence
+                : null;
     }
 
     /** Returns the earliest send time after {@code afterMs} of a deferred message, or {@link Long#MAX_VALUE}. */
@@ -193,8 +195,7 @@ public final class SilenceGate {
                 : new Deferral(reported);
         long previousEndMs = deferral == previous ? deferral.silence.endMs() : 0;
         // Each attempt gives a lower bound.
-        Silence silence =
-                new Silence(reported.sequence(), reported.durationMs(), Math.max(previousEndMs, reported.endMs()));
+        Silence silence = reported.withPosition(reported.sequence(), Math.max(previousEndMs, reported.endMs()));
         long dueMs = findAwaitedDueMs(mailbox, silence);
         if (dueMs == Long.MAX_VALUE && !isRelayed) {
             return true;
@@ -225,9 +226,20 @@ public final class SilenceGate {
                 mailbox.relayedSilences = new RelayedSilences(mailbox);
             }
             mailbox.relayedSilences.addSilence(
-                    sender, new Silence(silence.sequence(), silence.durationMs(), endMs), deferral.laterOffset);
+                    sender,
+                    new Silence(
+                            silence.sequence(), silence.durationMs(), endMs, findRelayedUncertainty(mailbox, silence)),
+                    deferral.laterOffset);
         }
         return true;
+    }
+
+    /** A round downstream takes the end of the silence for the watermark of its link, and does not ask the relay. */
+    private Uncertainty findRelayedUncertainty(Mailbox relay, Silence silence) {
+        boolean isSuspended = Arrays.stream(relay.groups).anyMatch(group -> group.error != null);
+        return silence.uncertainty()
+                .mergeWith(hasOneSender(relay) ? Uncertainty.NONE : getSourceUncertainty.apply(relay))
+                .mergeWith(isSuspended ? Uncertainty.STALLED_RELAY : Uncertainty.NONE);
     }
 
     /** Returns whether one group of the relay could run a further message before another has sent for those below {@code endOffset}. */

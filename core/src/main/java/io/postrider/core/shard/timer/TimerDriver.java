@@ -13,6 +13,7 @@ import io.postrider.core.shard.term.TimerStarts;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
@@ -21,7 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,7 @@ public final class TimerDriver {
                 leadership,
                 this::hasOpenRound,
                 this::onMessageDeferred,
+                this::getSourceUncertainty,
                 new SilenceOrdering(clock, this::requestRelayWatermarkMs));
         announcer = new TimeoutAnnouncer(leadership);
         ClientQueryBatcher queries = new ClientQueryBatcher(leadership);
@@ -112,6 +114,10 @@ public final class TimerDriver {
         return Math.min(upstream.requestWatermarkMs(mailbox, timeMs), senders.requestWatermarkMs(mailbox, timeMs));
     }
 
+    private Uncertainty getSourceUncertainty(Mailbox mailbox) {
+        return upstream.getUncertainty(mailbox).mergeWith(senders.getUncertainty(mailbox));
+    }
+
     private long requestRelayWatermarkMs(Mailbox mailbox, long timeMs) {
         return Math.min(
                 requestSourceWatermarkMs(mailbox, timeMs), predictWatermarkMs(mailbox) + ShardClock.TOLERATED_DELAY_MS);
@@ -123,8 +129,8 @@ public final class TimerDriver {
     }
 
     /** Implements {@link Operation.AdvanceWatermark}. */
-    public void advanceUpstreamWatermark(Mailbox mailbox, long timeMs) {
-        upstream.advanceWatermark(mailbox, timeMs - mailbox.clockOffsetMs);
+    public void advanceUpstreamWatermark(Mailbox mailbox, long timeMs, Uncertainty uncertainty) {
+        upstream.advanceWatermark(mailbox, timeMs - mailbox.clockOffsetMs, uncertainty);
         proposeTicks(mailbox);
     }
 
@@ -132,14 +138,16 @@ public final class TimerDriver {
     private void transferUpstreamWatermark(Mailbox mailbox) {
         // The departure has replaced the offset with the mailbox's clock.
         long offsetMs = mailbox.clockOffsetMs - leadership.state.clockMs;
-        LongConsumer sender = timeMs -> leadership.callMailbox(
-                mailbox.name,
-                mailbox.id,
-                RequestId.NONE,
-                new Operation.AdvanceWatermark(timeMs + offsetMs),
-                (_, _) -> {});
-        if (!detachedMailboxIds.contains(mailbox.id)
-                && upstream.detachRound(mailbox, sender.andThen(_ -> detachedMailboxIds.remove(mailbox.id)))) {
+        ObjLongConsumer<Uncertainty> sender = (uncertainty, timeMs) -> {
+            detachedMailboxIds.remove(mailbox.id);
+            leadership.callMailbox(
+                    mailbox.name,
+                    mailbox.id,
+                    RequestId.NONE,
+                    new Operation.AdvanceWatermark(timeMs + offsetMs, uncertainty),
+                    (_, _) -> {});
+        };
+        if (!detachedMailboxIds.contains(mailbox.id) && upstream.detachRound(mailbox, sender)) {
             detachedMailboxIds.add(mailbox.id);
         }
     }
@@ -264,15 +272,21 @@ public final class TimerDriver {
                 && mailbox.refusalHold.releaseMs() > clock.getNowMs() + mailbox.clockOffsetMs;
     }
 
-    /** Returns whether the mailbox has accepted what its clients had sent at {@code timeMs} on its clock. */
-    public boolean awaitAcceptance(Mailbox mailbox, Operation.AwaitForwarding operation, long timeMs) {
+    /** Returns null until the mailbox has accepted what its clients had sent at {@code timeMs} on its clock. */
+    public @Nullable Uncertainty awaitAcceptance(Mailbox mailbox, Operation.AwaitForwarding operation, long timeMs) {
         long nowMs = clock.getNowMs();
         long sentMs = Math.min(nowMs, timeMs - mailbox.clockOffsetMs);
         // The caller applies the tolerance, so that it does not add up along a chain.
         long dueMs = sentMs + ShardClock.TOLERATED_DELAY_MS - 1;
-        return relaySenders.requestWatermarkMs(mailbox, dueMs) > dueMs
-                && (!UpstreamWatermarks.isHub(mailbox, operation) || hubs.requestWatermarkMs(mailbox, dueMs) > dueMs)
+        boolean isHub = UpstreamWatermarks.isHub(mailbox, operation);
+        boolean isAccepted = relaySenders.requestWatermarkMs(mailbox, dueMs) > dueMs
+                && (!isHub || hubs.requestWatermarkMs(mailbox, dueMs) > dueMs)
                 && predictWatermarkMs(mailbox) >= sentMs - ShardClock.TOLERATED_DELAY_MS;
+        return isAccepted
+                ? relaySenders
+                        .getUncertainty(mailbox)
+                        .mergeWith(isHub ? hubs.getUncertainty(mailbox) : Uncertainty.NONE)
+                : null;
     }
 
     public void onEntryApplied(long proposedMs) {
@@ -402,6 +416,6 @@ public final class TimerDriver {
         leadership.timerStarts.logRunTimes(group, group.getLiveTimers().proposedTickMs, tickMs);
         group.getLiveTimers().proposedTickMs = tickMs;
         scheduleGroup(group, findDueMs(group));
-        leadership.proposeLazily(new Command.Tick(group.mailbox.id, tickMs));
+        leadership.proposeLazily(new Command.Tick(group.mailbox.id, tickMs, getSourceUncertainty(group.mailbox)));
     }
 }

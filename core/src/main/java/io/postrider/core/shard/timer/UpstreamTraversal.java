@@ -2,6 +2,7 @@ package io.postrider.core.shard.timer;
 
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -111,7 +112,10 @@ final class UpstreamTraversal {
     }
 
     void startTraversal(List<String> sources) {
-        round.steps.add(leadership.schedule(TimerDriver.MAX_OUTAGE_MS, round::finishRound));
+        round.steps.add(leadership.schedule(TimerDriver.MAX_OUTAGE_MS, () -> {
+            round.addUncertainty(Uncertainty.OUTAGE);
+            round.finishRound();
+        }));
         round.steps.add(() -> isPaused = false);
         sources.forEach(source -> addLink(source, root));
         // Most direct sources have none of their own, and then need only this query.
@@ -137,6 +141,7 @@ final class UpstreamTraversal {
     /** Ends a paused traversal with the result of {@code other}, which has awaited the same links. */
     void adoptResult(UpstreamTraversal other) {
         if (isPaused) {
+            round.addUncertainty(other.round.getUncertainty());
             finishRound();
         }
     }
@@ -186,6 +191,7 @@ final class UpstreamTraversal {
         }
         List<Link> links = selectLinks();
         if (links.isEmpty()) {
+            round.addUncertainty(pendingLinks.isEmpty() ? Uncertainty.NONE : Uncertainty.BUSY_CYCLE);
             sharing.endShare(this, true);
             finishRound();
         } else {
@@ -272,6 +278,10 @@ final class UpstreamTraversal {
                     sendQuery(node, link, stageSize);
                     return;
                 }
+                round.addUncertainty(answer.uncertainty());
+                if (node != root && answer.upstreamMailboxes().size() == QueryBudget.MAX_QUERY_COUNT) {
+                    round.addUncertainty(Uncertainty.QUERY_LIMIT);
+                }
                 if (node != root
                         && addSources(node, answer.upstreamMailboxes())
                         && answer.upstreamMailboxes().size() == maxSourceCount) {
@@ -314,6 +324,7 @@ final class UpstreamTraversal {
                         || (indirectLinkCount >= QueryBudget.MIN_QUERY_COUNT * sharing.countRounds(this)
                                 && !linkBudget.tryReserveQueries(1))) {
                     hasOmittedLink = true;
+                    round.addUncertainty(Uncertainty.QUERY_LIMIT);
                     sharing.endShare(this, false);
                     return false;
                 }

@@ -2,15 +2,17 @@ package io.postrider.core.shard.timer;
 
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.runtime.Cancellable;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ abstract class WatermarkSource {
     private final Consumer<Mailbox> listener;
     private final Long2ObjectOpenHashMap<Round> openRounds = new Long2ObjectOpenHashMap<>();
     private final Long2LongOpenHashMap watermarksMs = new Long2LongOpenHashMap();
+    /** The mailboxes whose watermark has passed messages that may not have arrived. */
+    private final Long2ObjectOpenHashMap<Uncertainty> uncertainties = new Long2ObjectOpenHashMap<>();
+
     private final Long2LongOpenHashMap nextStartsMs = new Long2LongOpenHashMap();
 
     /**
@@ -85,12 +90,23 @@ abstract class WatermarkSource {
         return watermarksMs.get(mailbox.id);
     }
 
-    final void advanceWatermark(Mailbox mailbox, long timeMs) {
-        watermarksMs.put(mailbox.id, Math.max(timeMs, getWatermarkMs(mailbox)));
+    final Uncertainty getUncertainty(Mailbox mailbox) {
+        return uncertainties.getOrDefault(mailbox.id, Uncertainty.NONE);
+    }
+
+    final void advanceWatermark(Mailbox mailbox, long timeMs, Uncertainty uncertainty) {
+        if (timeMs > getWatermarkMs(mailbox)) {
+            watermarksMs.put(mailbox.id, timeMs);
+            if (uncertainty == Uncertainty.NONE) {
+                uncertainties.remove(mailbox.id);
+            } else {
+                uncertainties.put(mailbox.id, uncertainty);
+            }
+        }
     }
 
     /** Lets the open round outlive its mailbox's departure, and pass its watermark to {@code receiver}. Returns false if none has started. */
-    final boolean detachRound(Mailbox mailbox, LongConsumer receiver) {
+    final boolean detachRound(Mailbox mailbox, ObjLongConsumer<Uncertainty> receiver) {
         Round round = openRounds.get(mailbox.id);
         if (round == null || round.startMs == 0) {
             return false;
@@ -103,6 +119,7 @@ abstract class WatermarkSource {
     final void removeMailbox(Mailbox mailbox) {
         cancelRound(mailbox);
         watermarksMs.remove(mailbox.id);
+        uncertainties.remove(mailbox.id);
         nextStartsMs.remove(mailbox.id);
     }
 
@@ -120,10 +137,11 @@ abstract class WatermarkSource {
         private final long dueMs;
         private long startMs;
         private long watermarkMs;
+        private Uncertainty uncertainty = Uncertainty.NONE;
         /** The round waits for a client that only timers due from this time need. */
         private long blockedFromMs;
 
-        private @Nullable LongConsumer receiver;
+        private @Nullable ObjLongConsumer<Uncertainty> receiver;
 
         private Round(Mailbox mailbox, long dueMs) {
             this.mailbox = mailbox;
@@ -132,11 +150,22 @@ abstract class WatermarkSource {
 
         /** A deferred message waits for this round, and its send time is already its channel's watermark. */
         boolean needsQuery(Channel channel) {
-            long sendMs = gate.findDeferredSendMs(mailbox, channel) + toleranceMs;
-            if (sendMs > dueMs) {
-                watermarkMs = Math.min(watermarkMs, sendMs);
+            Silence silence = gate.findDeferredSilence(mailbox, channel);
+            if (silence == null || silence.endMs() + toleranceMs <= dueMs) {
+                return true;
             }
-            return sendMs <= dueMs;
+            watermarkMs = Math.min(watermarkMs, silence.endMs() + toleranceMs);
+            addUncertainty(silence.uncertainty());
+            return false;
+        }
+
+        /** Records that the round does not await some messages. */
+        void addUncertainty(Uncertainty added) {
+            uncertainty = uncertainty.mergeWith(added);
+        }
+
+        Uncertainty getUncertainty() {
+            return uncertainty;
         }
 
         /** Returns the time up to which the round awaits what was sent. It precedes the deferred messages, so a cycle does not await those. */
@@ -165,7 +194,7 @@ abstract class WatermarkSource {
         void finishRound() {
             if (receiver != null) {
                 steps.forEach(Cancellable::cancel);
-                receiver.accept(watermarkMs);
+                receiver.accept(uncertainty, watermarkMs);
             } else if (isOpen()) {
                 publishWatermark();
                 listener.accept(mailbox);
@@ -183,7 +212,7 @@ abstract class WatermarkSource {
 
         private void publishWatermark() {
             cancelRound(mailbox);
-            advanceWatermark(mailbox, watermarkMs);
+            advanceWatermark(mailbox, watermarkMs, uncertainty);
             if (intervalMs > 0) {
                 nextStartsMs.put(mailbox.id, startMs + intervalMs);
             }

@@ -1,0 +1,33 @@
+package io.postrider.protocol.model;
+
+import org.jspecify.annotations.Nullable;
+
+/** Why a timer expired although messages that were sent before it was due may not have arrived. A later constant hides an earlier one. */
+public enum Uncertainty {
+    NONE(null),
+    /** Messages kept circulating in a cycle upstream. */
+    BUSY_CYCLE("busyCycle"),
+    /** A client has stopped answering without closing. It is dead, frozen or cut off. */
+    CLIENT_TIMEOUT("clientTimeout"),
+    /** More links lie upstream than a round may ask. */
+    QUERY_LIMIT("queryLimit"),
+    /** A mailbox upstream has a suspended group, or has been stuck for 30 s. */
+    STALLED_RELAY("stalledRelay"),
+    /** A shard, a mailbox upstream or a client has not delivered for 10 minutes. */
+    OUTAGE("outage");
+
+    private final @Nullable String scriptName;
+
+    Uncertainty(@Nullable String scriptName) {
+        this.scriptName = scriptName;
+    }
+
+    /** Returns the value that JavaScript and JSON use. */
+    public @Nullable String getScriptName() {
+        return scriptName;
+    }
+
+    public Uncertainty mergeWith(Uncertainty other) {
+        return compareTo(other) >= 0 ? this : other;
+    }
+}
