@@ -58,6 +58,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     });
     private final Cancellable handshakeTimeout;
     private final SilenceDetector silence;
+    private final SlowTransferDetector transfers;
     private final LossDetector loss;
     private final TlsRecordSizer recordSizer = new TlsRecordSizer();
     private @Nullable Channel channel;
@@ -74,6 +75,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         this.loop = loop;
         handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
         silence = new SilenceDetector(loop, this::sendEmptyFrame, this::close);
+        transfers = new SlowTransferDetector(loop::getNanoTime);
         loss = new LossDetector(
                 () -> Sockets.countRetransmissions(Objects.requireNonNull(channel)),
                 isLossy -> Sockets.tuneForLoss(Objects.requireNonNull(channel), isLossy),
@@ -134,6 +136,10 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
 
     final boolean isWritable() {
         return queue.getQueuedBytes() <= HIGH_WATER_BYTES && largeFrames.isEmpty();
+    }
+
+    final boolean hasSlowTransfer() {
+        return transfers.hasSlowTransfer();
     }
 
     final void sendFrame(int typeCode, Slice... parts) {
@@ -238,6 +244,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         if (discardingInput) {
             return;
         }
+        transfers.recordFrameEnd();
         if (typeCode == HANDSHAKE_TYPE) {
             onHandshake(Handshake.CODEC.decode(content));
         } else if (authenticatedPeer == null) {
@@ -246,7 +253,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
             fragmentDecoder.decodeFrames(Unpooled.wrappedBuffer(content.array(), content.offset(), content.length()));
         } else if (typeCode == SilenceDetector.PING_TYPE) {
             sendEmptyFrame(SilenceDetector.PONG_TYPE);
-        } else if (typeCode != SilenceDetector.PONG_TYPE) {
+        } else if (typeCode == SilenceDetector.PONG_TYPE) {
+            transfers.recordProgress();
+        } else {
             deliverFrame(typeCode, content);
         }
     }
@@ -278,6 +287,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         loop.getTransport().getStatistics().receivedBytes().add(input.readableBytes());
         try {
             decoder.decodeFrames(input);
+            if (decoder.hasPartialFrame()) {
+                transfers.recordPartialFrame();
+            }
         } catch (MalformedDataException exception) {
             if (!discardingInput) {
                 LOGGER.warn(

@@ -51,6 +51,10 @@ final class FrameDecoder {
         }
     }
 
+    boolean hasPartialFrame() {
+        return target != header;
+    }
+
     private void startContent() {
         targetLength = LittleEndian.getInt(header, 0);
         if (targetLength < 0 || targetLength > listener.getMaxFrameBytes()) {

@@ -55,6 +55,12 @@ final class RemotePeer implements Peer {
         return connection == null || connection.isWritable();
     }
 
+    /** Replication can occupy a node's connection indefinitely, which must not stop its retransmissions. */
+    @Override
+    public boolean hasSlowTransfer() {
+        return loop.getTransport().getNodeId() == 0 && connection != null && connection.hasSlowTransfer();
+    }
+
     @Override
     public Role getRole() {
         return principal.role();

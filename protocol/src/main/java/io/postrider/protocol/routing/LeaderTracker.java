@@ -368,7 +368,9 @@ final class LeaderTracker {
         }
 
         private boolean isRelayDue() {
-            return getElapsedMs(startedAtNs) >= getRelayDelayMs() + listener.estimateTransmissionMs();
+            Peer leaderPeer = getLeaderPeer();
+            return getElapsedMs(startedAtNs) >= getRelayDelayMs() + listener.estimateTransmissionMs()
+                    && (leaderPeer == null || !leaderPeer.hasSlowTransfer());
         }
 
         /** If no voter responds, the link to their site may be lost. */

@@ -31,6 +31,11 @@ record RelayPeer(Peer relay, long nodeId, int shardId) implements Peer {
     }
 
     @Override
+    public boolean hasSlowTransfer() {
+        return relay.hasSlowTransfer();
+    }
+
+    @Override
     public Role getRole() {
         return Role.NODE;
     }

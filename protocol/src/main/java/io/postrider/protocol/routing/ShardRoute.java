@@ -195,7 +195,10 @@ final class ShardRoute implements LeaderTracker.Listener {
     private void retransmitLostCalls() {
         long nowNs = loop.getNanoTime();
         for (Call call : calls) {
-            if (call.receiver != null && nowNs - call.retransmitAtNs >= 0 && call.receiver.isWritable()) {
+            if (call.receiver != null
+                    && nowNs - call.retransmitAtNs >= 0
+                    && call.receiver.isWritable()
+                    && !call.receiver.hasSlowTransfer()) {
                 call.timeoutCount++;
                 call.transmitTo(call.receiver);
             }

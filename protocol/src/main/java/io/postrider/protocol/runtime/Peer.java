@@ -13,6 +13,11 @@ public interface Peer {
     /** Returns false while the send queue is above its high-water mark. Bulk senders then wait. */
     boolean isWritable();
 
+    /** Returns whether a frame is advancing slowly in either direction. Further copies of a request would only delay it. */
+    default boolean hasSlowTransfer() {
+        return false;
+    }
+
     Role getRole();
 
     default Principal getPrincipal() {

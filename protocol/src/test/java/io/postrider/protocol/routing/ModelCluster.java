@@ -46,6 +46,7 @@ public final class ModelCluster implements Network {
     public double duplicationProbability;
     public int maxJitterMicros;
     public int appendDelayMs;
+    public boolean followersReportLeader;
 
     private final Map<Integer, Node> leaders = new HashMap<>();
     private final List<Consumer<Peer>> disconnectListeners = new ArrayList<>();
@@ -112,6 +113,7 @@ public final class ModelCluster implements Network {
     public final class Node implements Peer {
         public boolean frozen;
         public boolean crashed;
+        public boolean hasSlowTransfer;
         private final NodeInfo info;
 
         Node(NodeInfo info) {
@@ -136,7 +138,8 @@ public final class ModelCluster implements Network {
             if (frame.request() instanceof ClusterRequest.GetTopology) {
                 response = new ClusterResponse.TopologyChanges(topology);
             } else if (leaders.get(frame.shardId()) != this) {
-                response = new Response.NotLeader(0, null);
+                response = new Response.NotLeader(
+                        followersReportLeader ? leaders.get(frame.shardId()).getNodeId() : 0, null);
             } else {
                 response = shards.serveRequest(frame.shardId(), frame.request());
             }
@@ -154,6 +157,11 @@ public final class ModelCluster implements Network {
         @Override
         public boolean isWritable() {
             return true;
+        }
+
+        @Override
+        public boolean hasSlowTransfer() {
+            return hasSlowTransfer;
         }
 
         @Override
