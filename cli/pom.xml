@@ -26,12 +26,6 @@
       <type>pom</type>
       <scope>runtime</scope>
     </dependency>
-    <!-- Only VariableSlot uses its classes. -->
-    <dependency>
-      <groupId>org.graalvm.js</groupId>
-      <artifactId>js-language</artifactId>
-      <version>${graal.version}</version>
-    </dependency>
     <dependency>
       <groupId>org.jline</groupId>
       <artifactId>jline</artifactId>

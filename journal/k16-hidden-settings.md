@@ -8,12 +8,15 @@ Their values do not distinguish these from a setting.
 **Rejected.** Shipping the changed variables would make the code hash depend on the script's caches, so a rerun would conflict with its own group. It would also have to copy all hidden state, including new closures, to keep it consistent.
 
 **Fix.** The script's text does distinguish them: a setter is called in a statement that discards its result. `HiddenStateCheck` compares the variables that such a function assigns or uses, and those that its direct callees assign,
-and `defineGroup` refuses a difference. In the user's own modules it compares every closure. A first version accepted `z.config(...)`, because the copy that the console evaluates found zod's settings in the script's global object.
+and `defineGroup` refuses a difference. In the user's own modules it compares every closure that `LoadScopes` reports. A first version accepted `z.config(...)`, because the copy that the console evaluates found zod's settings in the script's global object.
 
 Of 17 scripts with 12 packages, `defineGroup` refuses the 5 that configure moment, dayjs, date-fns, bignumber.js or zod. Of the 12 that only call a package it refuses one, as 0.5.0 does: `lodash-es` exports its cache of paths.
 
-**Cost.** `VariableSlot` reads closures through the internals of GraalJS, so an upgrade of that library may need a change there. Instrumenting each module instead would change the text of its functions. The added time of `defineGroup` was not measured.
+**Reading a closure.** The first version read the frames of GraalJS, which `ArchitectureTest` forbids because it pins that library's version. `LoadScopes` now makes a module report its top level and the functions that it calls while it loads.
+Instrumenting all functions would change the text that a self-contained definition ships.
 
-**Still open.** A setting stays unnoticed if the script uses the result of its call, if the assignment is two or more calls deep, or if handlers call the same function.
+**Cost.** Loading a module and `defineGroup` do more work, which was not measured.
+
+**Still open.** A setting stays unnoticed if the script uses the result of its call, if the assignment is two or more calls deep, if handlers call the same function, or if a function of another module created the closure.
 
 **Test.** `HandlerModulesTest.unexportedSettingOfAPackageIsShippedOrRefused`. The expected failure is `settingWhoseCallReturnsAValueIsRefused`.

@@ -10,6 +10,8 @@ Found by a tester (a model). Reading the error of a failed parse threw `Cannot d
 
 **Cost.** Such code is loaded twice in each worker. A schema that the handler builds itself makes a lasting change, so each run loads zod again: 580 to 680 ms for each of four messages in a test mailbox.
 
+**A regression.** A tester (a model) found that `defineGroup` refused a group once the script had used any zod schema, because it compared the members that this had installed. It now ignores a package's added non-enumerable functions.
+
 **Not changed.** An assignment to a sealed prototype still throws. `defineGroup` still refuses a schema that the script has already used.
 
 **Test.** `definitions/lazy-prototypes.js` in `HandlerModulesTest`. `parse` and `safeParse` of zod 4.7.4 were run in a test mailbox before and after the fix.

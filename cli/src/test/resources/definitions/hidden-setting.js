@@ -55,6 +55,6 @@ const createOwnFiles = (/** @type {string} */ statement) => ({
   'main.js': formatScript(`import { high, low, rules } from './limits.js'; ${statement}`, 'high.getLimit() + low.getLimit() + rules[0]()'),
 });
 assertEqual(await runProject(createOwnFiles('')), [190, 190]);
-for (const statement of ['const limit = high.setLimit(5)', 'rules.reverse()']) {
+for (const statement of ['const limit = high.setLimit(5)', '[6].forEach(low.setLimit)']) {
   assertMatches(await findProjectError(createOwnFiles(statement)), /(limit|max) in .*limits.js would have another value/);
 }

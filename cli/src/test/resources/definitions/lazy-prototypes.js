@@ -15,3 +15,7 @@ for (const label of ['createIssue(message.body).label', 'findLabel(message.body)
   const script = formatScript(`import { createIssue, findLabel, hasLabel } from 'issues'`, `hasLabel(), ${label}`);
   assertEqual(await runProject({ 'node_modules/issues/index.js': source, 'main.js': script }), [false, 'issue 1', false, 'issue 2']);
 }
+
+// The script's own use of the package has extended the prototype.
+const laterScript = formatScript(`import { createIssue, Issue } from 'issues'; const { label } = createIssue(0)`, 'createIssue(message.body) instanceof Issue');
+assertEqual(await runProject({ 'node_modules/issues/index.js': `${source} export { Issue };`, 'main.js': laterScript }), [true, true]);

@@ -12,6 +12,7 @@ import io.postrider.protocol.model.Limits;
 import io.postrider.script.definition.DefinitionChecker;
 import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.Reference;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -131,7 +132,6 @@ final class BundlePrinter extends DefinitionPrinter {
                             root.name(),
                             " in " + module.getDisplayName(),
                             comparison.execute(root.value(), values.getMember(root.name()), true));
-                    hiddenState.addRoots(root.value(), values.getMember(root.name()));
                 }
             }
         }
@@ -145,20 +145,23 @@ final class BundlePrinter extends DefinitionPrinter {
                     comparison.execute(declaration.value, variables.getMember(declaration.name), false));
         }
         if (modules.stream().anyMatch(module -> bundle.findIndex(module) >= 0)) {
-            checkHiddenState(hiddenState);
+            checkHiddenState(hiddenState, evaluated);
         }
     }
 
     /** A function that handlers call too is no setter, and may leave scratch variables behind. */
-    private void checkHiddenState(HiddenStateCheck hiddenState) {
+    private void checkHiddenState(HiddenStateCheck hiddenState, Value evaluated) {
         for (DiscardedCall call : loader.listDiscardedCalls()) {
             if (!calleeTexts.contains(call.text())) {
                 hiddenState.addCall(call);
             }
         }
-        HiddenStateCheck.Difference difference = hiddenState.findDifference();
-        if (difference != null) {
-            checkValue(difference.name(), difference.location(), difference.expression());
+        List<Path> files = bundle.listFiles();
+        for (int index = 0; index < files.size(); index++) {
+            HiddenStateCheck.Difference difference = hiddenState.findDifference(files.get(index), evaluated, index);
+            if (difference != null) {
+                checkValue(difference.name(), difference.location(), difference.expression());
+            }
         }
     }
 

@@ -132,7 +132,8 @@ public final class DefinitionCompiler {
                             .endsWith(":" + live.getStartLine());
         };
         return evaluateResource("comparison.js")
-                .execute(inspector.functions(), hasOtherLocation, isLiteral, ignoresCaches);
+                .execute(inspector.functions(), hasOtherLocation, isLiteral, ignoresCaches, (ProxyExecutable)
+                        arguments -> functions.isPackageFunction(arguments[0]));
     }
 
     /** Distinguishes two functions on one line: the source of {@code live} has the text of {@code shipped} outside that section. */
@@ -157,7 +158,7 @@ public final class DefinitionCompiler {
         printer.checkEquivalence(
                 evaluated,
                 createComparison(sourceMap, false, false),
-                new HiddenStateCheck(inspector, functions, createComparison(sourceMap, false, true)));
+                new HiddenStateCheck(inspector, functions, loader, () -> createComparison(sourceMap, false, true)));
         TimeZoneCheck.checkBundle(subject, inspector, modules.getText(), evaluated);
         return new Definition(Bundle.addStateGuard(modules.getText(), entryPoints), sourceMap.origin(), entryPoints);
     }

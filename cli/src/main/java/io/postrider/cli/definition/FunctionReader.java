@@ -11,13 +11,13 @@ import io.postrider.script.definition.Reference;
 import io.postrider.script.definition.Scope;
 import io.postrider.script.definition.SourceMap;
 import io.postrider.script.worker.RecentCache;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.PolyglotException;
@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the source text of a live function or class, and the values of the variables that it uses. */
 final class FunctionReader {
-    private static final Pattern PACKAGE_PATH = Pattern.compile("(^|/)node_modules/");
-
     private final Context context;
     private final Inspector inspector;
     private final ModuleLoader loader;
@@ -79,12 +77,13 @@ final class FunctionReader {
     }
 
     boolean isPackageFunction(Value value) {
-        return hasSource(value) && PACKAGE_PATH.matcher(getFileName(value)).find();
+        return hasSource(value) && getPath(value).toString().contains("/node_modules/");
     }
 
-    String getFileName(Value function) {
+    /** The source of a CommonJS module has only a name. */
+    Path getPath(Value function) {
         Source source = function.getSourceLocation().getSource();
-        return Objects.requireNonNullElse(source.getPath(), source.getName());
+        return ModuleLoader.resolveLinks(Path.of(Objects.requireNonNullElse(source.getPath(), source.getName())));
     }
 
     /** Returns the references of {@code function} to the variables that its file declares outside it. */

@@ -2,77 +2,83 @@ package io.postrider.cli.definition;
 
 import com.google.javascript.jscomp.parsing.parser.trees.UpdateExpressionTree;
 import io.postrider.cli.module.DiscardedCall;
+import io.postrider.cli.module.ModuleLoader;
+import io.postrider.cli.module.ModuleLoader.LoadedScope;
 import io.postrider.script.definition.Reference;
-import io.postrider.script.definition.Scope;
-import java.util.ArrayDeque;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
-import org.graalvm.polyglot.Context;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.graalvm.polyglot.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the variables that no export leads to with their shipped copies: all closures of the user's modules, and the settings
+ * Compares the variables that no export leads to with their shipped copies: the closures of the user's modules, and the settings
  * of packages. A package also has caches and scratch variables, so a setting is a variable of a function that the script calls only
  * for its effect. See journal/k16-hidden-settings.md.
  */
 final class HiddenStateCheck {
-    private final Context context;
     private final Inspector inspector;
     private final FunctionReader functions;
-    private final Value comparison;
-    private final Map<VariableSlot, Setting> settingsBySlot = new HashMap<>();
-    private final Queue<Pair> pendingPairs = new ArrayDeque<>();
-    private final Set<Value> visitedObjects = new HashSet<>();
-    private final Set<VariableSlot> visitedSlots = new HashSet<>();
+    private final ModuleLoader loader;
+    private final Supplier<Value> createComparison;
+    private final Map<Variable, Setting> settings = new HashMap<>();
 
     /** {@code expression} contains {@code $} for the variable. */
     record Difference(String name, String location, Value expression) {}
 
-    private record Pair(Value live, Value shipped) {}
+    private record Variable(Path file, String name) {}
 
-    /** A variable that only a callee assigns, and that starts without a value, is taken for a lazy cache. */
+    /** With {@code needsDefault}, a variable that starts without a value is taken for a lazy cache. */
     private record Setting(String callText, boolean needsDefault) {}
 
-    HiddenStateCheck(Inspector inspector, FunctionReader functions, Value comparison) {
-        context = comparison.getContext();
+    HiddenStateCheck(
+            Inspector inspector, FunctionReader functions, ModuleLoader loader, Supplier<Value> createComparison) {
         this.inspector = inspector;
         this.functions = functions;
-        this.comparison = comparison;
+        this.loader = loader;
+        this.createComparison = createComparison;
     }
 
     void addCall(DiscardedCall call) {
         // The methods of an instance that the script has created change that instance, and scratch variables.
-        if (!call.isImport() && !Set.of("function", "namespace").contains(inspector.getType(call.root()))) {
-            return;
-        }
-        Value callee = inspector.getValue(
-                "findCallee", call.root(), String.join(".", call.memberNames()), call.isAssignment());
-        if (functions.isPackageFunction(callee)) {
+        if (call.isImport() || Set.of("function", "namespace").contains(inspector.getType(call.root()))) {
+            Value callee = inspector.getValue(
+                    "findCallee", call.root(), String.join(".", call.memberNames()), call.isAssignment());
             addSettings(callee, call.text(), true);
         }
     }
 
-    void addRoots(Value live, Value shipped) {
-        if (!live.equals(shipped) && inspector.getFlag("isObject", live) && visitedObjects.add(live)) {
-            pendingPairs.add(new Pair(live, shipped));
-        }
-    }
-
+    /** Compares the scopes of {@code file} with those of the module at {@code moduleIndex} in the evaluated {@code bundle}. */
     @Nullable
-    Difference findDifference() {
-        for (Pair pair = pendingPairs.poll(); pair != null; pair = pendingPairs.poll()) {
-            Difference difference = compareCaptures(pair.live, pair.shipped);
-            if (difference != null) {
-                return difference;
-            }
-            Value members = inspector.getValue("pairMembers", pair.live, pair.shipped);
-            for (long index = 0; index < members.getArraySize(); index += 2) {
-                addRoots(members.getArrayElement(index), members.getArrayElement(index + 1));
+    Difference findDifference(Path file, Value bundle, int moduleIndex) {
+        List<LoadedScope> scopes = loader.listLoadedScopes(file);
+        for (LoadedScope scope : scopes) {
+            Set<String> names = scope.getters().getMemberKeys();
+            for (String name : names) {
+                Setting setting = settings.get(new Variable(file, name));
+                // BundlePrinter compares the top-level variables of the user's modules.
+                if (scope.isPackage() ? setting == null : scope.isTopLevel()) {
+                    continue;
+                }
+                List<LoadedScope> instances = scopes.stream()
+                        .filter(other -> other.getters().getMemberKeys().equals(names))
+                        .toList();
+                List<Value> copies = listCopies(bundle, moduleIndex, names, name);
+                // The bundle omits unused declarations, and also records the scopes that other modules create.
+                List<Value> candidates = copies.size() == instances.size()
+                        ? List.of(copies.get(instances.indexOf(scope)))
+                        : copies.size() > instances.size() ? copies : List.of();
+                Value expression = compareValue(readVariable(scope.getters(), name), candidates, setting);
+                if (expression != null) {
+                    String cause = setting == null ? "" : ", which " + setting.callText + " has set,";
+                    return new Difference(name, " in " + file + cause, expression);
+                }
             }
         }
         return null;
@@ -80,64 +86,60 @@ final class HiddenStateCheck {
 
     /** Adds the variables that {@code function} or a direct callee assigns, and the objects that it uses itself. */
     private void addSettings(Value function, String callText, boolean isCalledByScript) {
+        if (!functions.isPackageFunction(function)) {
+            return;
+        }
+        Path file = functions.getPath(function);
+        List<LoadedScope> scopes = loader.listLoadedScopes(file);
         for (Reference reference : functions.listCaptures(function)) {
-            VariableSlot slot = VariableSlot.findSlot(function, reference.name());
-            Value value = slot == null ? null : slot.readValue(context);
-            if (slot == null || value == null) {
-                continue;
-            }
             boolean isAssigned = reference.isAssignment() && !(reference.parent() instanceof UpdateExpressionTree);
-            if (isAssigned || (isCalledByScript && !value.canExecute() && inspector.getFlag("isObject", value))) {
-                settingsBySlot.merge(
-                        slot,
-                        new Setting(callText, !(isCalledByScript && isAssigned)),
-                        (first, second) -> first.needsDefault ? second : first);
-            } else if (isCalledByScript && functions.isPackageFunction(value)) {
-                addSettings(value, callText, false);
+            Stream<Value> values = scopes.stream()
+                    .filter(scope -> scope.getters().hasMember(reference.name()))
+                    .map(scope -> readVariable(scope.getters(), reference.name()));
+            for (Value value : values.toList()) {
+                if (isAssigned || (isCalledByScript && !value.canExecute() && inspector.getFlag("isObject", value))) {
+                    settings.merge(
+                            new Variable(file, reference.name()),
+                            new Setting(callText, !(isCalledByScript && isAssigned)),
+                            (first, second) -> first.needsDefault ? second : first);
+                } else if (isCalledByScript) {
+                    addSettings(value, callText, false);
+                }
             }
         }
     }
 
-    private @Nullable Difference compareCaptures(Value live, Value shipped) {
-        if (!functions.isUserFunction(live) || !functions.hasSource(shipped)) {
-            return null;
+    /** Returns the values of {@code name} in the shipped scopes that have no variables but {@code names}. */
+    private List<Value> listCopies(Value bundle, int moduleIndex, Set<String> names, String name) {
+        List<Value> copies = new ArrayList<>();
+        Value allGetters = inspector.getValue("listScopeGetters", bundle, moduleIndex);
+        for (long index = 0; index < allGetters.getArraySize(); index++) {
+            Set<String> keys = new HashSet<>(allGetters.getArrayElement(index).getMemberKeys());
+            keys.removeAll(Set.of("this", "arguments"));
+            if (keys.contains(name) && names.containsAll(keys)) {
+                copies.add(readVariable(allGetters.getArrayElement(index), name));
+            }
         }
-        boolean isPackage = functions.isPackageFunction(live);
-        if (isPackage && settingsBySlot.isEmpty()) {
-            return null;
+        return copies;
+    }
+
+    /** Returns null if there is no candidate, or one that equals {@code value}. */
+    private @Nullable Value compareValue(Value value, List<Value> candidates, @Nullable Setting setting) {
+        Value expression = null;
+        for (Value candidate : candidates) {
+            // The shipped code found such an object in the script's globals, which nodes lack.
+            boolean isShared = setting != null && value.equals(candidate) && inspector.getFlag("isAddedGlobal", value);
+            expression = isShared
+                    ? value.getContext().asValue("$")
+                    : createComparison.get().execute(value, candidate, true);
+            if (expression.isNull() || (setting != null && setting.needsDefault && candidate.isNull())) {
+                return null;
+            }
         }
-        for (Reference reference : functions.listCaptures(live)) {
-            Scope.Variable variable = Objects.requireNonNull(reference.findVariable());
-            // BundlePrinter compares the top-level variables of the user's code, and the exports that imports refer to.
-            if (variable.kind == Scope.Kind.IMPORT || (!isPackage && variable.scope.isTopLevel())) {
-                continue;
-            }
-            VariableSlot slot = VariableSlot.findSlot(live, variable.name);
-            VariableSlot shippedSlot = VariableSlot.findSlot(shipped, variable.name);
-            if (slot == null || shippedSlot == null || !visitedSlots.add(slot)) {
-                continue;
-            }
-            Value value = slot.readValue(context);
-            Value shippedValue = shippedSlot.readValue(context);
-            if (value == null || shippedValue == null) {
-                continue;
-            }
-            Setting setting = settingsBySlot.get(slot);
-            if (!isPackage || (setting != null && !(setting.needsDefault && shippedValue.isNull()))) {
-                // The shipped code found this object in the script's globals, which nodes lack.
-                boolean isShared =
-                        setting != null && value.equals(shippedValue) && inspector.getFlag("isAddedGlobal", value);
-                Value expression = isShared ? context.asValue("$") : comparison.execute(value, shippedValue, true);
-                if (!expression.isNull()) {
-                    String file = functions.getFileName(live);
-                    return new Difference(
-                            variable.name,
-                            " in " + file + (setting == null ? "" : ", which " + setting.callText + " has set,"),
-                            expression);
-                }
-            }
-            addRoots(value, shippedValue);
-        }
-        return null;
+        return expression;
+    }
+
+    private Value readVariable(Value getters, String name) {
+        return inspector.getValue("readVariable", getters, name);
     }
 }

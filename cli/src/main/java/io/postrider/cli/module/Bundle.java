@@ -7,6 +7,7 @@ import io.postrider.script.definition.DefinitionChecker;
 import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.Reference;
 import io.postrider.script.definition.SourceMap;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -51,6 +52,11 @@ public final class Bundle {
             pendingAnalyses.remove().run();
         }
         return "__pr.evaluate(" + index + (root.isExport() ? ").namespace" : ").variables") + formatAccess(root.name());
+    }
+
+    /** Returns the paths of the modules, in the order of their indexes. */
+    public List<Path> listFiles() {
+        return indexes.keySet().stream().map(file -> file.path).toList();
     }
 
     /** Returns the index of {@code module} in the bundle, or -1. */

@@ -44,19 +44,31 @@ public final class ModuleLoader {
     private final Map<Object, Integer> evaluationIndexes = new HashMap<>();
     private final Set<ModuleFile> entryFiles = new HashSet<>();
     private final Set<String> scriptGlobals = new HashSet<>(List.of("import.meta"));
+    private final Map<Path, List<LoadedScope>> scopesByPath = new HashMap<>();
     private @Nullable Value support;
+
+    /** A scope that {@link LoadScopes} has reported. {@code getters} has a function for each captured variable. */
+    public record LoadedScope(boolean isPackage, boolean isTopLevel, Value getters) {}
 
     /** Must precede the first import. {@code context} reads its files through a {@link ModuleFileSystem}. */
     public void attachContext(Context context) {
         support =
                 context.eval(Source.newBuilder("js", TextFiles.readResource("module/console-loader.js"), "<postrider>")
                         .buildLiteral());
-        support.invokeMember("install", (ProxyExecutable) arguments -> {
-            ModuleFile file = getFile(Path.of(arguments[0].asString()));
-            loadedModules.put(file.path, new LoadedModule(file, arguments[1], arguments[2]));
-            evaluationIndexes.putIfAbsent(file, evaluationIndexes.size());
-            return commonJsModules.get(file.path);
-        });
+        support.invokeMember(
+                "install",
+                (ProxyExecutable) arguments -> {
+                    ModuleFile file = getFile(Path.of(arguments[0].asString()));
+                    loadedModules.put(file.path, new LoadedModule(file, arguments[1], arguments[2]));
+                    evaluationIndexes.putIfAbsent(file, evaluationIndexes.size());
+                    return commonJsModules.get(file.path);
+                },
+                (ProxyExecutable) arguments -> {
+                    ModuleFile file = getFile(Path.of(arguments[0].asString()));
+                    return scopesByPath
+                            .computeIfAbsent(file.path, _ -> new ArrayList<>())
+                            .add(new LoadedScope(file.isPackage(), arguments[1].asBoolean(), arguments[2]));
+                });
     }
 
     /** A module that uses one of {@code names} is never shipped whole. Libraries mention timers without needing them. */
@@ -80,6 +92,7 @@ public final class ModuleLoader {
     public String adaptConsoleInput(String input) {
         String text = input.contains("import") || input.contains("#")
                 ? resolveSpecifiers(new ModuleFile(Path.of("console").toAbsolutePath(), input))
+                        .getText()
                 : input;
         evaluationIndexes.putIfAbsent(text, evaluationIndexes.size());
         return text;
@@ -99,16 +112,9 @@ public final class ModuleLoader {
 
     /** Returns the modules that a node can evaluate. Those that a script imports are first, then importers before imports. */
     public List<LoadedModule> listShippableModules() {
-        Set<ModuleFile> scripts = new HashSet<>(entryFiles);
-        List<ModuleFile> candidates = files.values().stream()
-                .filter(file -> file.isParsed() && !file.isPackage())
-                .toList();
-        candidates.stream().filter(this::usesScriptFeatures).forEach(scripts::add);
-        while (scripts.addAll(candidates.stream()
-                .filter(file -> listDependencies(file).stream().anyMatch(scripts::contains))
-                .toList())) {
-            // An importer of a script is a script.
-        }
+        Set<ModuleFile> scripts = List.copyOf(files.values()).stream()
+                .filter(file -> isScript(file, new HashSet<>()))
+                .collect(Collectors.toSet());
         Set<ModuleFile> imported = scripts.stream()
                 .flatMap(file -> listDependencies(file).stream())
                 .collect(Collectors.toSet());
@@ -116,6 +122,10 @@ public final class ModuleLoader {
                 .filter(module -> !scripts.contains(module.file))
                 .sorted(Comparator.comparing(module -> !imported.contains(module.file)))
                 .toList();
+    }
+
+    public List<LoadedScope> listLoadedScopes(Path realPath) {
+        return scopesByPath.getOrDefault(realPath, List.of());
     }
 
     /** Returns those of the scripts and of the console's inputs. */
@@ -219,7 +229,7 @@ public final class ModuleLoader {
         }
         String body = file.format == ModuleFile.Format.JSON
                 ? "module.exports=JSON.parse(" + SourceEditor.quoteString(file.text) + ")"
-                : createEditor(file).getText();
+                : file.isParsed() ? LoadScopes.instrumentModule(file, createEditor(file)) : file.text;
         Value factory = getSupport()
                 .getContext()
                 .eval(Source.newBuilder(
@@ -256,7 +266,9 @@ public final class ModuleLoader {
         Collection<String> variableNames = file.isPackage()
                 ? List.of()
                 : file.getSource().scopes().getTopLevel().variables.keySet();
-        return formatRegistration(file, "", variableNames) + resolveSpecifiers(file);
+        SourceEditor editor = resolveSpecifiers(file);
+        return formatRegistration(file, "", variableNames)
+                + (isScript(file, new HashSet<>()) ? editor.getText() : LoadScopes.instrumentModule(file, editor));
     }
 
     private String formatRegistration(ModuleFile file, String assignment, Collection<String> variableNames) {
@@ -274,7 +286,7 @@ public final class ModuleLoader {
         return editor;
     }
 
-    private static String resolveSpecifiers(ModuleFile file) {
+    private static SourceEditor resolveSpecifiers(ModuleFile file) {
         SourceEditor editor = createEditor(file);
         for (ModuleFile.Dependency dependency : file.dependencies) {
             Path target = dependency.target();
@@ -292,7 +304,17 @@ public final class ModuleLoader {
                 editor.insertText(dependency.literal().end.offset, " with {type:'json'}");
             }
         }
-        return editor.getText();
+        return editor;
+    }
+
+    /** An importer of a script is a script. */
+    private boolean isScript(ModuleFile file, Set<ModuleFile> visited) {
+        return entryFiles.contains(file)
+                || (file.isParsed()
+                        && !file.isPackage()
+                        && visited.add(file)
+                        && (usesScriptFeatures(file)
+                                || listDependencies(file).stream().anyMatch(target -> isScript(target, visited))));
     }
 
     private boolean usesScriptFeatures(ModuleFile file) {
@@ -305,7 +327,7 @@ public final class ModuleLoader {
         return Objects.requireNonNull(support);
     }
 
-    private static Path resolveLinks(Path path) {
+    public static Path resolveLinks(Path path) {
         try {
             return path.toRealPath();
         } catch (IOException _) {

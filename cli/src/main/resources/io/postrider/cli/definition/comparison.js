@@ -1,6 +1,6 @@
 // Compares the objects of a script with those that the printed text of its definition creates.
-/** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral @param {boolean} ignoresCaches Whether a `_` property may have been added. */
-({ getType, listMembers, nestExpression, getSourceText, formatKey }, hasOtherLocation, isLiteral, ignoresCaches) => {
+/** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral @param {boolean} ignoresCaches Whether a `_` property may have been added. @param {(value: unknown) => boolean} isPackageFunction */
+({ getType, listMembers, nestExpression, getSourceText, formatKey }, hasOtherLocation, isLiteral, ignoresCaches, isPackageFunction) => {
   /** The names that the printed text gives to default exports, handlers and hooks. */
   const INFERRED_NAME = /^((bound )?__default|__shared|on[A-Z]|allow[A-Z]|\w+Briefcase$)/;
   const isObject = (value) => Object(value) === value;
@@ -25,10 +25,17 @@
     return Reflect.ownKeys(object).filter((key) => !omitted.includes(key));
   }
 
-  /** Adds the accessors, and the entries of a subclass of Map or Set. @param {any} object @returns {[string, unknown][]} */
-  function listComparableMembers(object) {
-    const members = listMembers(object, listComparableKeys);
-    for (const key of ArrayBuffer.isView(object) ? [] : listComparableKeys(object)) {
+  /** A package such as zod installs hidden members at their first use. @param {any} object @param {string | symbol} key */
+  function isLazyMember(object, key) {
+    const { value, get, enumerable } = Object.getOwnPropertyDescriptor(object, key);
+    return !enumerable && isPackageFunction(get ?? value);
+  }
+
+  /** Adds the accessors, and the entries of a subclass of Map or Set. @param {any} object @param {any} shipped @returns {[string, unknown][]} */
+  function listComparableMembers(object, shipped) {
+    const keys = ArrayBuffer.isView(object) ? [] : listComparableKeys(object).filter((key) => Object.hasOwn(shipped, key) || !isLazyMember(object, key));
+    const members = listMembers(object, () => keys);
+    for (const key of keys) {
       const { get, set } = Object.getOwnPropertyDescriptor(object, key);
       if (get) members.push([`$.__lookupGetter__(${formatKey(key)})`, get]);
       if (set) members.push([`$.__lookupSetter__(${formatKey(key)})`, set]);
@@ -76,7 +83,7 @@
     if (formatBytes(live) !== formatBytes(shipped)) return '$';
     if (['Date', 'TypedArray', 'RegExp'].includes(type) && String(live.valueOf()) !== String(shipped.valueOf())) return '$';
     if (type === 'function' && isOtherFunction(live, shipped, isInModule)) return '$';
-    const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listComparableMembers(object)));
+    const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listComparableMembers(object, shipped)));
     for (const expression of new Set([...liveMembers.keys(), ...shippedMembers.keys()])) {
       if (ignoresCaches && expression.startsWith('$["_') && !shippedMembers.has(expression)) continue;
       const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule);

@@ -78,19 +78,11 @@
     return texts;
   }
 
-  /** Returns each object or accessor of `live`, followed by the same member of `shipped`. @param {any} live @param {any} shipped */
-  function pairMembers(live, shipped) {
-    if (!isObject(shipped) || live === globalThis || getType(live) === 'namespace' || ArrayBuffer.isView(live)) return [];
-    const pairs = [[getPrototypeOf(live), getPrototypeOf(shipped)]];
-    for (const key of Reflect.ownKeys(live)) {
-      const [first, second] = [live, shipped].map((object) => getOwnPropertyDescriptor(object, key) ?? {});
-      pairs.push([first.value, second.value], [first.get, second.get], [first.set, second.set]);
-    }
-    if (['Map', 'Set'].includes(getType(live)) && getType(shipped) === getType(live)) {
-      const shippedMembers = [...shipped.entries()].flat();
-      for (const [index, member] of [...live.entries()].flat().entries()) pairs.push([member, shippedMembers[index]]);
-    }
-    return pairs.filter((pair) => pair.every(isObject)).flat();
+  /** @param {Record<string, () => unknown>} getters @param {string} name */
+  function readVariable(getters, name) {
+    try {
+      return getters[name]();
+    } catch {} // Loading left the variable's scope before its declaration.
   }
 
   /** Returns the function or setter at `path`. Calls only the getters of exports. @param {any} root @param {string} path @param {boolean} isSetter */
@@ -108,7 +100,8 @@
   return {
     isObject,
     isAddedGlobal: (value) => getType(value) === 'Object' && value !== globalThis && Object.values(globalThis).includes(value),
-    pairMembers,
+    readVariable,
+    listScopeGetters: ({ modules, scopes }, index) => scopes.filter(({ module }) => module === modules[index]).map(({ getters }) => getters),
     findCallee,
     getType,
     getPrototypeOf,

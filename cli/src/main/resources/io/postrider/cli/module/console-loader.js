@@ -1,9 +1,10 @@
 // The JavaScript side of ModuleLoader.java.
 ({
-  /** @param {Function} register */
-  install: (register) =>
+  /** @param {Function} register @param {Function} track */
+  install: (register, track) =>
     Object.defineProperties(globalThis, {
       __postriderRegister: { value: register },
+      __postriderTrack: { value: track },
       global: { value: globalThis, writable: true, configurable: true },
     }),
 

@@ -1,0 +1,125 @@
+package io.postrider.cli.module;
+
+import com.google.javascript.jscomp.parsing.parser.trees.BlockTree;
+import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ExpressionStatementTree;
+import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
+import com.google.javascript.jscomp.parsing.parser.trees.IdentifierExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.LiteralExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ParenExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
+import com.google.javascript.jscomp.parsing.parser.trees.VariableDeclarationTree;
+import io.postrider.script.definition.ParsedSource;
+import io.postrider.script.definition.Scope;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Makes a module in the console report the captured variables of the scopes that it creates while it loads: its top level, and the
+ * functions that this calls or passes to a call. Other functions keep their text, which a definition may ship.
+ */
+final class LoadScopes {
+    private static final int MAX_CALL_DEPTH = 3;
+
+    private final ParsedSource source;
+    private final SourceEditor editor;
+    private final String path;
+    private final Map<String, List<ParseTree>> functionsByName = new HashMap<>();
+    private final Set<ParseTree> loadFunctions = new HashSet<>();
+
+    private LoadScopes(ModuleFile file, SourceEditor editor) {
+        source = file.getSource();
+        this.editor = editor;
+        path = SourceEditor.quoteString(file.path.toString());
+    }
+
+    /** Returns the text of {@code file} with the edits of {@code editor} and those that report its scopes. */
+    static String instrumentModule(ModuleFile file, SourceEditor editor) {
+        LoadScopes scopes = new LoadScopes(file, editor);
+        scopes.collectFunctions(scopes.source.tree(), 0);
+        scopes.source.scopes().scopes.stream()
+                .filter(scope -> scopes.loadFunctions.contains(scope.tree))
+                .forEach(scopes::instrumentFunction);
+        return editor.getText() + "\n;"
+                + scopes.formatReport(scopes.source.scopes().getTopLevel()) + ";var __isLoaded=true";
+    }
+
+    private void collectFunctions(ParseTree body, int depth) {
+        List<ParseTree> trees = new ArrayList<>(List.of(body));
+        List<ParseTree> callees = new ArrayList<>();
+        for (int index = 0; index < trees.size(); index++) {
+            ParseTree tree = trees.get(index);
+            if (tree instanceof FunctionDeclarationTree function) {
+                if (function.kind == FunctionDeclarationTree.Kind.DECLARATION && function.name != null) {
+                    addFunction(function.name.toString(), function);
+                }
+                continue;
+            }
+            if (tree instanceof VariableDeclarationTree declaration
+                    && declaration.initializer instanceof FunctionDeclarationTree) {
+                addFunction(source.getText(declaration.lvalue.location), declaration.initializer);
+            } else if (tree instanceof CallExpressionTree call) {
+                callees.add(call.operand);
+                call.arguments.arguments.stream()
+                        .filter(argument -> !(argument instanceof IdentifierExpressionTree))
+                        .forEach(callees::add);
+            }
+            trees.addAll(ParsedSource.listChildren(tree));
+        }
+        callees.forEach(callee -> addCallee(callee, depth));
+    }
+
+    private void addFunction(String name, ParseTree function) {
+        functionsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(function);
+    }
+
+    private void addCallee(ParseTree callee, int depth) {
+        switch (callee) {
+            case ParenExpressionTree parentheses -> addCallee(parentheses.expression, depth);
+            case IdentifierExpressionTree identifier ->
+                List.copyOf(functionsByName.getOrDefault(identifier.identifierToken.toString(), List.of()))
+                        .forEach(function -> addCallee(function, depth));
+            case FunctionDeclarationTree function -> {
+                if (loadFunctions.add(function) && depth < MAX_CALL_DEPTH) {
+                    collectFunctions(function.functionBody, depth + 1);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    /** Returns an empty string if {@code scope} has no captured variable. */
+    private String formatReport(Scope scope) {
+        List<String> names = scope.variables.values().stream()
+                .filter(variable ->
+                        variable.isCaptured && !List.of("this", "arguments").contains(variable.name))
+                .map(variable -> variable.name)
+                .toList();
+        return names.isEmpty()
+                ? ""
+                : "__isLoaded||__postriderTrack(" + path + "," + scope.isTopLevel() + ","
+                        + StateTracker.formatObject(names, name -> "()=>" + name) + ")";
+    }
+
+    private void instrumentFunction(Scope scope) {
+        String report = formatReport(scope);
+        if (report.isEmpty()) {
+            return;
+        }
+        ParseTree body = ((FunctionDeclarationTree) scope.tree).functionBody;
+        if (body instanceof BlockTree block) {
+            // A directive must stay first.
+            block.statements.stream()
+                    .filter(statement -> !(statement instanceof ExpressionStatementTree directive
+                            && directive.expression instanceof LiteralExpressionTree))
+                    .limit(1)
+                    .forEach(first -> editor.insertText(ParsedSource.getStartOffset(first), ";" + report + ";"));
+        } else {
+            editor.wrapRange(ParsedSource.getStartOffset(body), body.location.end.offset, "(" + report + ",", ")");
+        }
+    }
+}
