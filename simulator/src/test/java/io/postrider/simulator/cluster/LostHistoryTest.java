@@ -102,7 +102,6 @@ class LostHistoryTest extends RecoveryTestBase {
     }
 
     @Test
-    @ExpectedToFail("tester-operations-4")
     void sendsOfAnIntactMailboxReachADestinationThatLostEarlierOnes() {
         forwardMessages();
         sendAndWait(1);

@@ -26,7 +26,10 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     /** Longer than a destination needs to commit its runs, which frees its backlog. */
     private static final long MIN_REPORTED_REFUSAL_MS = 4000;
 
-    private final Leadership leadership;
+    /** A forced recovery leaves its shard without a leader for twice as long, so a lost history cannot have accepted a younger send. */
+private static final long MAX_CERTAIN_SEND_AGE_MS = 6000;
+
+private final Leadership leadership;
     private final OutboxDriver driver;
     private final Mailbox mailbox;
     private final Route route;
@@ -38,6 +41,11 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     private @Nullable Cancellable opening;
     private long sentSequence;
     private long acknowledgedSequence;
+
+/** A time that is not after the first transmission of the unacknowledged sends. */
+private long unacknowledgedSinceMs;
+
+
 
     private boolean confirmationRequested;
     private boolean blocked;
@@ -136,8 +144,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
         proposeConfirmation();
         long inDoubtSequence = inDoubt ? sentSequence : inheritedSequence;
         Failure doubt = new Failure(failure.code(), failure.message() + "; it may have accepted this message", true);
-        if (inDoubtSequence <= acknowledgedSequence
-                || (failure.code() == ErrorCode.SENDER_EXPIRED && acknowledgedSequence > 0)) {
+        boolean mayPrecedeRecovery = inheritedSequence > acknowledgedSequence || leadership.getMonotonicMs() - unacknowledgedSinceMs > MAX_CERTAIN_SEND_AGE_MS;
+if (inDoubtSequence <= acknowledgedSequence || (failure.code() == ErrorCode.SENDER_EXPIRED && acknowledgedSequence > 0 && mayPrecedeRecovery)) {
             proposeFailure(inDoubtSequence, doubt);
             return;
         }
@@ -186,7 +194,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     }
 
     private void sendEntry(ClusterAccess.OutboundChannel destination, OutboxEntry entry) {
-        sentSequence++;
+if (sentSequence == acknowledgedSequence) { unacknowledgedSinceMs = leadership.getMonotonicMs(); }
+sentSequence++;
         Silence silence = route.findSilence(sentSequence);
         if (silence != null) {
             destination.markSilence(
