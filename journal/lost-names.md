@@ -45,7 +45,7 @@ Old replicas cannot decode the two commands, and reports carry no version, so th
 
 With the second round temporarily repeated every 0 to 300 ms on every leader, and without the condition on the shard's own data
 loss, 5,000 simulator seeds passed and neither command ever took effect. Five of the six cases in `ReconciliationTest` fail
-without the reconciliation, and the sixth fails without the condition on the directory. No test depends on the barrier.
+without the reconciliation, and the sixth fails without the condition on the directory. `LostHistoryTest.staleCopyRunsNoHandlerIfTheAnnouncementOfTheLatestOneIsDelayed` fails without the round of announcements.
 
 The black-box check then timed out in 7 of 7 runs, after requests that version 0.2.0 lacks were changed to fail on a disconnect.
 A route whose only call had failed kept its dead leader, so every retry failed too. It now forgets that leader.

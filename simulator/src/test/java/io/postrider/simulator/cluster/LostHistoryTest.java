@@ -230,6 +230,37 @@ class LostHistoryTest extends RecoveryTestBase {
     }
 
     @Test
+    void staleCopyRunsNoHandlerIfTheAnnouncementOfTheLatestOneIsDelayed() {
+        List<String> runningMachines = new ArrayList<>();
+        String staleMachine = getStaleMachine(sourceShardId).getName();
+        fixture.cluster
+                .getHandlers()
+                .setBehavior(
+                        run -> runningMachines.add(run.getInvocation().node().machine()));
+        AtomicBoolean isFirstAnnouncement = new AtomicBoolean(true);
+        AtomicBoolean dropsAnnouncements = new AtomicBoolean(true);
+        fixture.cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            if (type != FrameType.REQUEST
+                    || !(RequestFrame.CODEC.decode(frame).request()
+                            instanceof DirectoryRequest.ReconcileLocations request)
+                    || request.entries().stream()
+                            .noneMatch(entry -> entry.location().shardId() == destinationShardId)) {
+                return true;
+            }
+            if (isFirstAnnouncement.getAndSet(false)) {
+                fixture.cluster.getScheduler().scheduleMs(3000, () -> dropsAnnouncements.set(false));
+            }
+            return !dropsAnnouncements.get();
+        });
+
+        loseChanges(() -> moveMailbox(destinationShardId), DIRECTORY_SHARD_ID, sourceShardId);
+        sendAndWait(1);
+
+        assertThat(dropsAnnouncements).isFalse();
+        assertThat(runningMachines).isNotEmpty().doesNotContain(staleMachine);
+    }
+
+    @Test
     void nameOfALostMailboxIsReportedAndItsCallsFail() {
         loseChanges(() -> moveMailbox(destinationShardId), destinationShardId);
 

@@ -27,9 +27,9 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     private static final long MIN_REPORTED_REFUSAL_MS = 4000;
 
     /** A forced recovery leaves its shard without a leader for twice as long, so a lost history cannot have accepted a younger send. */
-private static final long MAX_CERTAIN_SEND_AGE_MS = 6000;
+    private static final long MAX_CERTAIN_SEND_AGE_MS = 6000;
 
-private final Leadership leadership;
+    private final Leadership leadership;
     private final OutboxDriver driver;
     private final Mailbox mailbox;
     private final Route route;
@@ -42,10 +42,8 @@ private final Leadership leadership;
     private long sentSequence;
     private long acknowledgedSequence;
 
-/** A time that is not after the first transmission of the unacknowledged sends. */
-private long unacknowledgedSinceMs;
-
-
+    /** A time that is not after the first transmission of the unacknowledged sends. */
+    private long unacknowledgedSinceMs;
 
     private boolean confirmationRequested;
     private boolean blocked;
@@ -144,8 +142,10 @@ private long unacknowledgedSinceMs;
         proposeConfirmation();
         long inDoubtSequence = inDoubt ? sentSequence : inheritedSequence;
         Failure doubt = new Failure(failure.code(), failure.message() + "; it may have accepted this message", true);
-        boolean mayPrecedeRecovery = inheritedSequence > acknowledgedSequence || leadership.getMonotonicMs() - unacknowledgedSinceMs > MAX_CERTAIN_SEND_AGE_MS;
-if (inDoubtSequence <= acknowledgedSequence || (failure.code() == ErrorCode.SENDER_EXPIRED && acknowledgedSequence > 0 && mayPrecedeRecovery)) {
+        boolean mayPrecedeRecovery = inheritedSequence > acknowledgedSequence
+                || leadership.getMonotonicMs() - unacknowledgedSinceMs > MAX_CERTAIN_SEND_AGE_MS;
+        if (inDoubtSequence <= acknowledgedSequence
+                || (failure.code() == ErrorCode.SENDER_EXPIRED && acknowledgedSequence > 0 && mayPrecedeRecovery)) {
             proposeFailure(inDoubtSequence, doubt);
             return;
         }
@@ -194,8 +194,10 @@ if (inDoubtSequence <= acknowledgedSequence || (failure.code() == ErrorCode.SEND
     }
 
     private void sendEntry(ClusterAccess.OutboundChannel destination, OutboxEntry entry) {
-if (sentSequence == acknowledgedSequence) { unacknowledgedSinceMs = leadership.getMonotonicMs(); }
-sentSequence++;
+        if (sentSequence == acknowledgedSequence) {
+            unacknowledgedSinceMs = leadership.getMonotonicMs();
+        }
+        sentSequence++;
         Silence silence = route.findSilence(sentSequence);
         if (silence != null) {
             destination.markSilence(
