@@ -1,9 +1,13 @@
-# K43: The shared token can fence an operator's sender
+# K43: The shared token could fence an operator's sender
 
 - **Found by:** an earlier check by a model.
-- **Symptom:** The operator gets `SENDER_FENCED`. Holders of one token name can also act as each other.
-- **Cause:** Holders of one credential look the same to a node. An operator's open channel also looks like that of a killed test.
-- **Fix:** None. Refusing the shared token was [tried earlier](owners-and-tokens.md) and locked devices out for 7 days. It was not tried
-  again: Python now closes its channels, but a killed process does not, and [N14](n14-unfenced-operator.md) requires that a later instance
-  fences an earlier one. Revoking the shared token ends the access.
-- **Test:** `DeviceTokenTest.sharedTokenCannotFenceAnOpenSenderOfTheOperator`, which is expected to fail.
+- **Symptom:** A running sender of the operator got `SENDER_FENCED`, and a device could use its next sequences.
+- **Cause:** The shared token could take any open name of an operator, so that a killed test would not lock a device out.
+- **Fix:** It now takes the name only if the leader logs that the sender is abandoned. The leader asks the sender's client, as it does for timers. A client that is gone
+  releases the name. One that does not know the channel, as with plain HTTP, keeps it until it has been idle for two sweeps. Earlier log entries keep the old rule.
+- **Tests:** `DeviceTokenTest.sharedTokenCannotFenceAnOpenSenderOfTheOperator`, and two tests in `SenderNameTest`. `ChannelApplierTest` has the case again that it had dropped (K75).
+  Two of its tests relied on the old rule, and now name the operator's generation as abandoned.
+- **Cost:** A device gets `UNAUTHORIZED` while an operator uses its name. After a killed script, its open waits up to 6 s. After a test with `curl` and no `DELETE`, it is refused for up to 3 minutes.
+- **Failed attempt:** Refusing the shared token outright was [tried earlier](owners-and-tokens.md), and locked devices out for 7 days.
+- **Limit:** Holders of one token name look the same to a node, and so can act as each other. A name that passes to another token keeps its numbering, which a device
+  needs when it changes from the shared token to its own. Revoking the shared token ends both.

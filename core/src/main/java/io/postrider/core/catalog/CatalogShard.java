@@ -140,11 +140,21 @@ public final class CatalogShard implements ShardService {
                     returningShards.awaitShards(state);
                     responder.accept(Response.DONE);
                 });
-            case ClusterRequest.ReportMembership _,
-                    ClusterRequest.RecreateShard _,
-                    ClusterRequest.RestoreRevocations _ ->
+            case ClusterRequest.ReportMembership report -> reportMembership(report, responder);
+            case ClusterRequest.RecreateShard _, ClusterRequest.RestoreRevocations _ ->
                 enqueueUpdate(catalogRequest, () -> responder.accept(Response.DONE));
         }
+    }
+
+    private void reportMembership(ClusterRequest.ReportMembership report, Consumer<Response> responder) {
+        AssignmentPublisher termPublisher = publisher;
+        MembershipCheck.confirmMembership(router, state, report.membership(), refusal -> {
+            if (refusal != null) {
+                responder.accept(refusal);
+            } else if (publisher == termPublisher) {
+                enqueueUpdate(report, () -> responder.accept(Response.DONE));
+            }
+        });
     }
 
     private Response readPlan(int shardId) {
@@ -160,7 +170,7 @@ public final class CatalogShard implements ShardService {
 
     private Response grantLease(long knownVersion) {
         return new ClusterResponse.ControllerLease(
-                knownVersion == state.getControllerVersion() ? null : state.getControllers(), getLeaseMs());
+                knownVersion == state.getControllerVersion() ? null : state.getControllers(), getLeaseMs(), true);
     }
 
     /** Never decreases, because nodes are never removed. */

@@ -30,13 +30,24 @@ public final class Ownership {
         return hasHigherRank(requested, current) && current.generation() > requested.generation();
     }
 
+    /** Returns whether {@code requested} may take the name of {@code channel} only if its operator has abandoned it. */
+    public static boolean needsAbandonment(Channel channel, SenderIdentity requested) {
+        SenderIdentity current = channel.sender.identity();
+        return current.kind() == SenderIdentity.Kind.NAMED
+                && !channel.closed
+                && current.generation() < requested.generation()
+                && !hasHigherRank(requested, current)
+                && mayDisplace(requested, current);
+    }
+
     /** Returns whether the sender name of {@code channel} passes to the owner of {@code requested}. */
     static boolean mayTakeName(Channel channel, SenderIdentity requested, @Nullable List<Long> forgedGenerations) {
         SenderIdentity current = channel.sender.identity();
         if (forgedGenerations != null && isContested(current, requested)) {
             return forgedGenerations.contains(current.generation());
         }
-        boolean isReleased = (channel.closed || mayDisplace(requested, current))
+        boolean isAbandoned = forgedGenerations == null || forgedGenerations.contains(current.generation());
+        boolean isReleased = (channel.closed || (isAbandoned && mayDisplace(requested, current)))
                 && current.owner().equals(Principal.OPERATOR_NAME)
                 && current.generation() < requested.generation();
         return current.kind() == SenderIdentity.Kind.NAMED && (isReleased || hasHigherRank(requested, current));

@@ -40,14 +40,14 @@ class ChannelApplierTest {
         List<String> owners =
                 List.of("operator", "device", "gateway", "gateway", "device", "other", "operator", "device");
         assertThat(IntStream.range(0, owners.size())
-                        .mapToObj(index -> openChannel(SenderIdentity.Kind.NAMED, index + 1, owners.get(index))
+                        .mapToObj(index -> openAfterAbandonment(index + 1, owners.get(index), index)
                                 instanceof OperationResult.ChannelState))
                 .containsExactly(true, true, true, true, false, false, true, true);
     }
 
     /** SENDER_FENCED would end the channels of the owner's sender to all other mailboxes too. */
     @ParameterizedTest
-    @CsvSource({"gateway, operator", "device, gateway", "other, gateway"})
+    @CsvSource({"device, operator", "gateway, operator", "device, gateway", "other, gateway"})
     void generationOfADeviceFencesNoOtherOwner(String device, String owner) {
         for (int generation = 1; generation <= 3; generation++) {
             shard.execute(1, new Operation.OpenChannel(createSender(generation, generation, device)));
@@ -136,6 +136,8 @@ class ChannelApplierTest {
         assertThat(appendMessage(channelId, "device")).containsExactly(Reason.UNKNOWN_CHANNEL);
         assertThat(appendMessage(channelId, "")).isEmpty();
         assertThat(openChannel(SenderIdentity.Kind.NAMED, 10, "device"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+        assertThat(openAfterAbandonment(10, "device", 2))
                 .isEqualTo(new OperationResult.ChannelState(channelId + 1, 10, 1));
     }
 
@@ -167,6 +169,11 @@ class ChannelApplierTest {
 
     private OperationResult openAfterForgery(SenderIdentity sender, long forgedGeneration) {
         return shard.execute(1, new Operation.OpenChannel(sender, null, null, List.of(forgedGeneration)));
+    }
+
+    private OperationResult openAfterAbandonment(int generation, String owner, long abandonedGeneration) {
+        return openAfterForgery(
+                new SenderIdentity(SenderIdentity.Kind.NAMED, "rig", generation, "", owner), abandonedGeneration);
     }
 
     private static SenderIdentity createSender(int nameIndex, int generation, String owner) {

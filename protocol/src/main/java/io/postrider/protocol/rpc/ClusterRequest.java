@@ -89,6 +89,10 @@ public sealed interface ClusterRequest extends Request {
     @Tag(81)
     record GetCachedPlan() implements ClusterRequest {}
 
+    /** Answered with the {@code KnownMembership} of the node's replica of the addressed shard. */
+    @Tag(190)
+    record GetMembership() implements ClusterRequest {}
+
     /** Answered with a {@code PlanResult}. */
     @Tag(82)
     record GetPlan(int shardId) implements CatalogRequest {}

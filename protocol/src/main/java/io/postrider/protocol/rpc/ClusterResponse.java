@@ -9,6 +9,7 @@ import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.ControllerSet;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.protocol.topology.Topology;
 import java.util.List;
@@ -44,9 +45,17 @@ public sealed interface ClusterResponse extends Response {
     @Tag(76)
     record PlanResult(@Nullable ShardPlan plan, boolean isAbandoned) implements ClusterResponse {}
 
-    /** {@code controllers} is null if the caller's version is current. The lease starts when the request was sent. */
+    @Tag(190)
+    record KnownMembership(Membership membership) implements ClusterResponse {}
+
+    /**
+     * {@code controllers} is null if the caller's version is current. The lease starts when the request was sent.
+     *
+     * @param isVerified false for a node's copy that may lack a change which that node had confirmed
+     */
     @Tag(77)
-    record ControllerLease(@Nullable ControllerSet controllers, int leaseMs) implements ClusterResponse {}
+    record ControllerLease(@Nullable ControllerSet controllers, int leaseMs, boolean isVerified)
+            implements ClusterResponse {}
 
     @Tag(78)
     record DrainProgress(int remainingReplicaCount) implements ClusterResponse {}

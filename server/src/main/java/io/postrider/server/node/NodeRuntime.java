@@ -93,6 +93,6 @@ public final class NodeRuntime {
         if (current == null || assignment == null || assignment.entry().state() == Topology.NodeState.RETIRED) {
             return new Failure(ErrorCode.UNAVAILABLE, "this node is not a member of the cluster");
         }
-        return current.getControllers().checkRevocation(principal);
+        return current.getRevocations().checkToken(principal);
     }
 }

@@ -140,8 +140,12 @@ final class RequestDispatcher implements Network.Receiver {
             int shardId, ClusterRequest request, Principal principal, Consumer<Response> responder) {
         switch (request) {
             case ClusterRequest.GetControllers get
-            when shardId != ShardIds.CATALOG ->
-                responder.accept(agent.getControllers().readCopy(get.knownVersion()));
+            when shardId != ShardIds.CATALOG -> {
+                ShardSupervisor supervisor = supervisors.get(shardId);
+                agent.getRevocations().observeVersion(get.knownVersion());
+                responder.accept(agent.getControllers()
+                        .readCopy(get.knownVersion(), supervisor != null && supervisor.hasVerifiedControllers()));
+            }
             case ClusterRequest.WatchLeader _, ClusterRequest.WatchNode _ ->
                 responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, "a watch request cannot be relayed"));
             case ClusterRequest.CheckEligibility _ ->
@@ -150,6 +154,7 @@ final class RequestDispatcher implements Network.Receiver {
 
             case ClusterRequest.Ping _,
                     ClusterRequest.GetCachedPlan _,
+                    ClusterRequest.GetMembership _,
                     ClusterRequest.OfferLeadership _,
                     ClusterRequest.EstimateCommitLatency _,
                     ClusterRequest.ClaimLeadership _,
@@ -171,7 +176,7 @@ final class RequestDispatcher implements Network.Receiver {
 
     private void dispatchToLeader(int shardId, Request request, Principal principal, Consumer<Response> responder) {
         ShardSupervisor supervisor = supervisors.get(shardId);
-        Failure revocation = agent.getControllers().checkRevocation(principal);
+        Failure revocation = agent.getRevocations().checkToken(principal);
         if (supervisor == null || revocation != null) {
             responder.accept(revocation != null ? revocation : createRedirect(shardId));
             return;

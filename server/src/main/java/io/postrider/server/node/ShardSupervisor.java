@@ -124,6 +124,10 @@ final class ShardSupervisor {
         return isVoter;
     }
 
+    boolean hasVerifiedControllers() {
+        return controllers.isVerified();
+    }
+
     void close() {
         isClosed = true;
         timer.cancel();
@@ -149,6 +153,7 @@ final class ShardSupervisor {
             transfer.delegateIfBusy(plan);
         }
         if (isPlanReached
+                && controllers.isVerified()
                 && waitReason.isEmpty()
                 && replica.isConnected()
                 && ++skippedCheckCount <= MAX_SKIPPED_CHECK_COUNT) {
@@ -240,6 +245,8 @@ final class ShardSupervisor {
                 slowLeaderCheck.estimateCommitLatency(responder);
             }
             case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
+            case ClusterRequest.GetMembership _ ->
+                responder.accept(new ClusterResponse.KnownMembership(replica.getMembership()));
             case ClusterRequest.ClaimLeadership _ -> {
                 delegation.claimLeadership();
                 responder.accept(Response.DONE);
@@ -359,12 +366,12 @@ final class ShardSupervisor {
         skippedCheckCount = 0;
         isPlanReached = false;
         checkPeers(replica.getStatus());
+        controllers.verifyCopy();
         if (agent.getRegistration().findPlan(replica.getShardId()) != null && !mayBeUnlisted()) {
             planAge.restart();
             NodeInfo leader = replica.getLeader();
             isPlanReached = plan != null && leader != null && plan.isReachedBy(replica.getMembership(), leader.id());
         } else {
-            controllers.ensureFirstRead();
             if (planAge.getElapsedMs() >= PLAN_QUERY_INTERVAL_MS) {
                 planAge.restart();
                 queryPlan();

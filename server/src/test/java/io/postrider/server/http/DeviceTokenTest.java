@@ -159,7 +159,6 @@ class DeviceTokenTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K43", withExceptions = AssertionError.class)
     void sharedTokenCannotFenceAnOpenSenderOfTheOperator() throws Exception {
         String requestLine = "POST /v1/channels?sender=displaced&mailbox=token/rig/1";
         cluster.sendRequest(0, cluster.file.token(), requestLine, "").readField("/channel");

@@ -1,5 +1,6 @@
 package io.postrider.simulator.cluster;
 
+import io.postrider.protocol.model.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -134,7 +135,6 @@ class ControllerChangeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K22", withExceptions = AssertionError.class)
     void changeSurvivesAnOldDiskWhileTheCatalogIsUnreachable() {
         disconnectFromCatalog(voters.subList(0, 1));
         Runnable restoreDisk = voters.get(1).captureDiskImage();
@@ -149,7 +149,6 @@ class ControllerChangeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K44", withExceptions = AssertionError.class)
     void nodeWithoutTheCatalogRefusesARevokedToken() {
         DeviceToken token = new DeviceToken(7, "gateway", List.of("*"), List.of(), 0);
         disconnectFromCatalog(voters.subList(0, 1));
@@ -162,6 +161,37 @@ class ControllerChangeTest {
 
         assertThat(cluster.getNodes())
                 .noneMatch(node -> node.getRuntime().checkRevocation(new Principal(Role.DEVICE, token)) == null);
+    }
+
+    @Test
+    void nodeThatMissedARevocationLearnsItFromAPeerOnceTokensAreUsed() {
+        Principal device = new Principal(Role.DEVICE, new DeviceToken(7, "gateway", List.of("*"), List.of(), 0));
+        voters.get(0).kill();
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        fixture.getClient()
+                .router()
+                .callUntilAvailable(ShardIds.CATALOG, new ClusterRequest.RevokeTokens(List.of(7L)), response::complete);
+        fixture.await(response);
+        disconnectFromCatalog(cluster.getMachines());
+        voters.get(0).start();
+        fixture.runFor(2000);
+
+        voters.get(0).getNodes().getFirst().getRuntime().checkRevocation(device);
+        fixture.runFor(1000);
+
+        assertThat(voters.get(0).getNodes().getFirst().getRuntime().checkRevocation(device))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+    }
+
+    @Test
+    void shardWithoutTheCatalogAndOneVoterDecidesAfterAProcessRestart() {
+        fixture.await(startChange("allowAttach"));
+        disconnectFromCatalog(cluster.getMachines());
+        voters.get(2).kill();
+        voters.get(1).kill();
+        voters.get(1).start();
+
+        assertAttachVetoed();
     }
 
     private ControllerSet readControllers(SimulatedMachine machine) {

@@ -90,12 +90,7 @@ class RandomRequestTest {
         createMailbox(fixture, "random");
         SimulatedClient client = fixture.cluster.addClient(Role.NODE);
         for (int index = 0; index < 500; index++) {
-            Request request = (Request) generateValue(ClusterRequest.CatalogRequest.class);
-            // The catalog cannot tell a false list of voters from a true one.
-            if (!(request instanceof ClusterRequest.ReportMembership report)
-                    || report.membership().voters().isEmpty()) {
-                sendRequest(fixture, client, request);
-            }
+            sendRequest(fixture, client, (Request) generateValue(ClusterRequest.CatalogRequest.class));
             fixture.runFor(2);
         }
         fixture.runFor(10_000);
@@ -107,7 +102,6 @@ class RandomRequestTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K45, K71", withExceptions = AssertionError.class)
     void falseListOfVotersLeavesAShardReachable() {
         ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
         createMailbox(fixture, "rig");

@@ -1,5 +1,9 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.routing.ClusterAccess;
+import io.postrider.protocol.sending.SenderSession;
+import io.postrider.simulator.harness.SimulatedClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.cluster.ShardIds;
@@ -36,6 +40,32 @@ class SenderNameTest {
 
         assertThat(openChannel(Role.DEVICE, 1L << 62)).isInstanceOf(OperationResult.ChannelState.class);
         assertThat(openChannel(Role.OPERATOR, allocateGeneration())).isInstanceOf(OperationResult.ChannelState.class);
+    }
+
+    @Test
+    void sharedTokenTakesTheNameOfAnOperatorOnlyAfterItsClientIsGone() {
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        SimulatedClient operator = scenario.cluster.addClient(Role.OPERATOR);
+        SenderHistory sender = scenario.history.openSender(operator, "probe");
+        scenario.cluster.waitUntil("the sender is open", sender::isOpen);
+        scenario.sendMessages(sender.getStream("rig"), 1);
+        scenario.scheduler.runFor(300_000);
+
+        assertThat(openChannel(Role.DEVICE, allocateGeneration()))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+        scenario.cluster.getNetwork().isolateHost(operator.host());
+        assertThat(openChannel(Role.DEVICE, allocateGeneration())).hasFieldOrPropertyWithValue("lastSequence", 1L);
+    }
+
+    @Test
+    void sharedTokenTakesTheNameOfAnOperatorWithoutAClientOnceItIsIdle() {
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        openChannel(Role.OPERATOR, allocateGeneration());
+
+        assertThat(openChannel(Role.DEVICE, allocateGeneration()))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+        scenario.scheduler.runFor(190_000);
+        assertThat(openChannel(Role.DEVICE, allocateGeneration())).isInstanceOf(OperationResult.ChannelState.class);
     }
 
     @Test

@@ -7,16 +7,28 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Ownership;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
-/** A device can claim any generation, so its generation fences an owner of higher rank only if the directory has allocated it. */
+/**
+ * Finds the generations of other owners that do not protect a sender name. A device can claim any generation, so its generation
+ * fences an owner of higher rank only if the directory has allocated it. An operator's counts against the shared token while it is in use.
+ */
 record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
+    /** An operator's channel that no client answers for, such as one of plain HTTP, is in use for this long after a message. */
+    private static final int MAX_IDLE_MINUTES = 2;
+
     /** Like {@link OperationAdmission#submitChange}, after setting the {@code forgedGenerations} of {@code open}. */
     void submitOpening(Operation.OpenChannel open, List<Item> items, Runnable onDone) {
         Consumer<List<Long>> submit = forgedGenerations -> admission.submitChange(
@@ -25,7 +37,7 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
                 onDone);
         List<Long> generations = listContestedGenerations(open.sender(), items);
         if (generations.isEmpty()) {
-            submit.accept(List.of());
+            findAbandonedGenerations(open.sender(), items, submit);
             return;
         }
         int shardId = ShardIds.getDirectoryShard(open.sender().name());
@@ -40,6 +52,46 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
                 onDone.run();
             }
         });
+    }
+
+    private void findAbandonedGenerations(SenderIdentity sender, List<Item> items, Consumer<List<Long>> callback) {
+        Map<Long, Boolean> usageByGeneration = new LinkedHashMap<>();
+        int[] pendingCount = {1};
+        Runnable onAnswered = () -> {
+            if (--pendingCount[0] == 0) {
+                usageByGeneration.values().removeIf(Boolean::booleanValue);
+                callback.accept(List.copyOf(usageByGeneration.keySet()));
+            }
+        };
+        for (Item item : items) {
+            Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
+            Channel channel = mailbox == null ? null : mailbox.channels.findBySender(sender);
+            if (channel != null && Ownership.needsAbandonment(channel, sender)) {
+                pendingCount[0]++;
+                checkUsage(item.request.mailboxId(), channel, isInUse -> {
+                    usageByGeneration.merge(channel.sender.identity().generation(), isInUse, Boolean::logicalOr);
+                    onAnswered.run();
+                });
+            }
+        }
+        onAnswered.run();
+    }
+
+    /** A client that is gone gives no sequence, and one that does not have the channel gives 0. */
+    private void checkUsage(long mailboxId, Channel channel, Consumer<Boolean> callback) {
+        boolean isRecent = channel.getIdleMinutes() < MAX_IDLE_MINUTES;
+        ClientId client = channel.client;
+        if (client == null) {
+            callback.accept(isRecent);
+            return;
+        }
+        leadership.callShard(
+                client.shardId(),
+                new DataRequest.QueryClient(client.key(), List.of(new ChannelKey(mailboxId, channel.id))),
+                response -> callback.accept(
+                        response instanceof DataResponse.ClientSequences(List<Long> sequences, boolean _)
+                                ? !sequences.isEmpty() && (isRecent || sequences.getFirst() > 0)
+                                : isRecent));
     }
 
     private List<Long> listContestedGenerations(SenderIdentity sender, List<Item> items) {

@@ -1,5 +1,6 @@
 package io.postrider.server.node.agent;
 
+import io.postrider.server.node.policy.RevocationGossip;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.admin.ReportCollector;
 import io.postrider.protocol.cluster.NodeReport;
@@ -38,6 +39,7 @@ public final class NodeAgent {
     private final AddressBook addresses;
     private final TopologyCache topology;
     private final ControllerCache controllers;
+    private final RevocationGossip revocations;
     private final Discovery discovery;
     private final Registration registration;
 
@@ -60,6 +62,7 @@ public final class NodeAgent {
         catalog = new CatalogClient(discovery, addresses, router);
         controllers = new ControllerCache(catalog, environment);
         registration = new Registration(config, environment, router, catalog, controllers, this::onAssignmentChanged);
+        revocations = new RevocationGossip(config.node().id(), controllers, addresses, router, registration::getAssignment);
         topology = new TopologyCache(config, environment, router, catalog, discovery, registration);
     }
 
@@ -85,6 +88,10 @@ public final class NodeAgent {
 
     public TopologyCache getTopology() {
         return topology;
+    }
+
+    public RevocationGossip getRevocations() {
+        return revocations;
     }
 
     public ControllerCache getControllers() {

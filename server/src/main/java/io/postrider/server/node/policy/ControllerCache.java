@@ -40,15 +40,17 @@ public final class ControllerCache {
     private volatile Copy copy;
     private volatile Lease lease;
     private long requiredVersion;
+    private Runnable revocationListener = () -> {};
 
     /** Whether a forced recovery of the catalog may have lost revocations that this copy has. */
     private boolean mayHaveLostRevocations;
 
     private record Copy(ControllerSet controllers, Map<String, String> sourcesBySite, LongSet revokedTokenIds) {}
 
-    private record Lease(long renewAtNs, long expiresAtNs) {
-        boolean isValidAt(long timeNs) {
-            return timeNs - expiresAtNs < 0;
+    /** It also expires on the wall clock, because the monotonic one stands still while a machine is suspended. */
+    private record Lease(long renewAtNs, long expiresAtNs, long expiresAtWallMs) {
+        boolean isValidAt(long timeNs, long wallClockMs) {
+            return timeNs - expiresAtNs < 0 && wallClockMs < expiresAtWallMs;
         }
     }
 
@@ -57,7 +59,7 @@ public final class ControllerCache {
         loop = environment.loop();
         file = new StateFile<>(environment, "controllers", CODEC);
         copy = createCopy(Objects.requireNonNullElse(file.readValue(), ControllerSet.EMPTY));
-        lease = new Lease(loop.getNanoTime(), loop.getNanoTime());
+        lease = new Lease(loop.getNanoTime(), loop.getNanoTime(), 0);
         refresher = new CacheRefresher(
                 loop, this::renewLease, () -> getVersion() < requiredVersion || mayHaveLostRevocations);
     }
@@ -74,6 +76,11 @@ public final class ControllerCache {
                         ErrorCode.UNAUTHORIZED,
                         "token '" + token.name() + "' with id " + token.formatId() + " is revoked")
                 : null;
+    }
+
+    /** {@code listener} runs on loop 0 when the copy has gained a revocation. */
+    void setRevocationListener(Runnable listener) {
+        revocationListener = listener;
     }
 
     Map<String, String> getSourcesBySite() {
@@ -103,9 +110,10 @@ public final class ControllerCache {
     void checkLease(EventLoop callerLoop, Consumer<Boolean> callback) {
         Lease current = lease;
         long nowNs = callerLoop.getNanoTime();
-        if (!current.isValidAt(nowNs)) {
+        long wallClockMs = callerLoop.getWallClockMs();
+        if (!current.isValidAt(nowNs, wallClockMs)) {
             loop.execute(() -> refresher.awaitFetch(
-                    RENEWAL_TIMEOUT_MS, () -> callerLoop.execute(() -> callback.accept(lease.isValidAt(nowNs)))));
+                    RENEWAL_TIMEOUT_MS, () -> callerLoop.execute(() -> callback.accept(lease.isValidAt(nowNs, wallClockMs)))));
             return;
         }
         if (nowNs - current.renewAtNs() >= 0) {
@@ -115,9 +123,9 @@ public final class ControllerCache {
     }
 
     /** Answers another node, which gets no lease. */
-    public ClusterResponse.ControllerLease readCopy(long knownVersion) {
+    public ClusterResponse.ControllerLease readCopy(long knownVersion, boolean isVerified) {
         ControllerSet controllers = copy.controllers();
-        return new ClusterResponse.ControllerLease(controllers.version() > knownVersion ? controllers : null, 0);
+        return new ClusterResponse.ControllerLease(controllers.version() > knownVersion ? controllers : null, 0, isVerified);
     }
 
     /** Adopts another node's copy if it is newer, and then runs {@code onDone} on {@code callerLoop}. */
@@ -134,6 +142,7 @@ public final class ControllerCache {
 
     private void renewLease(Consumer<Boolean> callback) {
         long sentAtNs = loop.getNanoTime();
+        long sentAtWallMs = loop.getWallClockMs();
         long knownVersion = getVersion();
         catalog.callCatalog(new ClusterRequest.GetControllers(knownVersion), response -> {
             if (response instanceof ClusterResponse.ControllerLease grant) {
@@ -150,7 +159,7 @@ public final class ControllerCache {
                     replaceCopy(controllers);
                 }
                 long durationNs = TimeUnit.MILLISECONDS.toNanos(grant.leaseMs());
-                lease = new Lease(sentAtNs + durationNs / 2, sentAtNs + durationNs);
+                lease = new Lease(sentAtNs + durationNs / 2, sentAtNs + durationNs, sentAtWallMs + grant.leaseMs());
             }
             callback.accept(!(response instanceof Failure));
         });
@@ -164,8 +173,12 @@ public final class ControllerCache {
     }
 
     private void replaceCopy(ControllerSet controllers) {
+        int revokedCount = copy.revokedTokenIds().size();
         copy = createCopy(controllers);
         file.writeValue(controllers);
+        if (copy.revokedTokenIds().size() > revokedCount) {
+            revocationListener.run();
+        }
     }
 
     private static Copy createCopy(ControllerSet controllers) {

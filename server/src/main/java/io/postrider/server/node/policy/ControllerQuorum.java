@@ -1,5 +1,6 @@
 package io.postrider.server.node.policy;
 
+import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Updates the node's controllers from a majority of one shard's voters, for use while the catalog does not answer.
  *
  * <p>A change of controllers completes only when every such majority includes a node that has saved it. The read thus
- * finds each completed change, and needs only the nodes that the shard needs anyway. See journal/controllers.md.
+ * finds each completed change, and needs only the nodes that the shard needs anyway. A replica that is new, or whose
+ * disk may be old, counts toward a majority only after it has verified its node's copy. See journal/controllers.md.
  */
 public final class ControllerQuorum {
     private static final int CALL_TIMEOUT_MS = 3000;
@@ -33,6 +35,7 @@ public final class ControllerQuorum {
 
     private List<Runnable> queuedCallbacks = new ArrayList<>();
     private boolean isReading;
+    private boolean isVerified;
     private boolean hasRead;
 
     public ControllerQuorum(
@@ -42,6 +45,8 @@ public final class ControllerQuorum {
         this.addresses = addresses;
         this.router = router;
         this.replica = replica;
+        isVerified = replica.getShardId() == ShardIds.CATALOG
+                || (isVoter() && replica.getStatus().role() != ReplicaStatus.ReplicaRole.RECOVERING);
     }
 
     /** Runs {@code onCurrent} after a read that starts after this call. A read is repeated only while the replica leads. */
@@ -50,14 +55,27 @@ public final class ControllerQuorum {
         startRound();
     }
 
-    /** Keeps a replica that was added without the catalog from weakening its shard's majorities. */
-    public void ensureFirstRead() {
-        if (!hasRead
-                && !isReading
-                && replica.getShardId() != ShardIds.CATALOG
-                && replica.getMembership().version() > Membership.INITIAL_VERSION) {
-            readControllers(() -> hasRead = true);
+    public boolean isVerified() {
+        return isVerified;
+    }
+
+    /** Makes one attempt. A learner reads again as a voter, because no change waits for a learner's confirmation. */
+    public void verifyCopy() {
+        boolean isVoter = isVoter();
+        if (isVerified || (hasRead && !isVoter) || replica.getMembership().voters().isEmpty()) {
+            return;
         }
+        cache.checkLease(router.getLoop(), isCurrent -> {
+            hasRead |= isCurrent;
+            isVerified |= isCurrent && isVoter;
+            if (!isCurrent && !isVerified && !isReading) {
+                readControllers(() -> hasRead = true);
+            }
+        });
+    }
+
+    private boolean isVoter() {
+        return replica.getMembership().voters().stream().anyMatch(this::isSelf);
     }
 
     private void startRound() {
@@ -72,6 +90,7 @@ public final class ControllerQuorum {
         for (NodeInfo voter : voters) {
             if (isSelf(voter)) {
                 round.answerCount++;
+                round.verifiedCount += isVerified ? 1 : 0;
             } else {
                 router.callNode(
                         addresses.resolveNode(voter),
@@ -97,7 +116,9 @@ public final class ControllerQuorum {
         private final List<Runnable> callbacks;
         private final int voterCount;
 
+        private final boolean verifiesCopy = isVoter();
         private int answerCount;
+        private int verifiedCount;
         private int failureCount;
         private boolean isFinished;
 
@@ -107,19 +128,22 @@ public final class ControllerQuorum {
         }
 
         void onResponse(Response response) {
-            ControllerSet newer = response instanceof ClusterResponse.ControllerLease copy ? copy.controllers() : null;
-            if (newer != null) {
-                cache.offerCopy(newer, router.getLoop(), this::countAnswer);
-            } else if (!(response instanceof ClusterResponse.ControllerLease)) {
+            if (!(response instanceof ClusterResponse.ControllerLease copy)) {
                 failureCount++;
                 checkQuorum();
+                return;
+            }
+            ControllerSet newer = copy.controllers();
+            if (newer != null) {
+                cache.offerCopy(newer, router.getLoop(), () -> countAnswer(copy.isVerified()));
             } else {
-                countAnswer();
+                countAnswer(copy.isVerified());
             }
         }
 
-        private void countAnswer() {
+        private void countAnswer(boolean isVerifiedAnswer) {
             answerCount++;
+            verifiedCount += isVerifiedAnswer ? 1 : 0;
             checkQuorum();
         }
 
@@ -127,11 +151,13 @@ public final class ControllerQuorum {
             if (isFinished) {
                 return;
             }
-            if (2 * answerCount > voterCount) {
+            // At most one voter has lost data, so the answers of all suffice after a restart of the whole cluster.
+            if (2 * verifiedCount > voterCount || answerCount == voterCount) {
                 isFinished = true;
+                isVerified |= verifiesCopy;
                 startNextRound();
                 callbacks.forEach(Runnable::run);
-            } else if (2 * failureCount >= voterCount) {
+            } else if (2 * failureCount >= voterCount || answerCount + failureCount == voterCount) {
                 isFinished = true;
                 if (isSelf(replica.getLeader())) {
                     queuedCallbacks.addAll(0, callbacks);
