@@ -18,7 +18,10 @@ Responses through a relay are bounded only per connection.
 
 | Symptom | Cause | Fix | Test in `LargeResponseTest` |
 |---|---|---|---|
-| Six connections polled a 3.8 MB `Int16Array` and stopped reading. For 100 s, reads of 20 KB values got 503. | Only the idle timeout of 120 s released their `ReplyLease`. | Small replies have their own pool. While a reader waits for a pool, `ReplyWriter` closes its connections that have made no progress for 5 s. | `stalledReadersDoNotFailOtherReaders` |
+| Six connections polled a 3.8 MB `Int16Array` and stopped reading. For 100 s, reads of 20 KB values got 503. | Only the idle timeout of 120 s released their `ReplyLease`. | Small replies have their own pool. While a reader waits for a pool, `ReplyWriter` closes its connections that have made no progress for 10 s. | `stalledReadersLoseTheirConnectionsToOtherReadersButSlowOnesDoNot` |
 | 10 parallel readers of a 2 MB briefcase got 503 for 6 of 20 requests. | A briefcase read was refused at once, as was any read whose JSON outgrew its reservation. | Both wait up to their `timeoutMs`. The second then runs again. | `parallelReadersReceiveALargeBriefcase` |
 
 Replies may now take a 32nd of the heap more. Slow readers that do progress keep their memory, so enough of them still make other large reads wait.
+
+The first version, with 5 s, also closed readers that took 100 KB/s without a pause, as a tester (a model) showed. The kernel buffers up to 4 MiB, and reports
+space only after a third of that has left. `TCP_NOTSENT_LOWAT` now bounds that. The first test above now has such a reader.

@@ -1,6 +1,7 @@
 package io.postrider.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -24,6 +25,9 @@ public final class HttpServer implements Transport.HttpService {
     /** Reading stops while requests wait, so the depth stays below the number that 1 MiB can hold. */
     private static final int MAX_PIPELINE_DEPTH = 1 << 16;
 
+    /** Megabytes in the send buffer would hide the progress of a slow reader from {@link ReplyWriter}. */
+    private static final long MAX_UNSENT_BYTES = 128 << 10;
+
     private final ClusterFile cluster;
     private final NodeInfo self;
     private final NodeMonitor monitor;
@@ -44,6 +48,7 @@ public final class HttpServer implements Transport.HttpService {
 
     @Override
     public void initializeChannel(Channel channel) {
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
         channel.pipeline()
                 .addLast(
                         new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS),

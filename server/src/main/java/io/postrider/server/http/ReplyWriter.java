@@ -15,7 +15,7 @@ final class ReplyWriter {
     /** The completion of each part's write shows the client's progress. */
     private static final int PART_BYTES = ReplyLease.MAX_EXEMPT_BYTES;
 
-    private static final int MAX_STALLED_SECONDS = 5;
+    private static final int MAX_STALLED_SECONDS = 10;
 
     private final ChannelHandlerContext context;
     private final ReplyLease lease;

@@ -6,6 +6,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.runtime.Role;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -67,9 +68,10 @@ class LargeResponseTest {
     }
 
     @Test
-    void stalledReadersDoNotFailOtherReaders() throws Exception {
+    void stalledReadersLoseTheirConnectionsToOtherReadersButSlowOnesDoNot() throws Exception {
         List<Socket> sockets = new ArrayList<>();
-        try (TestCluster cluster = new TestCluster(JVM_OPTIONS)) {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             String token = cluster.file.deriveToken(Role.DEVICE);
             for (Map.Entry<String, Integer> entry :
                     Map.of("large", 4_000_000, "small", 20_000).entrySet()) {
@@ -98,8 +100,16 @@ class LargeResponseTest {
             assertThat(cluster.sendRequest(0, token, poll + "small&timeoutMs=3000", "")
                             .status())
                     .isEqualTo(200);
-            assertThat(cluster.sendRequest(0, token, poll + "large", "").status())
-                    .isEqualTo(200);
+            Future<TestCluster.Result> largePoll =
+                    executor.submit(() -> cluster.sendRequest(0, token, poll + "large", ""));
+            InputStream slowInput = sockets.getLast().getInputStream();
+            int remainingBytes = 5_300_000;
+            for (; !largePoll.isDone(); remainingBytes -= 4000) {
+                slowInput.skipNBytes(4000);
+                Thread.sleep(100);
+            }
+            assertThat(largePoll.get().status()).isEqualTo(200);
+            assertThat(slowInput.readNBytes(remainingBytes).length).isEqualTo(remainingBytes);
         } finally {
             for (Socket socket : sockets) {
                 socket.close();

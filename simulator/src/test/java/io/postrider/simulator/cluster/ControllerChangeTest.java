@@ -1,6 +1,5 @@
 package io.postrider.simulator.cluster;
 
-import io.postrider.protocol.model.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that starts after {@code setController} has returned never meets an earlier cluster or site controller. */
 class ControllerChangeTest {

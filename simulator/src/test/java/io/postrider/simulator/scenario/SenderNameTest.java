@@ -1,9 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.protocol.sending.SenderSession;
-import io.postrider.simulator.harness.SimulatedClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.cluster.ShardIds;
@@ -17,6 +13,7 @@ import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;

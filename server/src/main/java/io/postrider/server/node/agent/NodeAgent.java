@@ -1,6 +1,5 @@
 package io.postrider.server.node.agent;
 
-import io.postrider.server.node.policy.RevocationGossip;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.admin.ReportCollector;
 import io.postrider.protocol.cluster.NodeReport;
@@ -24,6 +23,7 @@ import io.postrider.server.node.discovery.AddressBook;
 import io.postrider.server.node.discovery.CatalogClient;
 import io.postrider.server.node.discovery.Discovery;
 import io.postrider.server.node.policy.ControllerCache;
+import io.postrider.server.node.policy.RevocationGossip;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -62,7 +62,8 @@ public final class NodeAgent {
         catalog = new CatalogClient(discovery, addresses, router);
         controllers = new ControllerCache(catalog, environment);
         registration = new Registration(config, environment, router, catalog, controllers, this::onAssignmentChanged);
-        revocations = new RevocationGossip(config.node().id(), controllers, addresses, router, registration::getAssignment);
+        revocations =
+                new RevocationGossip(config.node().id(), controllers, addresses, router, registration::getAssignment);
         topology = new TopologyCache(config, environment, router, catalog, discovery, registration);
     }
 

@@ -113,7 +113,8 @@ public final class ControllerCache {
         long wallClockMs = callerLoop.getWallClockMs();
         if (!current.isValidAt(nowNs, wallClockMs)) {
             loop.execute(() -> refresher.awaitFetch(
-                    RENEWAL_TIMEOUT_MS, () -> callerLoop.execute(() -> callback.accept(lease.isValidAt(nowNs, wallClockMs)))));
+                    RENEWAL_TIMEOUT_MS,
+                    () -> callerLoop.execute(() -> callback.accept(lease.isValidAt(nowNs, wallClockMs)))));
             return;
         }
         if (nowNs - current.renewAtNs() >= 0) {
@@ -125,7 +126,8 @@ public final class ControllerCache {
     /** Answers another node, which gets no lease. */
     public ClusterResponse.ControllerLease readCopy(long knownVersion, boolean isVerified) {
         ControllerSet controllers = copy.controllers();
-        return new ClusterResponse.ControllerLease(controllers.version() > knownVersion ? controllers : null, 0, isVerified);
+        return new ClusterResponse.ControllerLease(
+                controllers.version() > knownVersion ? controllers : null, 0, isVerified);
     }
 
     /** Adopts another node's copy if it is newer, and then runs {@code onDone} on {@code callerLoop}. */

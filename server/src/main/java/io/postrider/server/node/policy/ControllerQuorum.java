@@ -1,6 +1,5 @@
 package io.postrider.server.node.policy;
 
-import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -8,8 +7,8 @@ import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.topology.ControllerSet;
-import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.server.node.discovery.AddressBook;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +61,9 @@ public final class ControllerQuorum {
     /** Makes one attempt. A learner reads again as a voter, because no change waits for a learner's confirmation. */
     public void verifyCopy() {
         boolean isVoter = isVoter();
-        if (isVerified || (hasRead && !isVoter) || replica.getMembership().voters().isEmpty()) {
+        if (isVerified
+                || (hasRead && !isVoter)
+                || replica.getMembership().voters().isEmpty()) {
             return;
         }
         cache.checkLease(router.getLoop(), isCurrent -> {

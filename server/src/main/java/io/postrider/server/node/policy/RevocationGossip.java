@@ -1,9 +1,8 @@
 package io.postrider.server.node.policy;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -11,10 +10,11 @@ import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ControllerSet;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.server.node.discovery.AddressBook;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
