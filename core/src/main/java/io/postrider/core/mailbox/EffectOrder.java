@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -98,18 +99,17 @@ final class EffectOrder {
         return null;
     }
 
-    /** Returns whether the first control effect of {@code group} may start. The group must have one. */
-    boolean isControlReleased(String group) {
-        return isReleased(
-                Objects.requireNonNull(scopesByGroup.get(group)).barriers.getFirst());
+    boolean isControlReleased(OutboxEntry control) {
+        Barrier first = Objects.requireNonNull(scopesByGroup.get(control.group())).barriers.getFirst();
+        return first.control == control && isReleased(first);
     }
 
-    /** Returns the earliest control effect that may start before the earlier ones of other groups. */
+    /** Returns the earliest control effect that matches {@code filter} and may start before the earlier ones of other groups. */
     @Nullable
-    OutboxEntry findIndependentControl() {
+    OutboxEntry findIndependentControl(Predicate<OutboxEntry> filter) {
         return scopesByGroup.values().stream()
                 .flatMap(scope -> scope.barriers.stream().limit(1))
-                .filter(barrier -> !isOwnDeletion(barrier.control) && isReleased(barrier))
+                .filter(barrier -> filter.test(barrier.control) && !isOwnDeletion(barrier.control) && isReleased(barrier))
                 .min(Comparator.comparingLong(Barrier::controlIndex))
                 .map(Barrier::control)
                 .orElse(null);

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import java.util.function.UnaryOperator;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
@@ -273,7 +274,7 @@ public final class Mailbox extends MailboxLeaderFields {
 
     public Outbox getOrCreateOutbox() {
         if (outbox == null) {
-            outbox = new Outbox(this, new Outbox.Counters(0, 0, 0, 0, 0, null));
+            outbox = new Outbox(this, new Outbox.Counters(0, 0, 0, 0, 0, null, List.of()), UnaryOperator.identity());
         }
         return outbox;
     }

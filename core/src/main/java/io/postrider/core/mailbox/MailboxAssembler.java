@@ -51,18 +51,14 @@ public final class MailboxAssembler {
                         mailbox.requests.getEntry(shared.sourceSessionId()).result(),
                         shared.ageMinutes()));
             case MailboxPart.OutboxRoutes routes -> {
-                Outbox outbox = new Outbox(mailbox, routes.counters());
+                Outbox outbox = new Outbox(mailbox, routes.counters(), this::internEntry);
                 routes.routes().forEach(image -> outbox.routes.put(image.destination(), new Route(image)));
                 mailbox.outbox = outbox;
             }
             case MailboxPart.OutboxEntries entries ->
                 entries.entries()
                         .forEach(entry -> mailbox.getOrCreateOutbox()
-                                .restore(new OutboxEntry(
-                                        entry.sendIndex(),
-                                        entry.causeOffset(),
-                                        entry.group(),
-                                        interner.internEffect(entry.effect()))));
+                                .restore(internEntry(entry)));
             case MailboxPart.Log log -> {
                 mailbox.diagnostics = new Diagnostics(log.counters());
                 log.lines().forEach(mailbox.diagnostics::restoreLogLine);
@@ -148,4 +144,12 @@ public final class MailboxAssembler {
                 ? source
                 : controllers.computeIfAbsent(header.controllerNumber(), _ -> Objects.requireNonNull(source));
     }
+
+    private OutboxEntry internEntry(OutboxEntry entry) {
+ return new OutboxEntry(
+                                        entry.sendIndex(),
+                                        entry.causeOffset(),
+                                        entry.group(),
+                                        interner.internEffect(entry.effect()));
+}
 }

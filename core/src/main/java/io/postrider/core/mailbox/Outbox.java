@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import java.util.function.UnaryOperator;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.RequestId;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -19,24 +20,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * The undelivered effects of a mailbox's groups.
  *
- * <p>Sends to different destinations proceed independently. Control effects run one at a time, in their {@link EffectOrder},
- * so a handler can create a mailbox, send to it and delete it.
+ * <p>Sends to different destinations proceed independently. Control effects start in their {@link EffectOrder},
+ * so a handler can create a mailbox, send to it and delete it. A slow one continues in the background, so that those of other groups can start.
  */
 public final class Outbox {
     public static final long FIRST_ROUTE_ID = 1;
     static final int PREFETCH_DEPTH = 6;
     static final int ROUTE_PREFETCH_DEPTH = 4;
+    private static final int MAX_BACKGROUND_CONTROL_COUNT = 16;
     private static final long REQUESTS_PER_RECOVERY = 1 << 28;
 
     final NavigableMap<String, Route> routes = new TreeMap<>();
 
     /** The id of the mailbox on which the first control effect acts, or 0 until it is committed. */
-    public long controlTargetId;
+    private long controlTargetId;
 
     /** The destination whose existence the leader checked last. Not replicated. */
     private String probedDestination = "";
 
     private final ArrayDeque<OutboxEntry> controls = new ArrayDeque<>(0);
+    /** The running control effects that have left {@link #controls}. They count in {@link #completedControlCount}. */
+    private List<RunningControl> backgroundControls;
+
     private final Mailbox mailbox;
     private long routeCount;
     private long sendCount;
@@ -63,7 +68,8 @@ public final class Outbox {
             long completedSendCount,
             long completedControlCount,
             long controlTargetId,
-            @Nullable RequestOffsets requestOffsets) {}
+            @Nullable RequestOffsets requestOffsets,
+            List<RunningControl> backgroundControls) {}
 
     /**
      * Separates the request ids of control effects from those of a history that a forced recovery has lost.
@@ -81,7 +87,7 @@ public final class Outbox {
             long endOffset,
             RepeatCounts repeatedControls) {}
 
-    Outbox(Mailbox mailbox, Counters counters) {
+    Outbox(Mailbox mailbox, Counters counters, UnaryOperator<OutboxEntry> entryInterner) {
         this.mailbox = mailbox;
         mailbox.outboxBytes = 0;
         routeCount = counters.routeCount();
@@ -90,11 +96,13 @@ public final class Outbox {
         completedControlCount = counters.completedControlCount();
         controlTargetId = counters.controlTargetId();
         requestOffsets = counters.requestOffsets();
+        backgroundControls = List.copyOf(counters.backgroundControls().stream().map(control -> new RunningControl(entryInterner.apply(control.entry()), control.sequence(), control.targetId())).toList());
+        backgroundControls.forEach(control -> countBytes(control.entry(), 1));
     }
 
     Counters getCounters() {
         return new Counters(
-                routeCount, sendCount, completedSendCount, completedControlCount, controlTargetId, requestOffsets);
+                routeCount, sendCount, completedSendCount, completedControlCount, controlTargetId, requestOffsets, backgroundControls);
     }
 
     Collection<OutboxEntry> getControls() {
@@ -151,7 +159,7 @@ public final class Outbox {
     }
 
     public int getEntryCount() {
-        return (int) (sendCount - completedSendCount) + controls.size();
+        return (int) (sendCount - completedSendCount) + controls.size() + backgroundControls.size();
     }
 
     /** Queues an effect, and returns its route if it is a send. */
@@ -193,7 +201,7 @@ public final class Outbox {
     }
 
     public @Nullable OutboxEntry findBlockingControl(OutboxEntry send) {
-        return controls.isEmpty() ? null : getOrBuildOrder().findBlockingControl(send);
+        return hasControls() ? getOrBuildOrder().findBlockingControl(send) : null;
     }
 
     public OutboxEntry completeSend(Route route) {
@@ -217,14 +225,67 @@ public final class Outbox {
     /** Returns the first control effect once the sends on which it depends are complete. */
     public @Nullable OutboxEntry findReleasedControl() {
         OutboxEntry first = controls.peekFirst();
-        return first != null && getOrBuildOrder().isControlReleased(first.group()) ? first : null;
+        return first != null
+                        && (backgroundControls.isEmpty() || !first.isDeletionOf(mailbox.name))
+                        && getOrBuildOrder().isControlReleased(first)
+                ? first
+                : null;
+    }
+
+    public List<RunningControl> listRunningControls() {
+        OutboxEntry first = findReleasedControl();
+        return first == null
+                ? backgroundControls
+                : ImmutableLists.append(backgroundControls, new RunningControl(first, getControlSequence(), controlTargetId));
+    }
+
+    public @Nullable RunningControl findRunningControl(long sequence) {
+        if (sequence == getControlSequence() && !controls.isEmpty()) {
+            return new RunningControl(controls.getFirst(), sequence, controlTargetId);
+        }
+        return backgroundControls.stream()
+                .filter(control -> control.sequence() == sequence)
+                .findFirst()
+                .orElse(null);
+    }
+
+    public void bindControl(long sequence, long targetId) {
+        if (sequence == getControlSequence()) {
+            controlTargetId = targetId;
+        } else {
+            backgroundControls = List.copyOf(backgroundControls.stream()
+                    .map(control -> control.sequence() == sequence ? new RunningControl(control.entry(), sequence, targetId) : control)
+                    .toList());
+        }
+    }
+
+    /** Returns whether the first control effect is running, and delays one that does not depend on it. */
+    public boolean canRunFirstControlInBackground() {
+        OutboxEntry first = findReleasedControl();
+        // The effects that a forced recovery may repeat must complete in the order of their request ids.
+        return first != null
+                && backgroundControls.size() < MAX_BACKGROUND_CONTROL_COUNT
+                && (requestOffsets == null
+                        || (getControlSequence() > requestOffsets.lastKnownSequence() && !isFirstControlRepeated(requestOffsets)))
+                && getOrBuildOrder().findIndependentControl(control -> control != first && !isInBackground(control)) != null;
+    }
+
+    public void runFirstControlInBackground() {
+        if (canRunFirstControlInBackground()) {
+            backgroundControls = listRunningControls();
+            removeFirstControl();
+        }
+    }
+
+    private boolean isInBackground(OutboxEntry entry) {
+        return backgroundControls.stream().anyMatch(control -> control.entry() == entry);
     }
 
     /** Returns null if the first control effect is released, because a leader may then have used its request id. */
     public @Nullable OutboxEntry findPromotableControl() {
         OutboxEntry control = controls.size() < 2 || findReleasedControl() != null
                 ? null
-                : getOrBuildOrder().findIndependentControl();
+                : getOrBuildOrder().findIndependentControl(entry -> !isInBackground(entry));
         // A new effect must not take the request id of one that preceded a forced recovery.
         long knownCount = requestOffsets == null ? 0 : requestOffsets.lastKnownSequence() - completedControlCount;
         return knownCount <= 0 || controls.stream().limit(knownCount).anyMatch(known -> known == control)
@@ -253,10 +314,10 @@ public final class Outbox {
         return createRequestId(sequence, getRequestOffset(sequence));
     }
 
-    /** Returns the lowest id that a lost history can have given to the first control effect, or null if it cannot have run that. */
-    public @Nullable RequestId findLostRequestId() {
+    /** Returns the lowest id that a lost history can have given to the control effect with {@code sequence}, or null if it cannot have run that. */
+    public @Nullable RequestId findLostRequestId(long sequence) {
         RequestOffsets offsets = requestOffsets;
-        return offsets == null || !isFirstControlRepeated(offsets)
+        return offsets == null || sequence != getControlSequence() || !isFirstControlRepeated(offsets)
                 ? null
                 : createRequestId(
                         offsets.lastKnownSequence()
@@ -327,7 +388,17 @@ public final class Outbox {
                 RepeatCounts.NONE);
     }
 
-    public OutboxEntry completeControl() {
+    public void completeControl(RunningControl control) {
+        if (control.sequence() == getControlSequence()) {
+            removeFirstControl();
+        } else {
+            backgroundControls = ImmutableLists.remove(backgroundControls, control);
+        }
+        orderExpirySendCount = sendCount;
+        removeEntry(control.entry());
+    }
+
+    private void removeFirstControl() {
         RequestOffsets offsets = requestOffsets;
         if (offsets != null && isFirstControlRepeated(offsets)) {
             requestOffsets = new RequestOffsets(
@@ -338,12 +409,9 @@ public final class Outbox {
                     offsets.endOffset(),
                     offsets.repeatedControls().addEffect(controls.getFirst().group()));
         }
-        OutboxEntry entry = controls.removeFirst();
+        controls.removeFirst();
         completedControlCount++;
         controlTargetId = 0;
-        orderExpirySendCount = sendCount;
-        removeEntry(entry);
-        return entry;
     }
 
     /** Removes the control effects that match {@code filter}. None of them may have started. */
@@ -367,17 +435,18 @@ public final class Outbox {
     /** Returns whether an effect that was queued before {@code position} is undelivered. */
     public boolean hasEffectBefore(Position position) {
         return completedControlCount < position.controlCount()
+                || backgroundControls.stream().anyMatch(control -> control.sequence() <= position.controlCount())
                 || routes.values().stream()
                         .anyMatch(route -> !route.entries.isEmpty()
                                 && route.entries.getFirst().sendIndex() < position.sendCount());
     }
 
     public boolean hasControls() {
-        return !controls.isEmpty();
+        return !controls.isEmpty() || !backgroundControls.isEmpty();
     }
 
     public long getCompletedCount() {
-        return completedSendCount + completedControlCount;
+        return completedSendCount + completedControlCount - backgroundControls.size();
     }
 
     public boolean hasEffectCausedBefore(long offset) {
@@ -398,7 +467,7 @@ public final class Outbox {
     }
 
     Stream<OutboxEntry> streamEntries() {
-        return Stream.concat(controls.stream(), routes.values().stream().flatMap(route -> route.entries.stream()));
+        return Stream.concat(Stream.concat(backgroundControls.stream().map(RunningControl::entry), controls.stream()), routes.values().stream().flatMap(route -> route.entries.stream()));
     }
 
     private EffectOrder getOrBuildOrder() {
@@ -416,7 +485,7 @@ public final class Outbox {
         countBytes(entry, -1);
         if (order != null) {
             order.removeEntry(entry);
-            order = controls.isEmpty() && completedSendCount >= orderExpirySendCount ? null : order;
+            order = !hasControls() && completedSendCount >= orderExpirySendCount ? null : order;
         }
     }
 

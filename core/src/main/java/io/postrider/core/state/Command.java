@@ -282,11 +282,11 @@ public sealed interface Command {
     record RecordSilence(long mailboxId, long epoch, String destination, long routeId, Silence silence)
             implements OutboxCommand {}
 
-    /** Lets a control effect pass those that wait for the sends of other groups. */
+    /** Lets a control effect pass those of other groups that wait for sends, or from format 3 one that is running. */
     @Tag(120)
     record PromoteControl(long mailboxId, long epoch) implements OutboxCommand {}
 
-    /** Moves the first control effect to the end of the outbox. */
+    /** Moves the first control effect, which deletes its own mailbox, to the end of the outbox, and drops its repeats. */
     @Tag(150)
     record RequeueControl(long mailboxId, long epoch, long sequence) implements OutboxCommand {}
 

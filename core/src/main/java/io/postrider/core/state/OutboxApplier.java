@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
@@ -78,24 +79,23 @@ final class OutboxApplier {
                         skip.destination(),
                         skip.routeId(),
                         route -> skipLostSends(mailbox, route, skip.lastSequence()));
-            case Command.PromoteControl _ -> outbox.promoteControl();
-            case Command.BindControl bind -> {
-                if (bind.sequence() == outbox.getControlSequence()) {
-                    bindControl(mailbox, outbox, bind);
+            case Command.PromoteControl _ -> {
+                if (state.getFormatVersion() >= 3) {
+                    outbox.runFirstControlInBackground();
                 }
+                outbox.promoteControl();
             }
-            case Command.RequeueControl requeue -> {
-                if (requeue.sequence() == outbox.getControlSequence()) {
-                    OutboxEntry entry = outbox.completeControl();
+            case Command.BindControl bind ->
+                updateControl(outbox, bind.sequence(), control -> bindControl(mailbox, control, bind));
+            case Command.RequeueControl requeue ->
+                updateControl(outbox, requeue.sequence(), control -> {
+                    OutboxEntry entry = control.entry();
+                    outbox.completeControl(control);
                     outbox.removeControls(later -> isRedundant(mailbox, later));
                     outbox.add(entry.causeOffset(), entry.group(), entry.effect());
-                }
-            }
-            case Command.CompleteControl complete -> {
-                if (complete.sequence() == outbox.getControlSequence()) {
-                    completeControl(mailbox, outbox, complete);
-                }
-            }
+                });
+            case Command.CompleteControl complete ->
+                updateControl(outbox, complete.sequence(), control -> completeControl(mailbox, control, complete));
         }
         state.finishUpdate(mailbox);
     }
@@ -181,18 +181,27 @@ final class OutboxApplier {
                                 .anyMatch(detach -> detach.groupName().equals(group)));
     }
 
-    private void bindControl(Mailbox mailbox, Outbox outbox, Command.BindControl command) {
+    private static void updateControl(Outbox outbox, long sequence, Consumer<RunningControl> update) {
+        RunningControl control = outbox.findRunningControl(sequence);
+        if (control != null) {
+            update.accept(control);
+        }
+    }
+
+    private void bindControl(Mailbox mailbox, RunningControl control, Command.BindControl command) {
         Failure failure = command.detachFailure();
-        OutboxEntry deletion = failure == null ? null : outbox.findReleasedControl();
-        if (failure != null && deletion != null && outbox.controlTargetId == 0) {
+        if (failure != null && control.targetId() == 0) {
+            OutboxEntry deletion = control.entry();
             Effect detach = new Effect.DetachGroup(deletion.getTarget().mailbox(), "", false);
             addDeadLetter(mailbox, new OutboxEntry(0, deletion.causeOffset(), deletion.group(), detach), failure);
         }
-        outbox.controlTargetId = command.targetId();
+        mailbox.getOrCreateOutbox().bindControl(control.sequence(), command.targetId());
     }
 
-    private void completeControl(Mailbox mailbox, Outbox outbox, Command.CompleteControl command) {
-        OutboxEntry entry = outbox.completeControl();
+    private void completeControl(Mailbox mailbox, RunningControl control, Command.CompleteControl command) {
+        Outbox outbox = mailbox.getOrCreateOutbox();
+        OutboxEntry entry = control.entry();
+        outbox.completeControl(control);
         Failure failure = command.failure();
         if (failure != null) {
             addDeadLetter(mailbox, entry, failure);

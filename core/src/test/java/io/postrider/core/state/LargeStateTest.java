@@ -1,5 +1,8 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.mailbox.RunningControl;
+import io.postrider.core.mailbox.Outbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -87,8 +90,8 @@ class LargeStateTest {
         Mailbox replayed = commitControlEffects();
 
         for (Mailbox mailbox : List.of(restoreSnapshot().findMailbox(1), replayed)) {
-            var create = (Effect.CreateMailbox) mailbox.outbox.completeControl().effect();
-            var attach = (Effect.AttachGroups) mailbox.outbox.completeControl().effect();
+            var create = (Effect.CreateMailbox) completeFirstControl(mailbox.outbox).effect();
+            var attach = (Effect.AttachGroups) completeFirstControl(mailbox.outbox).effect();
             assertThat(create.spec().groups().getFirst().params())
                     .isSameAs(attach.groups().getFirst().params());
         }
@@ -179,5 +182,11 @@ class LargeStateTest {
 
     private static GroupSpec createSpec(byte[] params, int timeoutMs) {
         return new GroupSpec("check", ShardFixture.createGroup("check").code(), params, null, timeoutMs);
+    }
+
+    private static OutboxEntry completeFirstControl(Outbox outbox) {
+        RunningControl control = outbox.listRunningControls().getFirst();
+        outbox.completeControl(control);
+        return control.entry();
     }
 }

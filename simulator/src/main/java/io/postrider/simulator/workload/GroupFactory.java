@@ -1,5 +1,6 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.state.Command;
@@ -111,10 +112,10 @@ final class GroupFactory implements HistoryListener {
             return;
         }
         MailboxHistory source = Objects.requireNonNull(history.mailboxes.get(complete.mailboxId()));
-        Outbox outbox = source.state.getOrCreateOutbox();
-        if (outbox.getControlSequence() == complete.sequence()) {
+        RunningControl control = source.state.getOrCreateOutbox().findRunningControl(complete.sequence());
+        if (control != null) {
             ErrorCode code = complete.failure().code();
-            switch (Objects.requireNonNull(outbox.findReleasedControl()).effect()) {
+            switch (control.entry().effect()) {
                 case Effect.CreateMailbox(MailboxSpec spec) -> recordRefusal(spec.groups(), spec.name(), code);
                 case Effect.AttachGroups attach -> recordRefusal(attach.groups(), attach.mailbox(), code);
                 default -> {}

@@ -1,5 +1,8 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.simulator.environment.SimulatedNetwork;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -25,6 +28,8 @@ class EffectOrderTest {
     private final MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "stuck", "healthy");
     private final MailboxHistory full = scenario.createMailbox("full", scenario.getMachine(1));
     private final MailboxHistory alerts = scenario.createMailbox("alerts", scenario.getMachine(2), "reader");
+    private final SimulatedNetwork.FrameFilter installationFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Install);
 
     @Test
     void effectsPassTheStuckEffectsOfAnotherGroup() {
@@ -77,37 +82,65 @@ class EffectOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K52", withExceptions = AssertionError.class)
     void controlEffectPassesTheRunningCreationOfAnotherGroup() {
-        scenario.cluster
-                .getNetwork()
-                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
-                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Install));
-        scenario.cluster.getHandlers().setBehavior(run -> {
-            Invocation invocation = run.getInvocation();
-            long sequence =
-                    invocation.message() == null ? 0 : invocation.message().sequence();
-            if (sequence == 1 && invocation.definition().name().equals("stuck")) {
-                run.emitEffect(defineCreation("late"));
-            } else if (sequence == 2 && invocation.definition().name().equals("healthy")) {
-                run.emitEffect(new Effect.DeleteMailbox("alerts", true));
-            }
-        });
-        var stream = scenario.openStream("rig");
-        scenario.scheduler.runFor(1000);
-        scenario.sendMessages(stream, 1);
-        scenario.scheduler.runFor(5000);
+        emitDuringCreation(new Effect.DeleteMailbox("alerts", true));
+
         assertThat(alerts.phase).isEqualTo(MailboxHistory.Phase.DELETED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "move", "failover"})
+    void overtakenCreationStillPrecedesTheEffectsThatDependOnIt(String fault) {
+        emitDuringCreation(
+                new Effect.DetachGroup("alerts", "reader", false),
+                new Effect.AttachGroups("late", List.of(HandlerRuntime.defineGroup("reader", "version 1"))),
+                new Effect.DeleteMailbox("rig", true));
+        assertThat(alerts.state.hasGroups()).isFalse();
+        if (fault.equals("move")) {
+            scenario.moveMailbox("rig", scenario.getMachine(1));
+        } else if (fault.equals("failover")) {
+            scenario.getMachine(0).kill();
+        }
+        scenario.scheduler.runFor(3000);
+        assertThat(rig.state.getDeadLetters()).isEmpty();
+
+        scenario.cluster.getNetwork().removeFilter(installationFilter);
+        scenario.finishAndCheck();
+
+        assertThat(scenario.history.findMailbox("late").state.hasGroups()).isTrue();
+        assertThat(rig.phase).isEqualTo(MailboxHistory.Phase.DELETED);
+    }
+
+    @Test
+    void ownDeletionWaitsForAnOvertakenCreation() {
+        emitDuringCreation(new Effect.DetachGroup("alerts", "reader", false), new Effect.DeleteMailbox("rig", true));
+
+        assertThat(alerts.state.hasGroups()).isFalse();
+        assertThat(rig.phase).isEqualTo(MailboxHistory.Phase.SERVED);
+    }
+
+    private void emitDuringCreation(Effect... effects) {
+        scenario.cluster.getNetwork().addFilter(installationFilter);
+        emitInTurn(run -> run.emitEffect(defineCreation("late")), run -> List.of(effects).forEach(run::emitEffect));
+    }
+
     private void emitEffects(Consumer<Run> stuckHandler, Consumer<Run> healthyHandler) {
+        emitInTurn(
+                run -> {
+                    scenario.history.emitMessage(run, "full", 2000);
+                    scenario.history.emitMessage(run, "full", 20);
+                    stuckHandler.accept(run);
+                },
+                healthyHandler);
+        assertThat(full.events).hasSize(1);
+    }
+
+    private void emitInTurn(Consumer<Run> stuckHandler, Consumer<Run> healthyHandler) {
         scenario.cluster.getHandlers().setBehavior(run -> {
             Invocation invocation = run.getInvocation();
             long sequence =
                     invocation.message() == null ? 0 : invocation.message().sequence();
             if (sequence == 1 && invocation.definition().name().equals("stuck")) {
-                scenario.history.emitMessage(run, "full", 2000);
-                scenario.history.emitMessage(run, "full", 20);
                 stuckHandler.accept(run);
             } else if (sequence == 2 && invocation.definition().name().equals("healthy")) {
                 healthyHandler.accept(run);
@@ -117,7 +150,6 @@ class EffectOrderTest {
         scenario.scheduler.runFor(1000);
         scenario.sendMessages(stream, 1);
         scenario.scheduler.runFor(5000);
-        assertThat(full.events).hasSize(1);
     }
 
     private void createAndSend(Run run, String name) {

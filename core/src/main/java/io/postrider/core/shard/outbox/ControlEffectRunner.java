@@ -1,5 +1,6 @@
 package io.postrider.core.shard.outbox;
 
+import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
@@ -51,16 +52,17 @@ final class ControlEffectRunner {
         return new RequestId(effectId.sessionId(), effectId.sequence() * MAX_MOVE_ATTEMPTS);
     }
 
-    /** {@code sequence} numbers the control effects of {@code source}. Reports null on success. */
-    Cancellable runEffect(Mailbox source, Effect effect, long sequence, Consumer<@Nullable Failure> callback) {
-        RequestId requestId = getFirstAttemptId(source.getOrCreateOutbox().getRequestId(sequence));
+    /** Reports null on success. */
+    Cancellable runEffect(Mailbox source, RunningControl control, Consumer<@Nullable Failure> callback) {
+        RequestId requestId = getFirstAttemptId(source.getOrCreateOutbox().getRequestId(control.sequence()));
+        Effect effect = control.entry().effect();
         ClusterAccess cluster = leadership.context.cluster();
         ClusterAccess.OperationCallback onResult =
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
         return switch (effect) {
             case Effect.MoveMailbox move ->
                 executeOnBoundTarget(
-                        source,
+                        source, control,
                         move.mailbox(),
                         false,
                         targetId -> attemptMove(move, targetId, requestId, new CancellableSlot(), callback),
@@ -69,7 +71,7 @@ final class ControlEffectRunner {
             case Effect.AttachGroups attach -> {
                 Operation operation = new Operation.AttachGroups(attach.groups());
                 yield executeOnBoundTarget(
-                        source,
+                        source, control,
                         attach.mailbox(),
                         false,
                         targetId -> executeUntilDecided(attach.mailbox(), targetId, requestId, operation, onResult),
@@ -78,25 +80,25 @@ final class ControlEffectRunner {
             case Effect.DetachGroup detach -> {
                 Operation operation = new Operation.DetachGroup(detach.group(), detach.force(), false);
                 yield executeOnBoundTarget(
-                        source,
+                        source, control,
                         detach.mailbox(),
                         false,
                         targetId -> executeUntilDecided(detach.mailbox(), targetId, requestId, operation, onResult),
                         callback);
             }
-            case Effect.DeleteMailbox delete -> deleteMailbox(source, delete, requestId, callback);
+            case Effect.DeleteMailbox delete -> deleteMailbox(source, control, delete, requestId, callback);
             default -> throw new IllegalArgumentException("not a control effect: " + effect);
         };
     }
 
     private Cancellable deleteMailbox(
-            Mailbox source, Effect.DeleteMailbox delete, RequestId requestId, Consumer<@Nullable Failure> callback) {
+            Mailbox source, RunningControl control, Effect.DeleteMailbox delete, RequestId requestId, Consumer<@Nullable Failure> callback) {
         String target = delete.mailbox();
         // A mailbox cannot await its own deletion, which waits for its outbox.
         Operation operation = new Operation.Delete(delete.force(), !target.equals(source.name));
         DeletionWait wait = new DeletionWait(leadership.context.loop(), "deletion", () -> source.deleting, callback);
         wait.call.setStep(executeOnBoundTarget(
-                source,
+                source, control,
                 target,
                 delete.force(),
                 targetId -> executeUntilDecided(target, targetId, requestId, operation, wait),
@@ -186,18 +188,19 @@ final class ControlEffectRunner {
     /** Commits the target's id first, so that a retry cannot act on a later mailbox of the same name. */
     private Cancellable executeOnBoundTarget(
             Mailbox source,
+            RunningControl control,
             String target,
             boolean awaitsDetaches,
             LongFunction<Cancellable> action,
             Consumer<@Nullable Failure> onRefused) {
         ClusterAccess cluster = leadership.context.cluster();
         Outbox outbox = source.getOrCreateOutbox();
-        long boundId = target.equals(source.name) ? source.id : outbox.controlTargetId;
+        long boundId = target.equals(source.name) ? source.id : control.targetId();
         if (boundId != 0) {
             return action.apply(boundId);
         }
         CancellableSlot slot = new CancellableSlot();
-        RequestId lostId = outbox.findLostRequestId();
+        RequestId lostId = outbox.findLostRequestId(control.sequence());
         Operation query =
                 lostId == null ? new Operation.Locate() : new Operation.CheckUnapplied(getFirstAttemptId(lostId));
         slot.setStep(cluster.execute(target, 0, RequestId.NONE, query, (targetId, result) -> {
@@ -209,7 +212,7 @@ final class ControlEffectRunner {
             Consumer<@Nullable Failure> bind = detachFailure -> slot.setStep(leadership.track(complete -> {
                 leadership.propose(
                         new Command.BindControl(
-                                source.id, source.epoch, outbox.getControlSequence(), targetId, detachFailure),
+                                source.id, source.epoch, control.sequence(), targetId, detachFailure),
                         0,
                         _ -> complete.accept(onBound));
                 return Cancellable.NONE;

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.outbox;
 
+import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
@@ -24,10 +25,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Delivers committed effects: starts a sender for each route with entries, and starts control effects one at a time. */
+/** Delivers committed effects: starts a sender for each route with entries, and a call for each running control effect. */
 public final class OutboxDriver {
 
     private static final int REQUEUE_DELAY_MS = 100;
+    /** After this long, a control effect lets those of other groups pass, which costs a log entry. */
+    private static final int BACKGROUND_DELAY_MS = 1000;
+
     private static final int MIN_PROBED_ROUTE_COUNT = 16;
 
     /** With this many probes for each new route, most routes lead to mailboxes that exist. */
@@ -40,17 +44,16 @@ public final class OutboxDriver {
     private final List<RouteSender> unconfirmedSenders = new ArrayList<>();
     private final DeferredTask confirmation;
 
-    /** The running control effect of a mailbox, and the senders that wait behind control effects. */
+    /** The running control effects of a mailbox, and the senders that wait behind control effects. */
     private static final class ControlProgress {
         final IdentityHashMap<OutboxEntry, List<RouteSender>> sendersByControl = new IdentityHashMap<>(2);
-        Cancellable call = Cancellable.NONE;
-
-        @Nullable
-        OutboxEntry startedControl;
-
-        long startedSequence;
+        final List<ControlCall> calls = new ArrayList<>(1);
+        Cancellable backgroundTimer = Cancellable.NONE;
+        boolean isLastCallSlow;
         boolean isPromotionProposed;
     }
+
+    private record ControlCall(RunningControl control, Cancellable call) {}
 
     public OutboxDriver(Leadership leadership) {
         this.leadership = leadership;
@@ -72,7 +75,8 @@ public final class OutboxDriver {
         }
         ControlProgress progress = controlProgress.remove(mailbox.id);
         if (progress != null) {
-            progress.call.cancel();
+            progress.backgroundTimer.cancel();
+            progress.calls.forEach(started -> started.call().cancel());
         }
     }
 
@@ -122,24 +126,42 @@ public final class OutboxDriver {
             return;
         }
         ControlProgress progress = getProgress(mailbox);
-        long sequence = outbox.getControlSequence();
-        if (progress.startedSequence != sequence && progress.startedControl != null) {
-            unblockSenders(mailbox, progress, progress.startedControl);
-            progress.startedControl = null;
+        for (ControlCall started : List.copyOf(progress.calls)) {
+            if (outbox.findRunningControl(started.control().sequence()) == null) {
+                progress.calls.remove(started);
+                unblockSenders(mailbox, progress, started.control().entry());
+            }
         }
-        OutboxEntry control = outbox.findReleasedControl();
-        if (control != null && progress.startedSequence != sequence) {
-            progress.startedSequence = sequence;
-            progress.startedControl = control;
-            progress.isPromotionProposed = false;
-            probeRoutes(mailbox);
-            progress.call = startControl(mailbox, control.effect(), sequence);
-        } else if (!outbox.hasControls()) {
+        for (RunningControl control : outbox.listRunningControls()) {
+            if (progress.calls.stream().noneMatch(started -> started.control().sequence() == control.sequence())) {
+                probeRoutes(mailbox);
+                progress.calls.add(new ControlCall(control, startControl(mailbox, control)));
+                restartBackgroundTimer(mailbox, progress);
+            }
+        }
+        if (!outbox.hasControls()) {
+            progress.backgroundTimer.cancel();
             controlProgress.remove(mailbox.id);
-        } else if (!progress.isPromotionProposed && outbox.findPromotableControl() != null) {
+        } else if (!progress.isPromotionProposed
+                && (outbox.findPromotableControl() != null
+                        || (progress.isLastCallSlow && outbox.canRunFirstControlInBackground()))) {
             progress.isPromotionProposed = true;
-            leadership.propose(new Command.PromoteControl(mailbox.id, mailbox.epoch));
+            leadership.propose(new Command.PromoteControl(mailbox.id, mailbox.epoch), 0, _ -> {
+                progress.isPromotionProposed = false;
+                if (leadership.state.findMailbox(mailbox.id) == mailbox && !leadership.hasEnded()) {
+                    onMailboxChanged(mailbox);
+                }
+            });
         }
+    }
+
+    private void restartBackgroundTimer(Mailbox mailbox, ControlProgress progress) {
+        progress.isLastCallSlow = false;
+        progress.backgroundTimer.cancel();
+        progress.backgroundTimer = leadership.schedule(BACKGROUND_DELAY_MS, () -> {
+            progress.isLastCallSlow = true;
+            onMailboxChanged(mailbox);
+        });
     }
 
     private static void unblockSenders(Mailbox mailbox, ControlProgress progress, OutboxEntry finishedControl) {
@@ -159,15 +181,15 @@ public final class OutboxDriver {
         }
     }
 
-    private Cancellable startControl(Mailbox mailbox, Effect effect, long sequence) {
-        if (controlEffects.mustRequeue(mailbox, effect)) {
+    private Cancellable startControl(Mailbox mailbox, RunningControl control) {
+        long sequence = control.sequence();
+        if (controlEffects.mustRequeue(mailbox, control.entry().effect())) {
             Command requeue = new Command.RequeueControl(mailbox.id, mailbox.epoch, sequence);
             return leadership.schedule(REQUEUE_DELAY_MS, () -> leadership.propose(requeue));
         }
         return leadership.track(complete -> controlEffects.runEffect(
                 mailbox,
-                effect,
-                sequence,
+                control,
                 failure -> complete.accept(() -> leadership.propose(
                         new Command.CompleteControl(mailbox.id, mailbox.epoch, sequence, failure, true)))));
     }

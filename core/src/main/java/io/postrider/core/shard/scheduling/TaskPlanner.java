@@ -114,8 +114,7 @@ final class TaskPlanner {
 
     /** An attach waits for the detach of the group with its name, so pausing that group could deadlock. */
     private static boolean mayBlockOutbox(Group group) {
-        OutboxEntry control = group.mailbox.outbox == null ? null : group.mailbox.outbox.findReleasedControl();
-        return group.isDetaching() && control != null && control.effect() instanceof Effect.AttachGroups;
+        return group.isDetaching() && group.mailbox.outbox != null && group.mailbox.outbox.listRunningControls().stream().anyMatch(control -> control.entry().effect() instanceof Effect.AttachGroups);
     }
 
     private static boolean mustCommitBeforeStep(Group group) {
