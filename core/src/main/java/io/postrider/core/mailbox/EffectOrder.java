@@ -1,6 +1,5 @@
 package io.postrider.core.mailbox;
 
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +100,9 @@ final class EffectOrder {
     }
 
     boolean isControlReleased(OutboxEntry control) {
-        Barrier first = Objects.requireNonNull(scopesByGroup.get(control.group())).barriers.getFirst();
+        Barrier first = Objects.requireNonNull(scopesByGroup.get(control.group()))
+                .barriers
+                .getFirst();
         return first.control == control && isReleased(first);
     }
 
@@ -109,7 +111,8 @@ final class EffectOrder {
     OutboxEntry findIndependentControl(Predicate<OutboxEntry> filter) {
         return scopesByGroup.values().stream()
                 .flatMap(scope -> scope.barriers.stream().limit(1))
-                .filter(barrier -> filter.test(barrier.control) && !isOwnDeletion(barrier.control) && isReleased(barrier))
+                .filter(barrier ->
+                        filter.test(barrier.control) && !isOwnDeletion(barrier.control) && isReleased(barrier))
                 .min(Comparator.comparingLong(Barrier::controlIndex))
                 .map(Barrier::control)
                 .orElse(null);

@@ -1,6 +1,5 @@
 package io.postrider.core.mailbox;
 
-import java.util.function.UnaryOperator;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
@@ -9,6 +8,7 @@ import io.postrider.protocol.rpc.Operation;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one mailbox. All but its {@link MailboxExecution} and {@link MailboxLeaderFields} is replicated and travels with a move. */

@@ -56,9 +56,7 @@ public final class MailboxAssembler {
                 mailbox.outbox = outbox;
             }
             case MailboxPart.OutboxEntries entries ->
-                entries.entries()
-                        .forEach(entry -> mailbox.getOrCreateOutbox()
-                                .restore(internEntry(entry)));
+                entries.entries().forEach(entry -> mailbox.getOrCreateOutbox().restore(internEntry(entry)));
             case MailboxPart.Log log -> {
                 mailbox.diagnostics = new Diagnostics(log.counters());
                 log.lines().forEach(mailbox.diagnostics::restoreLogLine);
@@ -146,10 +144,7 @@ public final class MailboxAssembler {
     }
 
     private OutboxEntry internEntry(OutboxEntry entry) {
- return new OutboxEntry(
-                                        entry.sendIndex(),
-                                        entry.causeOffset(),
-                                        entry.group(),
-                                        interner.internEffect(entry.effect()));
-}
+        return new OutboxEntry(
+                entry.sendIndex(), entry.causeOffset(), entry.group(), interner.internEffect(entry.effect()));
+    }
 }

@@ -1,6 +1,5 @@
 package io.postrider.core.mailbox;
 
-import java.util.function.UnaryOperator;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.RequestId;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -14,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,13 +96,22 @@ public final class Outbox {
         completedControlCount = counters.completedControlCount();
         controlTargetId = counters.controlTargetId();
         requestOffsets = counters.requestOffsets();
-        backgroundControls = List.copyOf(counters.backgroundControls().stream().map(control -> new RunningControl(entryInterner.apply(control.entry()), control.sequence(), control.targetId())).toList());
+        backgroundControls = List.copyOf(counters.backgroundControls().stream()
+                .map(control -> new RunningControl(
+                        entryInterner.apply(control.entry()), control.sequence(), control.targetId()))
+                .toList());
         backgroundControls.forEach(control -> countBytes(control.entry(), 1));
     }
 
     Counters getCounters() {
         return new Counters(
-                routeCount, sendCount, completedSendCount, completedControlCount, controlTargetId, requestOffsets, backgroundControls);
+                routeCount,
+                sendCount,
+                completedSendCount,
+                completedControlCount,
+                controlTargetId,
+                requestOffsets,
+                backgroundControls);
     }
 
     Collection<OutboxEntry> getControls() {
@@ -236,7 +245,8 @@ public final class Outbox {
         OutboxEntry first = findReleasedControl();
         return first == null
                 ? backgroundControls
-                : ImmutableLists.append(backgroundControls, new RunningControl(first, getControlSequence(), controlTargetId));
+                : ImmutableLists.append(
+                        backgroundControls, new RunningControl(first, getControlSequence(), controlTargetId));
     }
 
     public @Nullable RunningControl findRunningControl(long sequence) {
@@ -254,7 +264,9 @@ public final class Outbox {
             controlTargetId = targetId;
         } else {
             backgroundControls = List.copyOf(backgroundControls.stream()
-                    .map(control -> control.sequence() == sequence ? new RunningControl(control.entry(), sequence, targetId) : control)
+                    .map(control -> control.sequence() == sequence
+                            ? new RunningControl(control.entry(), sequence, targetId)
+                            : control)
                     .toList());
         }
     }
@@ -266,8 +278,10 @@ public final class Outbox {
         return first != null
                 && backgroundControls.size() < MAX_BACKGROUND_CONTROL_COUNT
                 && (requestOffsets == null
-                        || (getControlSequence() > requestOffsets.lastKnownSequence() && !isFirstControlRepeated(requestOffsets)))
-                && getOrBuildOrder().findIndependentControl(control -> control != first && !isInBackground(control)) != null;
+                        || (getControlSequence() > requestOffsets.lastKnownSequence()
+                                && !isFirstControlRepeated(requestOffsets)))
+                && getOrBuildOrder().findIndependentControl(control -> control != first && !isInBackground(control))
+                        != null;
     }
 
     public void runFirstControlInBackground() {
@@ -467,7 +481,9 @@ public final class Outbox {
     }
 
     Stream<OutboxEntry> streamEntries() {
-        return Stream.concat(Stream.concat(backgroundControls.stream().map(RunningControl::entry), controls.stream()), routes.values().stream().flatMap(route -> route.entries.stream()));
+        return Stream.concat(
+                Stream.concat(backgroundControls.stream().map(RunningControl::entry), controls.stream()),
+                routes.values().stream().flatMap(route -> route.entries.stream()));
     }
 
     private EffectOrder getOrBuildOrder() {

@@ -1,6 +1,5 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
@@ -8,6 +7,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.RunningControl;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;

@@ -1,13 +1,13 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.OutboxEntry;
-import io.postrider.core.mailbox.RunningControl;
-import io.postrider.core.mailbox.Outbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Outbox;
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.mailbox.Timer;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
@@ -90,8 +90,10 @@ class LargeStateTest {
         Mailbox replayed = commitControlEffects();
 
         for (Mailbox mailbox : List.of(restoreSnapshot().findMailbox(1), replayed)) {
-            var create = (Effect.CreateMailbox) completeFirstControl(mailbox.outbox).effect();
-            var attach = (Effect.AttachGroups) completeFirstControl(mailbox.outbox).effect();
+            var create =
+                    (Effect.CreateMailbox) completeFirstControl(mailbox.outbox).effect();
+            var attach =
+                    (Effect.AttachGroups) completeFirstControl(mailbox.outbox).effect();
             assertThat(create.spec().groups().getFirst().params())
                     .isSameAs(attach.groups().getFirst().params());
         }

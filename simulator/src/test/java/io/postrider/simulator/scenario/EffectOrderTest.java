@@ -1,8 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.simulator.environment.SimulatedNetwork;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -15,12 +12,14 @@ import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The group {@code stuck} sends to a full mailbox, and the group {@code healthy} then emits effects. */
 class EffectOrderTest {
@@ -28,8 +27,8 @@ class EffectOrderTest {
     private final MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "stuck", "healthy");
     private final MailboxHistory full = scenario.createMailbox("full", scenario.getMachine(1));
     private final MailboxHistory alerts = scenario.createMailbox("alerts", scenario.getMachine(2), "reader");
-    private final SimulatedNetwork.FrameFilter installationFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
-                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Install);
+    private final SimulatedNetwork.FrameFilter installationFilter = (_, _, type, frame, _) ->
+            type != FrameType.REQUEST || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Install);
 
     @Test
     void effectsPassTheStuckEffectsOfAnotherGroup() {
@@ -121,7 +120,9 @@ class EffectOrderTest {
 
     private void emitDuringCreation(Effect... effects) {
         scenario.cluster.getNetwork().addFilter(installationFilter);
-        emitInTurn(run -> run.emitEffect(defineCreation("late")), run -> List.of(effects).forEach(run::emitEffect));
+        emitInTurn(
+                run -> run.emitEffect(defineCreation("late")),
+                run -> List.of(effects).forEach(run::emitEffect));
     }
 
     private void emitEffects(Consumer<Run> stuckHandler, Consumer<Run> healthyHandler) {

@@ -3,6 +3,7 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
@@ -11,6 +12,7 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -166,6 +168,21 @@ class WatchdogPathTest {
         scheduler.runFor(60_000);
         cluster.removeFaults();
         scenario.waitUntilAnswered(streams.getFirst());
+
+        assertAlarmsOnlyAfterSilence(1);
+    }
+
+    @Test
+    void relayThatAKilledBulkDeleteHasPausedRaisesNoAlarm() {
+        startDevice(List.of("relay/rig"));
+        scenario.createMailbox("relay/idle", scenario.getMachine(1));
+        SimulatedClient caller = cluster.addClient(Role.OPERATOR);
+        var _ = caller.operations().deleteMailbox(Selector.of("relay/*"), false);
+        cluster.waitUntil(
+                "the relay is paused", () -> scenario.history.findMailbox("relay/rig").state.inputPauseCount > 0);
+
+        caller.kill();
+        scheduler.runFor(Operation.PauseInputs.DURATION_MS + 5000);
 
         assertAlarmsOnlyAfterSilence(1);
     }

@@ -124,7 +124,7 @@ final class ForwardingWait {
         return group.proposedOffset > group.cursor ? group.cursor : group.executedOffset;
     }
 
-    /** Only a faulty handler may end the wait: neither a fault of the shard, nor a backlog that the handlers are consuming. */
+    /** Only a faulty handler may end the wait: not a fault of the shard, the pause of a bulk delete, or a backlog that the handlers are consuming. */
     private void restartStallTimeout(Item item, Mailbox relay) {
         long handledOffset = relay.inbox.getNextOffset();
         for (Group group : relay.groups) {
@@ -133,7 +133,7 @@ final class ForwardingWait {
         // A group whose runs time out advances too, by making dead letters.
         boolean hasAdvanced = handledOffset > item.handledOffset && relay.getDeadLetterBytes() == 0;
         item.handledOffset = handledOffset;
-        if (hasAdvanced || leadership.log.isDiskFull() || leadership.clock.isDelayed()) {
+        if (hasAdvanced || relay.inputPauseCount != 0 || leadership.log.isDiskFull() || leadership.clock.isDelayed()) {
             startStage(item, relay, getStage(item), getTarget(item));
         }
     }

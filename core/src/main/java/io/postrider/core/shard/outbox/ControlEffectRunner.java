@@ -1,9 +1,9 @@
 package io.postrider.core.shard.outbox;
 
-import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
+import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.ShardIds;
@@ -62,7 +62,8 @@ final class ControlEffectRunner {
         return switch (effect) {
             case Effect.MoveMailbox move ->
                 executeOnBoundTarget(
-                        source, control,
+                        source,
+                        control,
                         move.mailbox(),
                         false,
                         targetId -> attemptMove(move, targetId, requestId, new CancellableSlot(), callback),
@@ -71,7 +72,8 @@ final class ControlEffectRunner {
             case Effect.AttachGroups attach -> {
                 Operation operation = new Operation.AttachGroups(attach.groups());
                 yield executeOnBoundTarget(
-                        source, control,
+                        source,
+                        control,
                         attach.mailbox(),
                         false,
                         targetId -> executeUntilDecided(attach.mailbox(), targetId, requestId, operation, onResult),
@@ -80,7 +82,8 @@ final class ControlEffectRunner {
             case Effect.DetachGroup detach -> {
                 Operation operation = new Operation.DetachGroup(detach.group(), detach.force(), false);
                 yield executeOnBoundTarget(
-                        source, control,
+                        source,
+                        control,
                         detach.mailbox(),
                         false,
                         targetId -> executeUntilDecided(detach.mailbox(), targetId, requestId, operation, onResult),
@@ -92,13 +95,18 @@ final class ControlEffectRunner {
     }
 
     private Cancellable deleteMailbox(
-            Mailbox source, RunningControl control, Effect.DeleteMailbox delete, RequestId requestId, Consumer<@Nullable Failure> callback) {
+            Mailbox source,
+            RunningControl control,
+            Effect.DeleteMailbox delete,
+            RequestId requestId,
+            Consumer<@Nullable Failure> callback) {
         String target = delete.mailbox();
         // A mailbox cannot await its own deletion, which waits for its outbox.
         Operation operation = new Operation.Delete(delete.force(), !target.equals(source.name));
         DeletionWait wait = new DeletionWait(leadership.context.loop(), "deletion", () -> source.deleting, callback);
         wait.call.setStep(executeOnBoundTarget(
-                source, control,
+                source,
+                control,
                 target,
                 delete.force(),
                 targetId -> executeUntilDecided(target, targetId, requestId, operation, wait),
@@ -211,8 +219,7 @@ final class ControlEffectRunner {
             Runnable onBound = () -> slot.setStep(action.apply(targetId));
             Consumer<@Nullable Failure> bind = detachFailure -> slot.setStep(leadership.track(complete -> {
                 leadership.propose(
-                        new Command.BindControl(
-                                source.id, source.epoch, control.sequence(), targetId, detachFailure),
+                        new Command.BindControl(source.id, source.epoch, control.sequence(), targetId, detachFailure),
                         0,
                         _ -> complete.accept(onBound));
                 return Cancellable.NONE;

@@ -1,11 +1,11 @@
 package io.postrider.core.shard.outbox;
 
-import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;

@@ -7,7 +7,6 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
-import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
@@ -114,7 +113,10 @@ final class TaskPlanner {
 
     /** An attach waits for the detach of the group with its name, so pausing that group could deadlock. */
     private static boolean mayBlockOutbox(Group group) {
-        return group.isDetaching() && group.mailbox.outbox != null && group.mailbox.outbox.listRunningControls().stream().anyMatch(control -> control.entry().effect() instanceof Effect.AttachGroups);
+        return group.isDetaching()
+                && group.mailbox.outbox != null
+                && group.mailbox.outbox.listRunningControls().stream()
+                        .anyMatch(control -> control.entry().effect() instanceof Effect.AttachGroups);
     }
 
     private static boolean mustCommitBeforeStep(Group group) {
