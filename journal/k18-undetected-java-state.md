@@ -10,6 +10,9 @@ The manual listed it, and a tester (a model) showed three cases on real processe
 
 Code that is attached already is not initialized twice, because a refusal would stop its moves.
 
+**A regression.** A tester (a model) found that a correct ring buffer in a nested object was suspended by equal readings, because then no start index changes the written bytes. The briefcase's own fields had that fault before.
+A field now counts as omitted only if no method that `writeBriefcase` can reach reads it (`WrittenFields`, `fieldThatTheCodecReadsMayBeNormalized`). A field that it reads and does not write is therefore no longer detected.
+
 **Cost.** Each node runs the initializers of new code once more. A group of 0.5.0 that has the first or third mistake is suspended at its next commit, until its field is stored or `transient`.
 
 **Still open.** State inside an object of a jar's library, or of other JDK classes such as `Random` and `CRC32`, is not detected, and neither is an omitted field of a collection's element.

@@ -28,4 +28,5 @@ A move of an anonymous element is now refused if the list also has edits, and th
 **Closures of one factory.** The second was that appending to `[85, 95].map(createRule)` was refused, although 0.5.0 kept the stored rule, and a swap silently swapped it. The closures have the same text.
 The worker now reads their scopes through V8's debug interface, and adds the captured values to the text. Bound arguments and private fields count too. Instrumenting the bundle was rejected: it would change
 the code hash, and would not help code that 0.5.0 stored. The first version still moved a rule in `[85, 95]` to `[95, 105]`, because the closures shared a name; a name now counts only if it is unique in its list.
+A tester (a model) then found that a table which all closures capture made every element look edited, so an append was refused and a swap gave another rule. Captured values now only break ties: first primitives, then unshared objects, then all.
 It costs one host call for each function in a list at a replacement, and a wrapper around `bind`. Neither was measured. The test is `definitions/stored-closures.js`.

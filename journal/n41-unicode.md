@@ -11,6 +11,8 @@ A controller does not record its format, so it gets the standard results. The fi
 **Case folding.** With the flags `iu`, letters above U+FFFF and signs such as U+212A did not match their other case. `CaseFolding` now adds the other cases to each letter and range, and `source` hides them.
 Each of the 2,981 cased characters then matched the same characters as in Node.js. `definitions/case-folding.js` compares classes and escapes with the script's engine.
 
+A tester (a model) found that `/[^a-z]/iu` matched ASCII letters in text with a character above U+00FF, also in 0.5.0. A class now gets the other ASCII case too, and the test also matches within such a text.
+
 **Still different.** Backreferences, `\w`, `\b`, `\P{...}` and patterns with set operations or `(?-i:...)` keep V8's folding. `Date.parse` accepts more nonstandard text than in 0.4.0.
 
 **Cost.** A million calls of `toUpperCase` took 55 ms instead of 41 (one run on a busy host).

@@ -17,5 +17,8 @@ Additions to the `_` members of an instance that holds code now count as a cache
 **Narrower rule.** That rule also dropped data, such as `this._name = name`. A new `_` property now counts as a cache only if it is code, or an array or plain object of strings and objects
 (`HandlerModulesTest.addedPrivatePropertyOfAPackageInstanceIsStored`). A first version required code or an array of strings, and failed for the real moment, which also adds an object of formats.
 
+**Another regression.** A tester (a model) found that a stored zod schema suspended its group: its first use adds members, and no copy can hold its hidden properties. For an object with an accessor or a hidden property,
+added objects and the values of lazy getters now count as a cache (`definitions/lazy-prototypes.js`).
+
 **Still open.** A new `_` array of strings is dropped as in 0.5.0, because moment's cache of month names has that shape. A stored cache of another shape that gains a function or regular expression fails the run,
 as does a stored moment after a format with an era (`N`), which rewrites the locale.

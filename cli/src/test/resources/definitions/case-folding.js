@@ -14,7 +14,7 @@ function listMatches() {
     new RegExp(/k/iu),
   ];
   return expressions.map(
-    (expression) => `${expression.source.length < 40 && !expression.source.includes('p{') ? expression : ''} ${letters.filter((letter) => expression.test(letter))}`,
+    (expression) => `${expression.source.length < 40 && !expression.source.includes('p{') ? expression : ''} ${letters.filter((letter) => expression.test(letter))} ${`${letters.join('')}`.replace(new RegExp(expression.source.replace(/^\^|\$$/g, ''), `g${expression.flags}`), '.')}`,
   );
 }
 

@@ -51,10 +51,11 @@ for (const exports of [`export const { ${names} } = api`, 'module.exports = api'
 // The user's own modules have no caches, so it does not matter how the script has changed a closure.
 const createOwnFiles = (/** @type {string} */ statement) => ({
   'limits.js': `const create = (limit) => ({ setLimit: (value) => (limit = value), getLimit: () => limit });
+    export const nextId = (() => { let id = 0; const startMs = Date.now(); return () => startMs + ++id; })();
     export const low = create(5), high = create(100), rules = [85, 95].map((max) => () => max);`,
-  'main.js': formatScript(`import { high, low, rules } from './limits.js'; ${statement}`, 'high.getLimit() + low.getLimit() + rules[0]()'),
+  'main.js': formatScript(`import { high, low, nextId, rules } from './limits.js'; ${statement}`, 'high.getLimit() + low.getLimit() + rules[0]()'),
 });
-assertEqual(await runProject(createOwnFiles('')), [190, 190]);
+assertEqual(await runProject(createOwnFiles('nextId()')), [190, 190]);
 for (const statement of ['const limit = high.setLimit(5)', '[6].forEach(low.setLimit)']) {
   assertMatches(await findProjectError(createOwnFiles(statement)), /(limit|max) in .*limits.js would have another value/);
 }

@@ -19,3 +19,16 @@ for (const [factory, call] of [
   assertEqual([factory, await replaceLimits([85, 95], [85, 105])], [factory, false]);
   assertMatches(`${factory}: ${await replaceLimits([85, 95], [95, 105])}`, /which the new code lacks/);
 }
+
+// All closures capture one table, which changes with the list.
+const formatLimits = (/** @type {string[]} */ keys) => JSON.stringify(Object.fromEntries(keys.map((key) => [key, { max: key === 'warm' ? 85 : 250 }])));
+for (const [rules, call] of [
+  ['Object.keys(limits).map((key) => ({ key, check: (value) => value > limits[key].max }))', '.check(100)'],
+  ['Object.keys(limits).map((key) => (value) => value > limits[key].max)', '(100)'],
+  ['Object.values(limits).map((limit) => (value) => limits && value > limit.max)', '(100)'],
+]) {
+  const formatRules = (/** @type {string[]} */ keys) => `((limits) => ${rules})(${formatLimits(keys)})`;
+  for (const keys of [['fatal', 'warm', 'hot'], ['warm', 'fatal']]) {
+    assertEqual([rules, keys, await replaceItems(storedRule + call, formatRules(['fatal', 'warm']), formatRules(keys))], [rules, keys, true]);
+  }
+}

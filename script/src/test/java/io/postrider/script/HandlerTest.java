@@ -97,11 +97,11 @@ class HandlerTest {
                 new Effect.AttachGroups(
                         "other",
                         List.of(new GroupSpec(
-                                "child", child, Values.encode(5), GroupSpec.ErrorPolicy.DEAD_LETTER, 20))),
+                                "child", child, Values.encode(5), GroupSpec.ErrorPolicy.DEAD_LETTER, 20, true))),
                 new Effect.CreateMailbox(new MailboxSpec(
                         "new",
                         Target.ofSite("site-2"),
-                        List.of(new GroupSpec("child", child, Values.encode(6), null, 0)),
+                        List.of(new GroupSpec("child", child, Values.encode(6), null, 0, true)),
                         "{\n\"allowMove\":() => 'no',}")));
         assertThat(((TaskResult.Committed) result).effects())
                 .usingRecursiveComparison()

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A Java handler's result must not depend on when its briefcase is committed and loaded. */
 class JavaReloadTest {
@@ -276,6 +277,38 @@ class JavaReloadTest {
         assertThat(ReloadComparison.compareSchedules(
                         defineSource(source.replace("long count", "transient long count")), List.of(1, 2)))
                 .isEqualTo("2");
+    }
+
+    /** With equal elements, no value of {@code head} changes what is written. {@code since} has no effect while it is stale. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "State extends Window { Window getWindow() { return this; } }",
+                "State { final Window window = new Window(); Window getWindow() { return window; } }"
+            })
+    void fieldThatTheCodecReadsMayBeNormalized(String stateClass) {
+        String source = """
+                import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*; import java.util.stream.*;
+                public class Check implements HandlerGroup<Check.State> {
+                    static class Window {
+                        final int[] values = {20, 20, 20, 20}; int head; boolean isArmed; long since;
+                        int getValue(int index) { return values[(head + index) %% 4]; }
+                    }
+                    static class %s
+                    public State createBriefcase(Object params) { return new State(); }
+                    public void writeBriefcase(State state, ValueWriter writer) {
+                        Window window = state.getWindow();
+                        writer.beginArray(5).writeLong(window.isArmed ? window.since : 0);
+                        IntStream.range(0, 4).map(window::getValue).forEach(writer::writeInt);
+                    }
+                    public State readBriefcase(ValueReader reader) { return new State(); }
+                    public void onMessage(HandlerMessage message, HandlerContext<State> context) {
+                        context.getBriefcase().getWindow().head++;
+                        context.getBriefcase().getWindow().since++;
+                    }
+                }""".formatted(stateClass);
+        assertThat(ReloadComparison.compareSchedules(defineSource(source), List.of(1, 2, 3)))
+                .isEqualTo("[0,20,20,20,20]");
     }
 
     @Test

@@ -132,6 +132,9 @@ final class BundlePrinter extends DefinitionPrinter {
                             root.name(),
                             " in " + module.getDisplayName(),
                             comparison.execute(root.value(), values.getMember(root.name()), true));
+                    if (!root.isExport()) {
+                        hiddenState.addShippedValue(root.value());
+                    }
                 }
             }
         }

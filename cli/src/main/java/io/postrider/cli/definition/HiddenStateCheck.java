@@ -28,6 +28,7 @@ final class HiddenStateCheck {
     private final ModuleLoader loader;
     private final Supplier<Value> createComparison;
     private final Map<Variable, Setting> settings = new HashMap<>();
+    private final Set<Variable> usedVariables = new HashSet<>();
 
     /** {@code expression} contains {@code $} for the variable. */
     record Difference(String name, String location, Value expression) {}
@@ -54,6 +55,20 @@ final class HiddenStateCheck {
         }
     }
 
+    /** Records the variables that the functions in a shipped variable of the user's modules capture. */
+    void addShippedValue(Value value) {
+        Value members = inspector.getValue("listFunctions", value);
+        for (long index = 0; index < members.getArraySize(); index++) {
+            Value function = members.getArrayElement(index);
+            if (functions.isUserFunction(function) && !functions.isPackageFunction(function)) {
+                Path file = functions.getPath(function);
+                functions
+                        .listCaptures(function)
+                        .forEach(reference -> usedVariables.add(new Variable(file, reference.name())));
+            }
+        }
+    }
+
     /** Compares the scopes of {@code file} with those of the module at {@code moduleIndex} in the evaluated {@code bundle}. */
     @Nullable
     Difference findDifference(Path file, Value bundle, int moduleIndex) {
@@ -63,7 +78,9 @@ final class HiddenStateCheck {
             for (String name : names) {
                 Setting setting = settings.get(new Variable(file, name));
                 // BundlePrinter compares the top-level variables of the user's modules.
-                if (scope.isPackage() ? setting == null : scope.isTopLevel()) {
+                if (scope.isPackage()
+                        ? setting == null
+                        : scope.isTopLevel() || !usedVariables.contains(new Variable(file, name))) {
                     continue;
                 }
                 List<LoadedScope> instances = scopes.stream()

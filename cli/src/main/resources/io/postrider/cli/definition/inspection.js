@@ -41,13 +41,15 @@
   const nestExpression = (outer, inner) => outer.replace('$', () => inner);
 
   /** @param {unknown} value @returns {boolean} Whether a literal can hold all of it. */
-  function isData(value, ancestors = []) {
+  function isData(value, ancestors = [], dataObjects = new Set()) {
     const type = getType(value);
     if (['function', 'symbol', 'namespace', 'instance'].includes(type) || ancestors.includes(value)) return false;
-    if (type === 'primitive') return true;
+    if (type === 'primitive' || dataObjects.has(value)) return true;
     const members = listMembers(value);
     if (type === 'Object' && members.length !== Reflect.ownKeys(value).length) return false;
-    return members.every(([, member]) => isData(member, [...ancestors, value]));
+    if (!members.every(([, member]) => isData(member, [...ancestors, value], dataObjects))) return false;
+    dataObjects.add(value);
+    return true;
   }
 
   /** Returns the keys that a literal of `object` omits. @param {any} object */
@@ -85,6 +87,13 @@
     } catch {} // Loading left the variable's scope before its declaration.
   }
 
+  /** Returns the functions and accessors that are at most `depth` properties below `value`. @param {any} value @returns {Function[]} */
+  function listFunctions(value, depth = 2) {
+    if (typeof value === 'function') return [value];
+    if (depth === 0 || !isObject(value) || ArrayBuffer.isView(value) || getType(value) === 'namespace') return [];
+    return Object.values(Object.getOwnPropertyDescriptors(value)).flatMap(({ value: member, get }) => listFunctions(get ?? member, depth - 1));
+  }
+
   /** Returns the function or setter at `path`. Calls only the getters of exports. @param {any} root @param {string} path @param {boolean} isSetter */
   function findCallee(root, path, isSetter) {
     const keys = path === '' ? [] : path.split('.');
@@ -103,6 +112,7 @@
     readVariable,
     listScopeGetters: ({ modules, scopes }, index) => scopes.filter(({ module }) => module === modules[index]).map(({ getters }) => getters),
     findCallee,
+    listFunctions,
     getType,
     getPrototypeOf,
     isData,

@@ -109,7 +109,8 @@ final class BriefcaseCodec {
             case null, default -> expected;
         };
         if (Arrays.equals(before, writeWithField(probe, ownerPath, field, expected))
-                && Arrays.equals(before, writeWithField(probe, ownerPath, field, successor))) {
+                && Arrays.equals(before, writeWithField(probe, ownerPath, field, successor))
+                && !loader.getWrittenFields().hasField(field)) {
             throw new IllegalArgumentException("writeBriefcase and readBriefcase lose the field '"
                     + field.getName() + "' of "
                     + field.getDeclaringClass().getName()

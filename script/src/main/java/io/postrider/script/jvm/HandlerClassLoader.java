@@ -27,6 +27,7 @@ import java.net.URL;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -63,7 +64,10 @@ final class HandlerClassLoader extends ClassLoader {
     /** The loaded classes with static state that {@link Constants} does not cover. */
     private final Set<String> uncheckedClassNames = ConcurrentHashMap.newKeySet();
 
+    private final List<Class<?>> ownClasses = new ArrayList<>();
+
     private boolean isValid = true;
+    private @Nullable WrittenFields writtenFields;
 
     HandlerClassLoader(String handlerClassName, HandlerJar jar) {
         super(NAME, HandlerClassLoader.class.getClassLoader());
@@ -104,13 +108,28 @@ final class HandlerClassLoader extends ClassLoader {
         for (String name : names) {
             classes.add(loadClass(name));
         }
+        ownClasses.addAll(classes);
         return new Constants(this, classes);
+    }
+
+    /** Must follow {@link #getStatics}. */
+    WrittenFields getWrittenFields() {
+        if (writtenFields == null) {
+            Map<Class<?>, ClassModel> modelsByClass = new HashMap<>();
+            ownClasses.forEach(type -> modelsByClass.put(type, parseClass(type.getName())));
+            writtenFields = new WrittenFields(modelsByClass);
+        }
+        return writtenFields;
+    }
+
+    private ClassModel parseClass(String name) {
+        return ClassFile.of().parse(Objects.requireNonNull(jar.findClassFile(name)));
     }
 
     private List<String> sortInitializers(Set<String> names) {
         SequencedMap<String, ClassModel> modelsByName = new LinkedHashMap<>();
         for (String name : names) {
-            modelsByName.put(name, ClassFile.of().parse(Objects.requireNonNull(jar.findClassFile(name))));
+            modelsByName.put(name, parseClass(name));
         }
         return InitializationOrder.sortClasses(modelsByName);
     }

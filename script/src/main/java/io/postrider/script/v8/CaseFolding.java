@@ -54,7 +54,7 @@ final class CaseFolding {
                     first.startsWith("\\p{")
                             ? new UnicodeSet(first)
                             : new UnicodeSet(decodeAtom(first), decodeAtom(last)),
-                    hasNestedClasses);
+                    classDepth > 0);
             boolean needsClass = classDepth == 0 && !others.isEmpty();
             // A property stays expanded in source, so its class must stay too.
             String members = first.startsWith("\\p{") ? text + others : others + text;
@@ -81,7 +81,7 @@ final class CaseFolding {
                 .closeOver(UnicodeSet.SIMPLE_CASE_INSENSITIVE)
                 .removeAll(set);
         for (int letter = 'a'; letter <= 'z' && !includesAscii; letter++) {
-            // V8 folds these itself, except in a negated class with the flag v.
+            // V8 folds these itself, except in a negated class.
             if (set.contains(letter) || set.contains(Character.toUpperCase(letter))) {
                 others.remove(letter).remove(Character.toUpperCase(letter));
             }

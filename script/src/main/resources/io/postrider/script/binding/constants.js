@@ -17,6 +17,7 @@ const DATA_PROTOTYPES = new Set([
   ...[Object, Array, Map, Set, Date, ...BINARY_TYPES].map((type) => type.prototype),
 ]);
 const ANONYMOUS_FUNCTION = /^(function[\s*]*\(|\(|[\w$]+\s*=>)/;
+const MIN_TREE_OBJECT_COUNT = 10_000;
 const GENERATOR_PROTOTYPE = Object.getPrototypeOf(function* () {}).prototype;
 const { sliceToImmutable } = /** @type {any} */ (ArrayBuffer.prototype);
 
@@ -125,14 +126,16 @@ class SignatureEncoder extends ContentEncoder {
 
 /** Omits what release 0.5.0 lost when it printed a definition as a tree: aliases, and the names of anonymous functions. */
 class TreeSignatureEncoder extends SignatureEncoder {
-  /** @param {boolean} includesText */
-  constructor(includesText) {
+  /** @param {boolean} includesText @param {number} maxObjectCount Expanding nested aliases would take exponential time. */
+  constructor(includesText, maxObjectCount) {
     super(limits.maxBriefcaseBytes, MAX_DEPTH, contentEncoder.output);
     this.includesText = includesText;
+    this.remainingCount = maxObjectCount;
   }
 
   /** @param {any} object @param {number} depth */
   writeObject(object, depth) {
+    if (--this.remainingCount < 0) throw new RangeError('the value has too many aliases');
     if (typeof object === 'function' && ANONYMOUS_FUNCTION.test(Function.prototype.toString.call(object)))
       this.output.writeString(`[Function] ${this.includesText ? getStableText(object) : ''}`);
     else this.writeContent(object, Object.getPrototypeOf(object), depth);
@@ -150,14 +153,16 @@ function hasEqualSignature(first, second, encoder) {
 }
 
 /** @type {(previous: object, replacement: object, wasBundle: boolean) => boolean} A bundle edits the text of a literal's functions. */
-export const hasEqualContent = (previous, replacement, wasBundle) =>
-  previous === replacement ||
-  hasEqualSignature(
+export function hasEqualContent(previous, replacement, wasBundle) {
+  const encoder = new SignatureEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH, contentEncoder.output);
+  if (previous === replacement || hasEqualSignature(previous, replacement, encoder)) return true;
+  // An object or alias has at least 2 bytes in a signature, so this allows aliases to expand a value several times.
+  return hasEqualSignature(
     previous,
     replacement,
-    new SignatureEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH, contentEncoder.output),
-  ) ||
-  hasEqualSignature(previous, replacement, new TreeSignatureEncoder(wasBundle));
+    new TreeSignatureEncoder(wasBundle, 4 * encoder.output.position + MIN_TREE_OBJECT_COUNT),
+  );
+}
 
 /** @type {(object: any) => string} Returns a name that does not depend on the other objects of the modules. */
 function nameModuleObject(object) {

@@ -54,7 +54,7 @@ export class Counterparts {
   namedPairs = [];
   /** @type {Pair[]} An insertion shifts these, so they are followed last. */
   indexedPairs = [];
-  /** @type {Map<object, unknown[]>} */
+  /** @type {import('./element-pairs.js').PartCache} */
   signatureValues = new Map();
   /** @type {Set<unknown>} The list elements without a unique counterpart, and their members. */
   unmatchedValues = new Set();

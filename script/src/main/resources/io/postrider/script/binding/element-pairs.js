@@ -8,6 +8,7 @@ import { listContent } from './package-snapshot.js';
 const MAX_SIGNATURE_VALUE_COUNT = 256;
 
 /** @typedef {{value: any, index: number, parts: unknown[], signature: string, name: string, mayHaveCode: boolean}} ListElement */
+/** @typedef {Map<object, {members: unknown[], captures: unknown[]}>} PartCache */
 
 /** @type {(value: Function) => string} Omits the numbers that depend on the rest of the bundle. */
 export const getStableText = (value) => Function.prototype.toString.call(value).replace(/__(m|shared)\d+/g, '');
@@ -21,12 +22,13 @@ function readPrivateFields(object) {
   }
 }
 
+/** @type {(object: object) => boolean} */
+const isOpaque = (object) => builtInObjects.has(object) || opaqueObjects.has(object);
+
 /** @type {(object: any) => unknown[]} */
 function listSignatureValues(object) {
-  const isOpaque = builtInObjects.has(object) || opaqueObjects.has(object);
-  if (typeof object === 'function')
-    return [object.name, getStableText(object), ...(isOpaque ? [] : listCapturedValues(object))];
-  if (isOpaque) return [];
+  if (typeof object === 'function') return [object.name, getStableText(object)];
+  if (isOpaque(object)) return [];
   if (Object.hasOwn(object, 'constructor')) return [object.constructor?.name || object.constructor];
   if (object instanceof RegExp) return [String(object)];
   const prototype = Object.getPrototypeOf(object);
@@ -37,27 +39,57 @@ function listSignatureValues(object) {
   return [prototype, ...getters, ...listContent(object), ...readPrivateFields(object)];
 }
 
-/** @type {(values: unknown[], valuesByObject: Map<object, unknown[]>) => ListElement[]} */
-const describeElements = (values, valuesByObject) =>
+/** @type {(value: unknown, cache: PartCache, includesCapture: (captured: unknown) => boolean) => unknown[]} */
+function listParts(value, cache, includesCapture) {
+  const parts = [value];
+  const visited = new Set();
+  for (const part of parts) {
+    if (!isObject(part) || visited.has(part)) continue;
+    visited.add(part);
+    const entry = cache.get(part) ?? {
+      members: listSignatureValues(part).slice(0, MAX_SIGNATURE_VALUE_COUNT),
+      captures: typeof part === 'function' && !isOpaque(part) ? listCapturedValues(part) : [],
+    };
+    cache.set(part, entry);
+    parts.push(
+      ...[...entry.members, ...entry.captures.filter(includesCapture)].slice(
+        0,
+        MAX_SIGNATURE_VALUE_COUNT - parts.length,
+      ),
+    );
+  }
+  return parts;
+}
+
+/** @type {(parts: unknown[]) => string} */
+const formatSignature = (parts) => parts.map((part) => (isObject(part) ? '' : String(part))).join('\0');
+
+/** @type {(values: unknown[], cache: PartCache) => ListElement[]} Omits the captured values. */
+const describeElements = (values, cache) =>
   values.map((value, index) => {
-    const parts = [value];
-    const visited = new Set();
-    for (const part of parts) {
-      if (!isObject(part) || visited.has(part)) continue;
-      visited.add(part);
-      const members = valuesByObject.get(part) ?? listSignatureValues(part);
-      valuesByObject.set(part, members);
-      parts.push(...members.slice(0, MAX_SIGNATURE_VALUE_COUNT - parts.length));
-    }
+    const parts = listParts(value, cache, () => false);
     return {
       value,
       index,
       parts,
-      signature: parts.map((part) => (isObject(part) ? '' : String(part))).join('\0'),
+      signature: formatSignature(parts),
       name: typeof value === 'function' ? value.name : '',
       mayHaveCode: parts.length === MAX_SIGNATURE_VALUE_COUNT || parts.some((part) => typeof part === 'function'),
     };
   });
+
+/** Returns the objects that closures of several elements have captured. @param {ListElement[]} elements @param {PartCache} cache */
+function collectSharedCaptures(elements, cache) {
+  const seen = new Set();
+  const shared = new Set();
+  for (const { parts } of elements) {
+    for (const captured of new Set(
+      parts.flatMap((part) => (isObject(part) && cache.get(part)?.captures) || []).filter(isObject),
+    ))
+      (seen.has(captured) ? shared : seen).add(captured);
+  }
+  return shared;
+}
 
 /** @type {(element: ListElement, elementsBySignature: Map<string, ListElement[]>) => number} For an element without functions. */
 function findDataIndex({ index, parts, signature }, elementsBySignature) {
@@ -68,14 +100,14 @@ function findDataIndex({ index, parts, signature }, elementsBySignature) {
 
 /**
  * Omits an element with code whose counterpart is ambiguous.
- * @param {unknown[]} previousValues @param {unknown[]} values @param {Map<object, unknown[]>} valuesByObject A cache.
+ * @param {unknown[]} previousValues @param {unknown[]} values @param {PartCache} cache
  * @param {Set<unknown>} unmatchedValues Receives the omitted elements and their members.
  * @returns {Map<number, number>} The index in `values` for an index in `previousValues`.
  */
-export function matchElements(previousValues, values, valuesByObject, unmatchedValues) {
+export function matchElements(previousValues, values, cache, unmatchedValues) {
   const indexes = new Map();
   if (!previousValues.some(isObject)) return indexes;
-  let [previous, elements] = [previousValues, values].map((list) => describeElements(list, valuesByObject));
+  let [previous, elements] = [previousValues, values].map((list) => describeElements(list, cache));
   // The closures of one factory share a name, which then identifies none of them.
   for (const list of [previous, elements]) {
     for (const group of Map.groupBy(list, ({ name }) => name).values())
@@ -89,11 +121,28 @@ export function matchElements(previousValues, values, valuesByObject, unmatchedV
   const previousWithCode = previous.filter(({ mayHaveCode }) => mayHaveCode);
   previous = previousWithCode;
   const usedIndexes = new Set();
-  for (const property of /** @type {const} */ (['signature', 'name'])) {
-    const elementsByKey = Map.groupBy(elements, (element) => element[property]);
-    for (const [key, group] of Map.groupBy(previous, (element) => element[property])) {
+  const shared = collectSharedCaptures([...previous, ...elements], cache);
+  /** @type {(includesCapture: (captured: unknown) => boolean) => (element: ListElement) => string} */
+  const withCaptures =
+    (includesCapture) =>
+    ({ value }) =>
+      formatSignature(listParts(value, cache, includesCapture));
+  const getFullSignature = withCaptures(() => true);
+  // Captured values only break ties, because a table that all closures share changes with the list.
+  /** @type {((element: ListElement) => string)[]} */
+  const keyFunctions = [
+    ({ signature }) => signature,
+    withCaptures((captured) => !isObject(captured)),
+    withCaptures((captured) => !shared.has(captured)),
+    getFullSignature,
+    ({ name }) => name,
+  ];
+  for (const getKey of keyFunctions) {
+    if (previous.length === 0) break;
+    const elementsByKey = Map.groupBy(elements, getKey);
+    for (const [key, group] of Map.groupBy(previous, getKey)) {
       const matches = elementsByKey.get(key);
-      if (!key || matches?.length !== group.length) continue;
+      if (!key || matches?.length !== group.length || (group.length > 1 && getKey !== getFullSignature)) continue;
       for (const [rank, { index }] of matches.entries()) {
         indexes.set(group[rank].index, index);
         usedIndexes.add(index);

@@ -48,6 +48,18 @@ const isCacheValue = (value) =>
   ((Array.isArray(value) || (isObject(value) && Object.getPrototypeOf(value) === Object.prototype)) &&
     listProperties(value).every(([, member]) => typeof member === 'string' || isObject(member)));
 
+/** @type {(object: object) => boolean} Whether it is an instance or record with an accessor or a hidden property, such as a schema of zod. */
+const hasLazyMembers = (object) =>
+  typeof object !== 'function' &&
+  !opaqueObjects.has(object) &&
+  Object.getPrototypeOf(object) !== null &&
+  !Object.hasOwn(object, 'constructor') &&
+  ![Array, ArrayBuffer, Date, Error, Map, RegExp, Set, WeakMap, WeakSet].some((type) => object instanceof type) &&
+  !ArrayBuffer.isView(object) &&
+  Object.values(Object.getOwnPropertyDescriptors(object)).some(
+    ({ enumerable, get }) => !enumerable || get !== undefined,
+  );
+
 /** The content that the mutable objects of a bundle have between runs. */
 export class PackageSnapshot {
   /** @type {Map<object, object[]>} The mutable objects that are part of each constant. */
@@ -58,10 +70,15 @@ export class PackageSnapshot {
   /** @param {object[]} mutableObjects */
   constructor(mutableObjects) {
     this.contents = new Map(mutableObjects.map((object) => [object, listContent(object)]));
-    for (const owner of mutableObjects.filter(isCacheOwner)) {
+    for (const object of mutableObjects.filter(hasLazyMembers)) {
+      // No copy could hold such an object, so its lazy members must not count as a change.
+      this.addCache(object, (key, value) => isObject(value) || key in Object.getPrototypeOf(object));
+    }
+    for (const owner of mutableObjects.filter((object) => isCacheOwner(object) && !this.caches.has(object))) {
       this.addCache(owner, (key, value) => key.startsWith('_') && isCacheValue(value));
       for (const [key, member] of listProperties(owner)) {
-        if (!key.startsWith('_') || !isObject(member) || !this.contents.has(member)) continue;
+        if (!key.startsWith('_') || !isObject(member) || !this.contents.has(member) || this.caches.has(member))
+          continue;
         if (Array.isArray(member)) this.addCache(member, (_, value) => value instanceof RegExp);
         else if (Object.getPrototypeOf(member) === Object.prototype)
           this.addCache(member, (_, value) => typeof value === 'string' || isCode(value));
@@ -79,6 +96,12 @@ export class PackageSnapshot {
     const cache = this.caches.get(object);
     if (cache === undefined) return object;
     const copy = copyShallowly(object);
+    for (const [key, descriptor] of Object.entries(
+      Array.isArray(object) ? {} : Object.getOwnPropertyDescriptors(cache.loaded),
+    )) {
+      // A lazy getter has replaced itself by its value.
+      if (descriptor.get !== undefined) Reflect.defineProperty(copy, key, descriptor);
+    }
     for (const [key, value] of listProperties(object)) {
       if (!Object.hasOwn(cache.loaded, key) && cache.isCacheEntry(key, value)) Reflect.deleteProperty(copy, key);
     }
