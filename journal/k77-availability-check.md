@@ -7,4 +7,5 @@
   In the longest gap no script sender was running.
 - **Fix:** The workload records each kill, and the time at which the next script is about to open its sender. The check subtracts only the time in
   which all senders of the mailbox were between those two. An instance without a record excuses nothing, and the limit is still 15 s.
+- **Second reader:** A tester (a model) showed that the first version subtracted an outage and an overlapping restart twice. Only the longer one counts now.
 - **Test:** `test_check.py`, `test_accepts_a_gap_only_while_all_senders_restart`.

@@ -21,8 +21,10 @@ def list_progress_times(watermarks, language):
     return sorted(time_ms for sender in senders for time_ms in watermarks[sender].list_increase_times())
 
 
-def compute_wait_ms(history, interval):
-    return interval["endMs"] - interval["startMs"] - compute_overlap_ms(interval, history.calls["outage"])
+def compute_wait_ms(history, interval, restarts=()):
+    """Subtracts only the longer of the outages and the restarts, because the two may overlap."""
+    excused_ms = max(compute_overlap_ms(interval, records) for records in (history.calls["outage"], restarts))
+    return interval["endMs"] - interval["startMs"] - excused_ms
 
 
 def list_restart_intervals(history, sender):
@@ -63,9 +65,7 @@ def check_availability(history):
     for (mailbox, language), waits in group_by(list_acknowledgement_waits(history), "mailbox", "language").items():
         senders = [sender for sender in history.sent[mailbox] if sender.startswith(language)]
         restarts = list_common_restart_intervals(history, senders)
-        gap_ms, start_ms = max(
-            (compute_wait_ms(history, wait) - compute_overlap_ms(wait, restarts), wait["startMs"]) for wait in waits
-        )
+        gap_ms, start_ms = max((compute_wait_ms(history, wait, restarts), wait["startMs"]) for wait in waits)
         history.coverage["longest gap in ms"] = max(history.coverage["longest gap in ms"], gap_ms)
         if gap_ms > MAX_ACKNOWLEDGEMENT_GAP_MS:
             yield f"{mailbox} acknowledged no {language} sender for {gap_ms} ms outside an outage, from {start_ms}"

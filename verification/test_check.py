@@ -289,14 +289,14 @@ class CheckTest(unittest.TestCase):
             self.assert_violation(cluster_checks.check_availability, expected_text)
 
     def test_accepts_a_gap_only_while_all_senders_restart(self):
-        def list_violations(restarted_senders):
-            records = []
+        def list_violations(restarted_senders, end_ms=32_000, outages=()):
+            records = list(outages)
             for sender in ("script-a", "script-b"):
                 fields = {"sender": sender, "lastSequences": {"rig": 1}}
                 records += [
                     {"operation": "send", **fields, "endMs": 0},
                     {"operation": "open", "sender": sender, "instance": 1, "readyAtMs": 30_000},
-                    {"operation": "flush", **fields, "startMs": 31_000, "endMs": 32_000},
+                    {"operation": "flush", **fields, "startMs": end_ms, "endMs": end_ms},
                 ]
                 if sender in restarted_senders:
                     records.append({"operation": "killSender", "sender": sender, "instance": 0, "startMs": 1000})
@@ -304,6 +304,8 @@ class CheckTest(unittest.TestCase):
 
         self.assertEqual(list_violations(["script-a", "script-b"]), [])
         self.assertIn("acknowledged no script sender for 32000 ms", "".join(list_violations(["script-a"])))
+        outage = {"operation": "outage", "startMs": 1000, "endMs": 30_000}
+        self.assertIn("for 31000 ms", "".join(list_violations(["script-a", "script-b"], 60_000, [outage])))
 
     def test_rejects_an_incomplete_drain(self):
         call = next(call for call in self.find_calls("drain") if call["arguments"][0] == "--machine")
