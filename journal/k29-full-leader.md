@@ -7,7 +7,7 @@
 | Cause | Nothing made it resign. |
 | Fix | `EligibilityCheck` hands the shard over after 7 s if both followers have space. A leader withholds entries from a voter that has used half of its reserve, while the others form a quorum. |
 | Test | `IneligibleNodeTest`: `leaderWithFullDiskResignsUntilItHasSpace`, `fullFollowerKeepsItsReserveAndCatchesUpOnceTheBacklogHasDrained` and `fullFollowerStoresEntriesIfTheQuorumNeedsIt` |
-| Cost | Such a shard has two current replicas, which `status` reports, and its leader writes a snapshot each minute. If one of the two fails, the full follower must first catch up, which can take its whole reserve. |
+| Cost | Such a shard has two current replicas, which `status` reports, and its leader writes a snapshot each minute. If one of the two fails, the shard waits unless the full follower has space to catch up. |
 
 **Failed attempt.** `EligibilityCheck` transferred leadership after 7 s, and the full node declined its return. A tester (a model) showed that this
 removed the only backpressure: the new leader accepted sends, and the full node stored them as a follower. Its 300 MiB disk went from 90 MiB free to 0 bytes,
@@ -16,3 +16,7 @@ and its log was still stalled 75 s after the backlog had drained. The handover w
 **Why snapshots.** A follower that was filled by a backlog frees its disk only when it learns that the backlog is gone, and the entries that say so follow
 all those that it has no space for. The leader therefore offers it each new snapshot that fits twice. That also fixes the part of K30 in which such a follower
 stayed full.
+
+**Gaps.** Two testers (models) showed on disks of 300 MiB that a follower below a quarter of its reserve accepted no snapshot, however small, and so stayed full. A segment's overshoot got it
+there, and so did a restart of the other follower, which released all withheld entries. A download may now use half of whatever is free, and entries that cannot fit stay withheld even if the quorum needs them.
+The shard then waits for the other follower or for space. Two more cases of the same test show both.

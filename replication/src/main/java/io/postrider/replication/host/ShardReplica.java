@@ -543,7 +543,7 @@ final class ShardReplica implements ConsensusListener {
     private void onSnapshotOffer(Peer sender, SnapshotInfo snapshot) {
         if (sender.getNodeId() == getLeaderId()
                 && isNeeded(snapshot)
-                && context.store().hasSpaceForSnapshots()
+                && context.store().hasSpaceForDownload(snapshot.byteCount())
                 && (download == null || !download.continueFrom(sender))) {
             if (log.divergesFrom(snapshot)) {
                 stopDivergedReplica(sender);

@@ -195,7 +195,7 @@ public final class FollowerHealth {
     }
 
     /** The restored backlog needs as much space again. */
-    boolean hasSpaceForSnapshot(long byteCount) {
+    boolean hasSpaceFor(long byteCount) {
         Long spaceBytes = reported == null ? null : reported.snapshotSpaceBytes();
         return spaceBytes == null || 2 * byteCount <= spaceBytes;
     }

@@ -82,7 +82,13 @@ final class Replicator {
         }
     }
 
-    boolean hasUnsentEntries() {
+    /** Returns whether the entries that the member lacks are still in the log, and would not exhaust its disk. */
+boolean canCatchUp() {
+long byteCount = index.countBytes(sentIndex, index.getLastIndex());
+return sentIndex >= index.getBaseIndex() && (byteCount <= context.getSettings().windowBytes() || health.hasSpaceFor(byteCount / 2));
+}
+
+boolean hasUnsentEntries() {
         return sentIndex < index.getLastIndex();
     }
 
@@ -153,7 +159,7 @@ final class Replicator {
 
     private void offerSnapshot() {
         SnapshotInfo snapshot = context.log().getSnapshot();
-        if (snapshot != null && (!health.isPaused() || health.hasSpaceForSnapshot(snapshot.byteCount()))) {
+        if (snapshot != null && (!health.isPaused() || health.hasSpaceFor(snapshot.byteCount()))) {
             listener.offerSnapshot(peer);
         }
     }

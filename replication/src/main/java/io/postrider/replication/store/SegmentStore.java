@@ -128,14 +128,13 @@ public final class SegmentStore {
         return freeBytes < reserveBytes / 2;
     }
 
-    public boolean hasSpaceForSnapshots() {
-        return getSnapshotSpaceBytes() >= 0;
-    }
+    /** The last quarter of the reserve is for the log, and for small downloads. */
+public boolean hasSpaceForSnapshots() { return freeBytes >= reserveBytes / 4; }
 
-    /** The last quarter of the reserve is for the log alone. */
-    public long getSnapshotSpaceBytes() {
-        return freeBytes - reserveBytes / 4;
-    }
+/** A follower that a backlog has filled frees its disk only by installing a later snapshot. */
+public boolean hasSpaceForDownload(long byteCount) { return hasSpaceForSnapshots() || byteCount <= getSnapshotSpaceBytes(); }
+
+public long getSnapshotSpaceBytes() { return Math.max(freeBytes - reserveBytes / 4, freeBytes / 2); }
 
     public void onTick() {
         releaseSegments();

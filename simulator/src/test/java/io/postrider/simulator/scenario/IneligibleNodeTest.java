@@ -1,5 +1,7 @@
 package io.postrider.simulator.scenario;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -41,8 +43,9 @@ class IneligibleNodeTest {
         assertReturn();
     }
 
-    @Test
-    void fullFollowerKeepsItsReserveAndCatchesUpOnceTheBacklogHasDrained() {
+    @ParameterizedTest
+@CsvSource({"false, false", "true, false", "false, true"})
+void fullFollowerKeepsItsReserveAndCatchesUpOnceTheBacklogHasDrained(boolean restartsOtherFollower, boolean losesLastQuarter) {
         SimulatedDisk disk = machine.getDisks().getFirst();
         Subscription reader = scenario.cluster.await(scenario.operator.openSubscription("rig", "reader"));
         fillDisk(machine);
@@ -53,17 +56,26 @@ class IneligibleNodeTest {
             scenario.scheduler.runFor(100);
         }
 
-        // The follower's own attempts at a snapshot take space for a moment.
+        if (restartsOtherFollower) {
+SimulatedMachine other = scenario.getMachine(scenario.getLeaderMachine(mailbox.shardId) == scenario.getMachine(1) ? 2 : 1);
+other.kill();
+scenario.scheduler.runFor(5000);
+other.start();
+scenario.scheduler.runFor(5000);
+}
+
+// The follower's own attempts at a snapshot take space for a moment.
         assertThat(scenario.scheduler.runUntil(() -> disk.getFreeBytes() > FREE_BYTES / 4, 1000))
                 .isTrue();
         assertThat(listReasons()).contains("has not caught up");
+if (losesLastQuarter) { disk.limitFreeBytes(FREE_BYTES / 4); }
         for (int messageCount = 0; messageCount < 200; ) {
             List<Message> messages = scenario.cluster.await(reader.poll(1000));
             messageCount += messages.size();
             scenario.cluster.await(reader.acknowledge(messages.getLast().offset()));
         }
         scenario.scheduler.runFor(70_000);
-        assertThat(disk.getFreeBytes()).isGreaterThan(FREE_BYTES * 2 / 3);
+        assertThat(disk.getFreeBytes()).isGreaterThan(losesLastQuarter ? FREE_BYTES / 2 : FREE_BYTES * 2 / 3);
         assertThat(listReasons()).doesNotContain("has not caught up");
     }
 
