@@ -30,6 +30,12 @@ recovered shards would never serve again.
 **Wrong guess.** The first version of the new test destroyed the source right after the move, and the stale copy accepted a message. The directory
 had not learned the move yet. That is the case of rule 3.
 
+**Gaps that a tester (a model) found on real processes.** The first copy continued the channels that the stale one had used, so as many of its sends were dropped as duplicates. A route of a
+recovered mailbox now changes to a channel of its own once it has read the old one (`sendsOfTheFirstCopyAreDeliveredAfterThoseOfAStaleOne`). And if the catalog was down too, nothing
+compared the suspended copies again. Their leader now does (`mailboxResumesIfTheCatalogMissedTheRecovery`).
+
+**Open.** By the code, a second forced recovery of the stale copy's shard, before the missing machines return, makes its messages count as old, and they are discarded.
+
 **What no fix can do.** Take two runs that differ only in an entry that two replicas stored while the third was down, and then destroy those two.
 All surviving disks are equal in both runs, so every recovery acts alike in both:
 

@@ -29,7 +29,10 @@ The n-th control effect that a group emits again cannot have had a number below 
 
 **Rejected.** Dead letters for all control effects of the old backlog need no query, but such a letter cannot be replayed, and most of those effects never ran.
 
-**Limits.** All rest on evidence at the destination, and have no test. A create or delete is repeated if the name was deleted or created again in between, because the evidence went with
+**Open.** A tester (a model) showed that a repeated run can cause a new event, such as a second timer or a message to a relay, whose sends are then delivered twice
+(`sendOfAMessageThatARepeatedRunSendsAgainIsNotRepeated`, an expected failure). A fix must carry the doubt along with messages and timers, and was not attempted.
+
+**Limits.** The others rest on evidence at the destination, and have no test. A create or delete is repeated if the name was deleted or created again in between, because the evidence went with
 the mailbox. A send is repeated if the lost history opened its route under another id, which needs groups that first send to different destinations in another order.
 
 **Test.** `RepeatedEffectTest`, and in `LostHistoryTest` `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`

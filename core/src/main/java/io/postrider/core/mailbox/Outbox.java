@@ -223,8 +223,22 @@ public final class Outbox {
 
     /** Makes the route open a new channel for its remaining entries. */
     public void resetRoute(Route route) {
+        resetRoute(route, ++routeCount);
+    }
+
+    /**
+     * Gives a route of a recovered mailbox a channel that no other history has. Another copy of the mailbox may return, and continue the old one.
+     * The ids of later routes must still match those of the lost history.
+     */
+    public void leaveLostChannel(Route route) {
+        if (requestOffsets != null) {
+            resetRoute(route, route.id + requestOffsets.offset());
+        }
+    }
+
+    private void resetRoute(Route route, long routeId) {
         route.clearSilences();
-        route.id = ++routeCount;
+        route.id = routeId;
         route.destinationId = 0;
         route.channelId = 0;
         route.deliveredSequence = 0;

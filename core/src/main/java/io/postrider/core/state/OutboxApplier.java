@@ -137,6 +137,7 @@ final class OutboxApplier {
                                         && route.tryMatchLostSend(entry.group()))
                         .forEach(entry -> addDeadLetter(mailbox, entry, POSSIBLE_REPEAT));
             }
+            outbox.leaveLostChannel(route);
         }
         state.listener.onRouteReset(mailbox, route);
     }

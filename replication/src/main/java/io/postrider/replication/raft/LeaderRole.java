@@ -214,7 +214,9 @@ final class LeaderRole {
             FollowerHealth health = replicator.getHealth();
             replicator.setPaused(health.isVoter()
                     && health.isReserveLow()
-                    && (!replicator.canCatchUp() || Memberships.isQuorum(log.getEffectiveMembership(), context.getFailureDomain(), storingNodeIds)));
+                    && (!replicator.canCatchUp()
+                            || Memberships.isQuorum(
+                                    log.getEffectiveMembership(), context.getFailureDomain(), storingNodeIds)));
         }
     }
 

@@ -83,12 +83,13 @@ final class Replicator {
     }
 
     /** Returns whether the entries that the member lacks are still in the log, and would not exhaust its disk. */
-boolean canCatchUp() {
-long byteCount = index.countBytes(sentIndex, index.getLastIndex());
-return sentIndex >= index.getBaseIndex() && (byteCount <= context.getSettings().windowBytes() || health.hasSpaceFor(byteCount / 2));
-}
+    boolean canCatchUp() {
+        long byteCount = index.countBytes(sentIndex, index.getLastIndex());
+        return sentIndex >= index.getBaseIndex()
+                && (byteCount <= context.getSettings().windowBytes() || health.hasSpaceFor(byteCount / 2));
+    }
 
-boolean hasUnsentEntries() {
+    boolean hasUnsentEntries() {
         return sentIndex < index.getLastIndex();
     }
 

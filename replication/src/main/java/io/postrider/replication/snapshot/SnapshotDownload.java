@@ -65,7 +65,8 @@ public final class SnapshotDownload implements Cancellable {
         if (request == null || isFinished) {
             return;
         }
-        if (data.bytes().length() != request.length() || !context.store().hasSpaceForDownload(copy.byteCount() - writtenBytes)) {
+        if (data.bytes().length() != request.length()
+                || !context.store().hasSpaceForDownload(copy.byteCount() - writtenBytes)) {
             cancel();
             return;
         }

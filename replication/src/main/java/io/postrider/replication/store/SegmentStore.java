@@ -129,12 +129,18 @@ public final class SegmentStore {
     }
 
     /** The last quarter of the reserve is for the log, and for small downloads. */
-public boolean hasSpaceForSnapshots() { return freeBytes >= reserveBytes / 4; }
+    public boolean hasSpaceForSnapshots() {
+        return freeBytes >= reserveBytes / 4;
+    }
 
-/** A follower that a backlog has filled frees its disk only by installing a later snapshot. */
-public boolean hasSpaceForDownload(long byteCount) { return hasSpaceForSnapshots() || byteCount <= getSnapshotSpaceBytes(); }
+    /** A follower that a backlog has filled frees its disk only by installing a later snapshot. */
+    public boolean hasSpaceForDownload(long byteCount) {
+        return hasSpaceForSnapshots() || byteCount <= getSnapshotSpaceBytes();
+    }
 
-public long getSnapshotSpaceBytes() { return Math.max(freeBytes - reserveBytes / 4, freeBytes / 2); }
+    public long getSnapshotSpaceBytes() {
+        return Math.max(freeBytes - reserveBytes / 4, freeBytes / 2);
+    }
 
     public void onTick() {
         releaseSegments();

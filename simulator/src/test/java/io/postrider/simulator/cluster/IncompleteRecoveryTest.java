@@ -7,6 +7,9 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.sending.SendChannel;
 import io.postrider.protocol.value.Values;
@@ -76,6 +79,22 @@ class IncompleteRecoveryTest extends RecoveryTestBase {
         messages.addAll(fixture.await(reader.poll(1000)));
         assertThat(messages).hasSize(5);
         fixture.await(fixture.getOperator().waitUntilHandled(Selector.of(NAME)));
+    }
+
+    @Test
+    void mailboxResumesIfTheCatalogMissedTheRecovery() {
+        fixture.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request()
+                                instanceof ClusterRequest.RecordReconciliation));
+        List<SimulatedMachine> stoppedMachines = recoverSourceWithout(DIRECTORY_SHARD_ID, () -> {});
+        assertThat(countMailboxes()).isZero();
+
+        stoppedMachines.forEach(SimulatedMachine::start);
+        fixture.runFor(30_000);
+
+        assertThat(countMailboxes()).isOne();
     }
 
     /** Loses {@code changes} on the source shard, and returns the machines of {@code stoppedShardId}, which are down. */

@@ -2,6 +2,7 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
@@ -15,11 +16,13 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +129,28 @@ class LostJoinTest {
     }
 
     @Test
+    void sendsOfTheFirstCopyAreDeliveredAfterThoseOfAStaleOne() {
+        ClusterFixture fixture = recoverWithoutSecondSite(cluster -> {
+            cluster.await(cluster.getOperator().createMailbox("sink", Target.ofMachine("machine-0")));
+            cluster.cluster.getHandlers().setBehavior(run -> {
+                if (run.getInvocation().message() != null) {
+                    run.emitEffect(new Effect.Send(
+                            "sink", run.getInvocation().message().body()));
+                }
+            });
+            cluster.await(cluster.getOperator()
+                    .attachGroup(Selector.of("moved"), HandlerRuntime.defineGroup("relay", "version 1")));
+            relayMessage(cluster);
+        });
+        relayMessage(fixture);
+        startSecondSite(fixture);
+
+        relayMessage(fixture);
+
+        assertThat(fixture.describeMailbox("sink").backlog()).isEqualTo(3);
+    }
+
+    @Test
     void replacementMachinesGetNoShardIdOfALostJoin() {
         ClusterFixture fixture = recoverWithoutSecondSite();
         List<SimulatedMachine> replacements = fixture.addSite("site-0", 2);
@@ -145,8 +170,13 @@ class LostJoinTest {
 
     /** The catalog loses the join of machines 3 to 5, which are stopped and have both mailboxes. */
     private static ClusterFixture recoverWithoutSecondSite() {
+        return recoverWithoutSecondSite(_ -> {});
+    }
+
+    private static ClusterFixture recoverWithoutSecondSite(Consumer<ClusterFixture> preparation) {
         ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
         fixture.await(fixture.getOperator().createMailbox("moved", Target.ofMachine("machine-1")));
+        preparation.accept(fixture);
         fixture.runFor(2000);
         fixture.getMachine(0).kill();
         List<SimulatedMachine> secondSite = Stream.generate(() -> fixture.cluster.addMachine("region-1", "site-1"))
@@ -163,6 +193,14 @@ class LostJoinTest {
         fixture.getMachine(0).start();
         fixture.await(fixture.cluster.addClient(Role.OPERATOR).operations().recover(RecoveryMode.ACCEPT_DATA_LOSS));
         return fixture;
+    }
+
+    private static void relayMessage(ClusterFixture fixture) {
+        SenderSession.createUnnamed(
+                        fixture.cluster.addClient(Role.OPERATOR).router().getSendContext(), "")
+                .openChannel("moved", ClusterFixture.createListener(_ -> {}))
+                .send(Values.encode("reading"));
+        fixture.runFor(10_000);
     }
 
     private static void startSecondSite(ClusterFixture fixture) {

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effects of handlers that ran in a lost history and run again after the forced recovery. */
 class RepeatedEffectTest extends RecoveryTestBase {
@@ -43,6 +44,24 @@ class RepeatedEffectTest extends RecoveryTestBase {
         assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME))))
                 .singleElement()
                 .matches(letter -> letter.inDoubt());
+    }
+
+    @Test
+    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
+    void sendOfAMessageThatARepeatedRunSendsAgainIsNotRepeated() {
+        setTimer(6000);
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                run.emitEffect(new Effect.Send(NAME, Values.encode("next step")));
+            } else if (run.getInvocation().message() != null) {
+                run.emitEffect(SEND);
+            }
+        });
+
+        loseChanges(() -> fixture.runFor(8000), sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -24,6 +22,8 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node with a full disk or without workers keeps no mailbox from working. */
@@ -44,8 +44,9 @@ class IneligibleNodeTest {
     }
 
     @ParameterizedTest
-@CsvSource({"false, false", "true, false", "false, true"})
-void fullFollowerKeepsItsReserveAndCatchesUpOnceTheBacklogHasDrained(boolean restartsOtherFollower, boolean losesLastQuarter) {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void fullFollowerKeepsItsReserveAndCatchesUpOnceTheBacklogHasDrained(
+            boolean restartsOtherFollower, boolean losesLastQuarter) {
         SimulatedDisk disk = machine.getDisks().getFirst();
         Subscription reader = scenario.cluster.await(scenario.operator.openSubscription("rig", "reader"));
         fillDisk(machine);
@@ -57,18 +58,21 @@ void fullFollowerKeepsItsReserveAndCatchesUpOnceTheBacklogHasDrained(boolean res
         }
 
         if (restartsOtherFollower) {
-SimulatedMachine other = scenario.getMachine(scenario.getLeaderMachine(mailbox.shardId) == scenario.getMachine(1) ? 2 : 1);
-other.kill();
-scenario.scheduler.runFor(5000);
-other.start();
-scenario.scheduler.runFor(5000);
-}
+            SimulatedMachine other =
+                    scenario.getMachine(scenario.getLeaderMachine(mailbox.shardId) == scenario.getMachine(1) ? 2 : 1);
+            other.kill();
+            scenario.scheduler.runFor(5000);
+            other.start();
+            scenario.scheduler.runFor(5000);
+        }
 
-// The follower's own attempts at a snapshot take space for a moment.
+        // The follower's own attempts at a snapshot take space for a moment.
         assertThat(scenario.scheduler.runUntil(() -> disk.getFreeBytes() > FREE_BYTES / 4, 1000))
                 .isTrue();
         assertThat(listReasons()).contains("has not caught up");
-if (losesLastQuarter) { disk.limitFreeBytes(FREE_BYTES / 4); }
+        if (losesLastQuarter) {
+            disk.limitFreeBytes(FREE_BYTES / 4);
+        }
         for (int messageCount = 0; messageCount < 200; ) {
             List<Message> messages = scenario.cluster.await(reader.poll(1000));
             messageCount += messages.size();

@@ -42,6 +42,10 @@ public final class RecoveryServer {
         this.leadership = leadership;
         state = leadership.state;
         termStartTimeMs = state.timeMs;
+        if (!isSuspended() && !listSuspendedCopies(false).isEmpty()) {
+            // The catalog starts this round too, but it may have missed the recovery.
+            runRound(new DataRequest.CompareCopies(state.shardId), Reconciler.Round.COMPARE_COPIES, List.of(), _ -> {});
+        }
     }
 
     public boolean isSuspended() {
