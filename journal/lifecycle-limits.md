@@ -1,6 +1,6 @@
 # Open limits of deletes, retention and reruns
 
-The manual listed these. No fix was built, for the reasons below. The tests are expected failures, in `LifecycleLimitsTest` unless named.
+The manual listed these. They stay, for the reasons below. The tests are expected failures, in `LifecycleLimitsTest` unless named.
 
 | Id | Limit | Why it stays |
 |---|---|---|
@@ -12,5 +12,17 @@ The manual listed these. No fix was built, for the reasons below. The tests are 
 K66 is fixed by [a preview of `onDetach`](k66-detach-order.md). The dead letter of a stalled delete effect now has `inDoubt`, because its deletion continues
 (`DeleteEffectTest.stalledDeletionBecomesADeadLetter`). The effect cannot wait forever, because two mailboxes may delete each other.
 
-K57 is open too, and was not attempted (`MoveFailoverTest.callSucceedsIfAnotherMachineOfTheSiteIsAlive`): a move to a site fails with `MOVE_ABORTED`
-if its destination fails over to another site. A second move would run `onArrival` twice for one call.
+## Options for K5
+
+| Option | Result |
+|---|---|
+| Keep acknowledged messages up to the backlog limit | Tried. The expected-failure test passed, but only because its 150 messages fit. `FirstGroupTest` still lost all 1,000, and a sender got `BACKLOG_FULL` for messages that were acknowledged. With the default limit, each mailbox that has only subscribers would keep 1 GiB on three disks, and copy it in each move. |
+| Refuse the attach | The messages are gone either way, and the attach already returns their number. The mailbox could never get a group without a new option, and the documented attach of 0.5.0 would fail. |
+
+## Tests that contradict the manual
+
+| Id | Test | Contradiction |
+|---|---|---|
+| K67 | `detachCanBeRepeated` | The manual promises `GROUP_NOT_FOUND`, and tells scripts to catch it. A success would have to return the final briefcase, and so keep every detached one for ever. |
+| K39 | `IneligibleNodeTest.moveToASlowMachineDoesNotDelayLaterEffects` | A move effect is promised to delay its group's later effects. Failing it within 10 s would make a dead letter of a move that a short stall only delays (`MoveFailoverTest.falseFailoverOfTheDestinationOnlyDelaysTheCall` requires that wait of a call). Other groups' control effects [no longer wait](k52-slow-control-effect.md). |
+| K61 | `TombstoneEvictionTest.transitiveWaitIgnoresAnUnrelatedMailboxWithTheSamePrefix` | Whether an evicted name matched a glob is known only to a directory that remembers all deleted names. With bounded memory, the wait must cover too much or too little, and too little would be a wrong answer. |

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 /** The calls that put mailboxes on targets: create, move and the planning of moves. */
 final class PlacementCalls {
     private static final int MAX_MOVE_RETRIES = 3;
+    /** Covers the handover to another machine of the site, which begins when the preferred one has been silent for 5 s. */
+    private static final int MAX_SUBSTITUTE_POLL_COUNT = 12;
+
     private static final int LEADERSHIP_POLL_INTERVAL_MS = 1000;
     private static final int MAX_LEADERSHIP_POLL_COUNT = 45;
     private static final int PING_TIMEOUT_MS = 1000;
@@ -225,7 +228,7 @@ final class PlacementCalls {
                                         + located.node().getName()
                                         + ", outside the target, because its destination failed over"));
             } else {
-                retryOrFail(this::startAttempt, (Failure) result);
+                retryOrFail(this::startAttempt, (Failure) result, MAX_MOVE_RETRIES);
             }
         }
 
@@ -233,12 +236,12 @@ final class PlacementCalls {
         private void awaitLeadershipReturn(int shardId, Failure failure) {
             NodeInfo preferred = router.getTopology().getSnapshot().findPreferredLeader(shardId);
             if (preferred == null || !target.matchesNode(preferred) || ++pollCount > MAX_LEADERSHIP_POLL_COUNT) {
-                retryOrFail(this::locateAfterResolution, failure);
+                retryOrFail(this::locateAfterResolution, failure, MAX_MOVE_RETRIES);
                 return;
             }
             item.setStep(router.callNode(preferred, shardId, new ClusterRequest.Ping(), PING_TIMEOUT_MS, response -> {
                 if (response instanceof Failure) {
-                    retryOrFail(this::locateAfterResolution, failure);
+                    retryOrFail(this::locateAfterResolution, failure, MAX_SUBSTITUTE_POLL_COUNT);
                 } else {
                     schedulePoll(this::locateMailbox);
                 }
@@ -258,8 +261,8 @@ final class PlacementCalls {
             item.setStep(router.getLoop().schedule(LEADERSHIP_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, poll));
         }
 
-        private void retryOrFail(Runnable retry, Failure failure) {
-            if (failure.code() == ErrorCode.MOVE_ABORTED && retryCount++ < MAX_MOVE_RETRIES) {
+        private void retryOrFail(Runnable retry, Failure failure, int maxRetryCount) {
+            if (failure.code() == ErrorCode.MOVE_ABORTED && retryCount++ < maxRetryCount) {
                 retry.run();
             } else {
                 item.fail(failure);

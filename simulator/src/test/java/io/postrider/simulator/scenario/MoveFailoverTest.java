@@ -9,7 +9,10 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -17,7 +20,6 @@ import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A move whose destination shard fails over to outside the target causes one arrival, whatever the call returns. */
 class MoveFailoverTest {
@@ -27,9 +29,11 @@ class MoveFailoverTest {
     private final Scenario scenario =
             new Scenario(1, new ClusterSpec(6, 1, 1, 3, defaults.limits(), defaults.settings(), defaults.pageBytes()));
     private final MailboxHistory mailbox = scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check");
+    private boolean areOffersDropped = true;
 
     @AfterEach
     void checkThatTheMailboxArrivedOnce() {
+        areOffersDropped = false;
         scenario.finishAndCheck();
         assertThat(mailbox.locations).hasSize(2);
         assertThat(mailbox.getGroup("check").countRuns(Handler.ARRIVAL)).isEqualTo(1);
@@ -37,6 +41,12 @@ class MoveFailoverTest {
 
     @Test
     void callFailsInsteadOfMovingToAnotherMachineOfTheSite() {
+        // That machine would otherwise take over the destination shard.
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || !areOffersDropped
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.OfferLeadership));
         var _ = scenario.runAtStep(
                 "Depart", () -> scenario.getLeaderMachine(findReservingShard()).kill());
         Target site = splitSite(scenario.getMachine(1).getSite());
@@ -50,7 +60,6 @@ class MoveFailoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K57", withExceptions = AssertionError.class)
     void callSucceedsIfAnotherMachineOfTheSiteIsAlive() {
         var _ = scenario.runAtStep(
                 "Depart", () -> scenario.getLeaderMachine(findReservingShard()).kill());

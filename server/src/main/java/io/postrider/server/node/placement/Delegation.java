@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
+import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
 import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.support.Stopwatch;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, on a data shard's preferred node, when another machine of its site should lead because other programs fill this one.
+ * On a leader at another site, it finds such a machine while the preferred node is down.
  * A follower costs a fraction of a leader. See journal/delegation.md.
  */
 public final class Delegation {
@@ -27,9 +29,13 @@ public final class Delegation {
     /** Each change of leader delays the shard's messages. */
     private static final int MIN_DELEGATION_INTERVAL_MS = 60_000;
 
+    /** A substitute that keeps resigning must not keep pausing the shard. */
+    private static final int MIN_SUBSTITUTION_INTERVAL_MS = 600_000;
+
     private final LoopContext loop;
     private final Replica replica;
     private @Nullable Stopwatch delegationAge;
+    private @Nullable Stopwatch substitutionAge;
     private boolean isDelegated;
     private boolean isClaimed;
     private int leaderCostPercent;
@@ -81,6 +87,38 @@ public final class Delegation {
         delegationAge = new Stopwatch(loop.getRouter().getLoop());
         isDelegated = true;
         return true;
+    }
+
+    /** Requires leadership. Returns the voter that would bring the shard back to the site of its silent preferred node, if any. */
+    @Nullable
+    Follower findSubstitute(ShardPlan plan, ReplicaStatus status) {
+        NodeInfo preferred = status.followers().stream()
+                .filter(follower -> follower.node().id() == plan.getDesiredLeaderId() && isSilent(follower))
+                .map(follower -> loop.getAddresses().resolveNode(follower.node()))
+                .findAny()
+                .orElse(null);
+        if (preferred == null
+                || isAtOwnSite(preferred)
+                || !ShardIds.isDataShard(replica.getShardId())
+                || (substitutionAge != null && substitutionAge.getElapsedMs() < MIN_SUBSTITUTION_INTERVAL_MS)) {
+            return null;
+        }
+        return status.followers().stream()
+                .filter(follower -> follower.isVoter() && !isSilent(follower))
+                .filter(follower -> {
+                    NodeInfo node = loop.getAddresses().resolveNode(follower.node());
+                    return node.isIn(plan.desired()) && node.site().equals(preferred.site()) && !node.isSecondary();
+                })
+                .findFirst()
+                .orElse(null);
+    }
+
+    void recordSubstitution() {
+        substitutionAge = new Stopwatch(loop.getRouter().getLoop());
+    }
+
+    private static boolean isSilent(Follower follower) {
+        return follower.silenceMs() >= ReplicaStatus.SILENCE_TIMEOUT_MS;
     }
 
     /** After any later term here, the next leader is no delegate. */

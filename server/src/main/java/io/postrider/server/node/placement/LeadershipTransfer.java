@@ -106,15 +106,17 @@ public final class LeadershipTransfer {
                 .filter(follower -> follower.isVoter() && follower.node().id() == plan.getDesiredLeaderId())
                 .filter(follower -> follower.silenceMs() < ReplicaStatus.SILENCE_TIMEOUT_MS)
                 .findAny()
-                .orElse(null);
+                .orElseGet(() -> delegation.findSubstitute(plan, status));
         Delay ownDelay = SlowLeaderCheck.getCommitDelay(loop, status);
         if (target != null && isUnfit(target, ownDelay)) {
             target = null;
         }
         boolean isPreferred =
                 plan.getDesiredLeaderId() == loop.getConfig().node().id();
-        if ((target == null && !isPreferred) || targetId != plan.getDesiredLeaderId()) {
-            targetId = plan.getDesiredLeaderId();
+        long nextTargetId =
+                target == null ? plan.getDesiredLeaderId() : target.node().id();
+        if ((target == null && !isPreferred) || targetId != nextTargetId) {
+            targetId = nextTargetId;
             stop();
         }
         if (target == null || !target.isCaughtUp()) {
@@ -135,7 +137,12 @@ public final class LeadershipTransfer {
                     plan,
                     isFirstOffer && warmUpMs <= ShardService.HANDOVER_MS,
                     this::isTargetWarm,
-                    () -> true);
+                    () -> {
+                        if (nextTargetId != plan.getDesiredLeaderId()) {
+                            delegation.recordSubstitution();
+                        }
+                        return true;
+                    });
         }
     }
 
