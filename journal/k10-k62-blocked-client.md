@@ -6,6 +6,10 @@
 - **Fix:** The 30 s count from the end of a block of 10 s or more. The owner stops waiting after 10 minutes, as for any client that does not deliver, and then ignores it until its next message.
 - **Test:** `WatchdogLimitsTest.clientThatIsBlockedForOver30SecondsRaisesNoAlarm`, `test_timers_wait_until_30_seconds_after_a_long_stall`.
   `WatchdogPathTest.deviceThatStaysBlockedRaisesAlarm` required the alarm after 30 s, and now requires it after 10 minutes and no earlier.
-- **Cost:** A client with a channel that stays refused, and that sends nothing else, delays all timers of its mailboxes once by 10 minutes instead of 30 s.
+- **Cost:** A client with a channel that stays refused, and that sends nothing else, delays the timers of mailboxes that have no other sender by 10 minutes instead of 30 s.
+- **Regression, fixed:** The first version waited in every mailbox. A tester (a model) showed that this lost the alarms of other devices for 10 minutes, because their messages
+  [wait only 10 s](k12-relay-loses-silence.md). After 30 s the client now answers `BLOCKED`. A mailbox with another sender, or one downstream, then stops waiting,
+  and marks its expirations (`UncertainExpirationTest.blockedClientDoesNotHideTheSilencesOfAnother`).
+- **Incomplete at first:** Python measured a block within one call, so repeated calls with a timeout below 10 s still got the alarm. The same tester found that.
 - **Rejected without a build:** No limit at all. Short stalls add up in an idle channel, and would postpone an unrelated timer by minutes.
-- **Still open:** A timeout above 30 s gets only 30 s after the block. Messages inside a plain HTTP device or behind a load balancer cannot be seen.
+- **Still open:** In a shared mailbox or behind a relay, the false alarm still comes after 30 s, as `blockedClient`. A timeout above 30 s gets only 30 s after the block. Messages inside a plain HTTP device or behind a load balancer cannot be seen.

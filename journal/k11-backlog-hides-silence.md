@@ -11,3 +11,15 @@
 - **Tests, expected to fail:** `backlogDoesNotHideASilence`, `laterMessagesInABacklogDoNotHideASilence`.
 - **Still open:** A backlog at the watchdog or at a relay, and a silence inside an outage. A device that awaits a reply or an acknowledgement
   [produces the same messages](timers.md#why-a-silence-inside-an-outage-is-undecidable) (`backlogOfARelayDoesNotHideASilence`).
+
+## Why no fix keeps the promises
+
+In the tests, the last message before the silence runs at 5.3 s and sets a timer of 1 s. The next one is sent at 4.2 s, and resets it. Two promises then decide the verdict:
+
+1. A timer is due `delayMs` after its run, so at 6.3 s.
+2. An expiration follows every message that was sent 100 ms before it was due, so it follows the reset, which supersedes it.
+
+An alarm needs an earlier due time, as in the failed attempt, or an expiration ahead of a message that was sent 2 s before it was due. Both fail a program with the same history:
+its first message records a job and sets a deadline, a worker that polls the briefcase answers at once, and the same sender sets the next deadline 4 s later.
+Without the backlog that deadline never expires. With it, the worker had no time to answer. The three tests therefore assert what the guarantees exclude.
+A handler can detect such a gap from `acceptedAtMs`.

@@ -7,3 +7,6 @@
 - **Test:** `RepeatedRunTest.repetitionDoesNotRestartASilence`, `returnOfLeadershipLosesNoTime`.
 - **Cost:** Up to 40 tasks and a commit for each watchdog group after a failover, instead of one task. Not measured.
 - **Still open:** Time between two shards, or with all replicas down. Only wall clocks span those, and a wrong one would raise false alarms.
+- **Why a reboot has no fix:** After all machines have rebooted, an outage of an hour looks the same as one of a minute with a wall clock that has jumped.
+  Counting that hour breaks the promises that no timer is early and that a clock jump shifts none.
+- **Not attempted:** If only the processes restart, the kernel's boot id and monotonic clock could span the outage.

@@ -6,4 +6,8 @@
 - **Fix:** Partial. Rounds ask every open link.
 - **Test:** `WatchdogLimitsTest.relayThatWasIdleIsAwaited`.
 - **Cost:** Idle links count towards the limits, and an unavailable idle source delays timers.
-- **Still open:** The limits of 2,048 links and 4,000 queries a second.
+- **Second fix:** A relay with over 2,048 sources is always a hub, and awaits all of them itself (`delayBeyond2048LinksRaisesNoAlarm`).
+  Rounds in one cycle [share their queries](n28-timers-in-a-ring.md).
+- **Its cost:** Such a relay asks 4,000 sources a second, so with 200,000 the timers downstream can be 50 s late. That is computed, not measured.
+- **Still open:** Over 2,048 links that are spread over several relays (`delayBeyond2048LinksOfTwoRelaysRaisesNoAlarm`), and the limit of 4,000 queries a second.
+  Those expirations are [marked](uncertain-expirations.md). Without the limits, a mesh needs a number of queries that is quadratic in its size; that was not built.

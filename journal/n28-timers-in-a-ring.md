@@ -28,6 +28,7 @@ The slowest of the 400 timers, with three nodes on four hardware threads of a ma
 | With sharing | Over 25 |
 | With sharing, and no more links after a refusal | 2.9 |
 | With 16 free links for each round that a traversal serves | 2.2, 13.5 |
-| With sharing also among rounds that precede deferred messages | 15.1 |
+| With sharing also among rounds that precede deferred messages | 15.1, 29.0 |
+| With the fix for [delayed queries](reply-cycle-stall.md) | 1.9 |
 
-The runs above 10 s are not a deadlock. Each reading of that workload ends a silence, and every 50 ms of them need a round of their own.
+Each reading of that workload ends a silence, and every 50 ms of them need a round of their own.

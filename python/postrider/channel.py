@@ -19,6 +19,8 @@ _MAX_SILENCE_SECONDS = 2e6
 _MAX_SILENCE_COUNT = 4
 # The answer to a query while timers must wait for messages that have no sequence yet. The owner asks again.
 OPEN_SEQUENCE = (1 << 53) - 1
+# Replaces it after 30 s of blocked time, if the channel has no unacknowledged message.
+BLOCKED_SEQUENCE = OPEN_SEQUENCE - 1
 # Plus the milliseconds since the application began to wait for a deferred message. Only timers due after that wait.
 DEFERRED_SEQUENCE = 2**52
 _RESUME_DELAY_SECONDS = 0.25
@@ -108,7 +110,8 @@ class Channel:
             self._timer_wait_start_time = now if has_sent else min(self._timer_wait_start_time, now)
             limit_time = max(self._timer_wait_start_time, long_stall_time) + _MAX_BLOCKED_SECONDS
             if now - self._timer_wait_start_time < blocked_seconds and now < limit_time:
-                return OPEN_SEQUENCE
+                is_long = now - self._timer_wait_start_time >= _MAX_BLOCKED_SECONDS
+                return BLOCKED_SEQUENCE if is_long and not self.bodies else OPEN_SEQUENCE
             is_exhausted = blocked_seconds >= _MAX_BLOCKED_SECONDS
             self._covered_blocked_seconds = math.inf if is_exhausted else total_blocked_seconds
         self._timer_wait_start_time = math.inf

@@ -56,6 +56,7 @@ class Sender:
         self._stalled_seconds = 0.0
         self._deferral: tuple[float, float] | None = None
         self._blocked_seconds = 0.0
+        self._blocked_seconds_at_send = 0.0
         self._long_stall_time = -math.inf
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
@@ -144,6 +145,7 @@ class Sender:
                 self._check_open()
             self._schedule_channel(channel)
             channel.add_body(text, self._stalled_seconds, self._blocked_seconds)
+            self._blocked_seconds_at_send = self._blocked_seconds
         return True
 
     def _check_process(self) -> None:
@@ -232,7 +234,7 @@ class Sender:
                 # Two clients whose messages wait for timers would otherwise wait for each other.
                 if not channel.is_deferred():
                     self._blocked_seconds += elapsed_seconds
-                    if now - start_time >= _MIN_LONG_STALL_SECONDS:
+                    if self._blocked_seconds - self._blocked_seconds_at_send >= _MIN_LONG_STALL_SECONDS:
                         self._long_stall_time = now
                 else:
                     self._deferral = (start_time, now)

@@ -4,7 +4,7 @@ import json
 import unittest
 from unittest import mock
 
-from postrider.channel import DEFERRED_SEQUENCE, OPEN_SEQUENCE, Channel
+from postrider.channel import BLOCKED_SEQUENCE, DEFERRED_SEQUENCE, OPEN_SEQUENCE, Channel
 
 
 class ChannelTest(unittest.TestCase):
@@ -32,7 +32,14 @@ class ChannelTest(unittest.TestCase):
         channel = Channel("rig")
         with mock.patch("time.monotonic", return_value=0) as get_time:
             channel.add_body("1", 0, blocked_seconds=0)
-            for now, expected in [(3, OPEN_SEQUENCE), (60, OPEN_SEQUENCE), (129, OPEN_SEQUENCE), (130, 1)]:
+            channel.bodies.clear()
+            for now, expected in [
+                (3, OPEN_SEQUENCE),
+                (32, OPEN_SEQUENCE),
+                (33, BLOCKED_SEQUENCE),
+                (129, BLOCKED_SEQUENCE),
+                (130, 0),
+            ]:
                 get_time.return_value = now
                 stall_time = min(now, 100)
                 self.assertEqual(channel.report_sequence(200 + stall_time, long_stall_time=stall_time), expected)

@@ -9,6 +9,8 @@ public enum Uncertainty {
     BUSY_CYCLE("busyCycle"),
     /** A client has stopped answering without closing. It is dead, frozen or cut off. */
     CLIENT_TIMEOUT("clientTimeout"),
+    /** A client has awaited an acknowledgement for 30 s, and the timers of other senders may be waiting. */
+    BLOCKED_CLIENT("blockedClient"),
     /** More links lie upstream than a round may ask. */
     QUERY_LIMIT("queryLimit"),
     /** A mailbox upstream has a suspended group, or has been stuck for 30 s. */

@@ -56,6 +56,9 @@ public sealed interface DataRequest extends Request {
         /** Replaces a sequence while timers must wait for messages that have none yet. The owner asks again. */
         public static final long OPEN = (1L << 53) - 1;
 
+        /** Replaces {@link #OPEN} after 30 s of blocked time, if the channel has no unacknowledged message. */
+        public static final long BLOCKED = OPEN - 1;
+
         /**
          * Plus the milliseconds since the application began to wait for a message that a timer defers. It is {@link #OPEN} for
          * the timers due after that time and 0 for earlier ones, so two such clients do not wait for each other.

@@ -254,7 +254,9 @@ public final class SendChannel extends MailboxTracker
             // Short stalls add up in an idle channel, so only a long one extends the limit.
             long limitMs = Math.max(timerWaitStartMs, context.stalls.getLastLongStallMs()) + MAX_BLOCKED_MS;
             if (nowMs - timerWaitStartMs < blockedMs && nowMs < limitMs) {
-                return DataRequest.SequenceAnswer.OPEN;
+                return nowMs - timerWaitStartMs >= MAX_BLOCKED_MS && buffer.isEmpty()
+                        ? DataRequest.SequenceAnswer.BLOCKED
+                        : DataRequest.SequenceAnswer.OPEN;
             }
             coveredBlockedMs = blockedMs >= MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
         }

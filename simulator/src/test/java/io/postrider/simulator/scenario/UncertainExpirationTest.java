@@ -108,6 +108,29 @@ class UncertainExpirationTest {
         assertThat(uncertainties).containsExactly(Uncertainty.OUTAGE, Uncertainty.OUTAGE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "near rig"})
+    void blockedClientDoesNotHideTheSilencesOfAnother(String path) {
+        WatchdogOracle.Device blocked = startDevice(path.split(" "));
+        WatchdogOracle.Device other = startDevice("rig");
+        int shardId = scenario.history.findMailbox("relay").shardId;
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || RequestFrame.CODEC.decode(frame).shardId() != shardId);
+        blocked.sender.getStream("relay").sendMessage(20);
+        blocked.isSending = false;
+        scheduler.runFor(30_000);
+        assertThat(uncertainties).isEmpty();
+        scheduler.runFor(10_000);
+        for (int count = 0; count < 3; count++) {
+            other.startSilence(2000);
+            scheduler.runFor(3000);
+        }
+        assertThat(other.countAlarms()).isEqualTo(3);
+        assertThat(uncertainties).containsOnly(Uncertainty.BLOCKED_CLIENT);
+    }
+
     @Test
     void clientOfAnUnknownShardTimesOut() {
         WatchdogOracle.Device device = startDevice("rig");
@@ -122,12 +145,14 @@ class UncertainExpirationTest {
     @Test
     void linksBeyondTheLimitMakeTheExpirationUncertain() {
         WatchdogOracle.Device device = startDevice("near", "rig");
+        startDevice("relay", "rig");
         oracle.runHook = run -> {
             if (run.getInvocation().handler() == Handler.ATTACH) {
                 scenario.history.emitMessage(run, "near", 0);
+                scenario.history.emitMessage(run, "relay", 0);
             }
         };
-        createMailboxes(2049);
+        createMailboxes(1100);
         scheduler.runFor(1000);
         device.isSending = false;
         scheduler.runFor(5000);

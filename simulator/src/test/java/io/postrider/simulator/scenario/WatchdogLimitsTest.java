@@ -338,15 +338,26 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K9", withExceptions = AssertionError.class)
     void delayBeyond2048LinksRaisesNoAlarm() {
+        checkDelayBehindSources(2048, "near");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K9", withExceptions = AssertionError.class)
+    void delayBeyond2048LinksOfTwoRelaysRaisesNoAlarm() {
+        scenario.createMailbox("second", scenario.getMachine(2), "group");
+        startDevice("second", "rig");
+        checkDelayBehindSources(1100, "near", "second");
+    }
+
+    private void checkDelayBehindSources(int sourceCount, String... destinations) {
         WatchdogOracle.Device device = startDevice("relay", "near", "rig");
         oracle.runHook = run -> {
             if (run.getInvocation().handler() == Handler.ATTACH) {
-                scenario.history.emitMessage(run, "near", 0);
+                List.of(destinations).forEach(destination -> scenario.history.emitMessage(run, destination, 0));
             }
         };
-        IntStream.range(0, 2048)
+        IntStream.range(0, sourceCount)
                 .mapToObj(index -> scenario.startCreation("source/" + index, scenario.getMachine(2), "group"))
                 .toList()
                 .forEach(scenario.cluster::await);

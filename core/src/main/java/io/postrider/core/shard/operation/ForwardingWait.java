@@ -59,6 +59,13 @@ final class ForwardingWait {
         if (getStage(item) == HANDLING && (awaitHandlers(item, relay) || abandonWait(item, isStalled(item, relay)))) {
             startStage(item, relay, DELIVERY, route == null ? 0 : route.findLastSequence(item.sentMs));
         }
+        // A delayed query asks about a later time than its caller meant, so it can include a message that waits for
+        // that caller.
+        if (getStage(item) == ACCEPTANCE
+                && item.sentMs == Long.MAX_VALUE
+                && scheduler.timers.gate.hasDeferredMessage(relay, getTarget(item) - relay.clockOffsetMs)) {
+            return createAnswer(item, relay, operation, null);
+        }
         if (getStage(item) != DELIVERY) {
             return null;
         }

@@ -22,14 +22,16 @@ final class SenderWatermarks extends WatermarkSource {
     private static final int MIN_CHECK_INTERVAL_MS = 4;
 
     private final ClientQueryBatcher queries;
+    private final boolean servesDownstream;
 
     SenderWatermarks(
             Leadership leadership,
             SilenceGate gate,
             Consumer<Mailbox> listener,
-            int toleranceMs,
+            boolean servesDownstream,
             ClientQueryBatcher queries) {
-        super(leadership, gate, listener, toleranceMs);
+        super(leadership, gate, listener, servesDownstream ? ShardClock.TOLERATED_DELAY_MS : 0);
+        this.servesDownstream = servesDownstream;
         this.queries = queries;
     }
 
@@ -97,7 +99,10 @@ final class SenderWatermarks extends WatermarkSource {
                 if (channel != null && !channel.closed) {
                     round.addUncertainty(uncertainty);
                 }
-                if (sequence >= DataRequest.SequenceAnswer.DEFERRED && sequence < DataRequest.SequenceAnswer.OPEN) {
+                if (sequence == DataRequest.SequenceAnswer.BLOCKED) {
+                    onClientBlocked();
+                } else if (sequence >= DataRequest.SequenceAnswer.DEFERRED
+                        && sequence < DataRequest.SequenceAnswer.OPEN) {
                     long blockedSinceMs =
                             leadership.clock.getNowMs() - (sequence - DataRequest.SequenceAnswer.DEFERRED);
                     // An earlier answer with a sequence already covers this round.
@@ -113,6 +118,19 @@ final class SenderWatermarks extends WatermarkSource {
                     checkSequence(MIN_CHECK_INTERVAL_MS);
                 }
             });
+        }
+
+        /** A longer wait could hide the silences of other senders, which a relay cannot rule out for the mailboxes downstream. */
+        private void onClientBlocked() {
+            boolean isOnlyClient = !servesDownstream
+                    && round.mailbox.channels.asList().stream()
+                            .allMatch(channel -> channel.closed || client.equals(channel.client));
+            if (isOnlyClient) {
+                targetSequence = Math.min(targetSequence, DataRequest.SequenceAnswer.OPEN);
+            } else if (targetSequence >= DataRequest.SequenceAnswer.OPEN) {
+                targetSequence = 0;
+                round.addUncertainty(Uncertainty.BLOCKED_CLIENT);
+            }
         }
 
         /** The client may be gone or have discarded the messages, so it is asked again. That can be slow, and the checks go on. */

@@ -141,14 +141,17 @@ public final class SilenceGate {
         return isAdmitted;
     }
 
-    /** Returns the silence that the next message of {@code channel} ends, or null unless that message is deferred. */
+    /** Returns the silence that a deferred message of {@code channel} ends, or null. */
     @Nullable
     Silence findDeferredSilence(Mailbox mailbox, Channel channel) {
         Int2ObjectOpenHashMap<Deferral> channels = deferrals.get(mailbox.id);
         Deferral deferral = channels == null ? null : channels.get(channel.id);
-        return deferral != null && deferral.silence.sequence() == channel.getLastSequence() + 1
-                ? deferral.silence
-                : null;
+        return deferral != null && deferral.silence.sequence() > channel.getLastSequence() ? deferral.silence : null;
+    }
+
+    /** Ignores messages that are much older than {@code maxSendMs}, which a dead client can leave behind. */
+    public boolean hasDeferredMessage(Mailbox mailbox, long maxSendMs) {
+        return findFirstDeferredSendMs(mailbox, maxSendMs - MAX_DEFERRAL_MS) <= maxSendMs;
     }
 
     /** Returns the earliest send time after {@code afterMs} of a deferred message, or {@link Long#MAX_VALUE}. */

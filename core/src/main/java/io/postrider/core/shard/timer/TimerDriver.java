@@ -93,9 +93,8 @@ public final class TimerDriver {
                 new SilenceOrdering(clock, this::requestRelayWatermarkMs));
         announcer = new TimeoutAnnouncer(leadership);
         ClientQueryBatcher queries = new ClientQueryBatcher(leadership);
-        senders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged, 0, queries);
-        relaySenders = new SenderWatermarks(
-                leadership, gate, this::onWatermarkChanged, ShardClock.TOLERATED_DELAY_MS, queries);
+        senders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged, false, queries);
+        relaySenders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged, true, queries);
         upstream = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged, true);
         hubs = new UpstreamWatermarks(leadership, gate, this::onWatermarkChanged, false);
     }

@@ -32,10 +32,14 @@ public final class UpstreamWatermarks extends WatermarkSource {
         sharing = new TraversalSharing(leadership, gate);
     }
 
+    /** A hub awaits its sources itself. One with more than any round may ask is a hub in every stage, however large. */
     static boolean isHub(Mailbox mailbox, Operation.AwaitForwarding operation) {
         int maxCount = Math.clamp(operation.maxHubSourceCount(), 0, QueryBudget.MAX_QUERY_COUNT);
-        long sourceCount = streamLinks(mailbox).limit(maxCount + 1L).count();
-        return sourceCount > QueryBudget.MIN_QUERY_COUNT && sourceCount <= maxCount;
+        long sourceCount = maxCount == 0
+                ? 0
+                : streamLinks(mailbox).limit(QueryBudget.MAX_QUERY_COUNT + 1L).count();
+        return sourceCount > QueryBudget.MIN_QUERY_COUNT
+                && (sourceCount <= maxCount || sourceCount > QueryBudget.MAX_QUERY_COUNT);
     }
 
     /** Returns the last accepted message of each source that {@code operation} asks for. */
@@ -59,6 +63,11 @@ public final class UpstreamWatermarks extends WatermarkSource {
 
     private static Stream<Channel> streamLinks(Mailbox mailbox) {
         return mailbox.channels.asList().reversed().stream().filter(UpstreamWatermarks::isLink);
+    }
+
+    @Override
+    int getMaxQueryDelayMs() {
+        return usesHubs ? TimerDriver.RETRY_DELAY_MS : 0;
     }
 
     @Override

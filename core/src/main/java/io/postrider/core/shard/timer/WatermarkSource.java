@@ -45,6 +45,11 @@ abstract class WatermarkSource {
     /** Returns false if there is nothing to ask. Otherwise {@link Round#finishRound} must follow in a later task. */
     abstract boolean startQueries(Mailbox mailbox, Round round);
 
+    /** Returns by how much the time that a source answers for can exceed the one that was asked, because the query was in transit. */
+    int getMaxQueryDelayMs() {
+        return 0;
+    }
+
     /** Returns the watermark. If that has not passed {@code dueMs}, the listener later gets {@code mailbox}. */
     final long requestWatermarkMs(Mailbox mailbox, long dueMs) {
         if (watermarksMs.get(mailbox.id) <= dueMs && needsNewRound(mailbox, dueMs)) {
@@ -68,10 +73,13 @@ abstract class WatermarkSource {
     /** A round for a later time can wait for a deferred message, which itself waits for the timer of {@code dueMs}. */
     private boolean needsNewRound(Mailbox mailbox, long dueMs) {
         Round round = openRounds.get(mailbox.id);
-        return round == null
-                || dueMs < round.blockedFromMs
-                || gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs)
-                        <= Math.max(round.dueMs, round.getSentMs()) - toleranceMs;
+        if (round == null || dueMs < round.blockedFromMs) {
+            return true;
+        }
+        long sendMs = gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs);
+        return sendMs <= Math.max(round.dueMs, round.getSentMs()) - toleranceMs
+                || (getMaxQueryDelayMs() > 0
+                        && sendMs < Math.min(round.firstDeferredSendMs, round.startMs + getMaxQueryDelayMs()));
     }
 
     final boolean hasOpenRound(Mailbox mailbox) {
@@ -137,6 +145,9 @@ abstract class WatermarkSource {
         private final long dueMs;
         private long startMs;
         private long watermarkMs;
+        /** The send time of the first deferred message that the round knew of at its start. */
+        private long firstDeferredSendMs;
+
         private Uncertainty uncertainty = Uncertainty.NONE;
         /** The round waits for a client that only timers due from this time need. */
         private long blockedFromMs;
@@ -152,6 +163,11 @@ abstract class WatermarkSource {
         boolean needsQuery(Channel channel) {
             Silence silence = gate.findDeferredSilence(mailbox, channel);
             if (silence == null || silence.endMs() + toleranceMs <= dueMs) {
+                return true;
+            }
+            if (silence.sequence() > channel.getLastSequence() + 1) {
+                // The messages before it have yet to apply. A round that starts afterwards needs no query.
+                firstDeferredSendMs = Long.MAX_VALUE;
                 return true;
             }
             watermarkMs = Math.min(watermarkMs, silence.endMs() + toleranceMs);
@@ -203,10 +219,9 @@ abstract class WatermarkSource {
 
         private boolean tryStartRound() {
             startMs = leadership.clock.getNowMs();
-            watermarkMs = Math.min(
-                            startMs + ShardClock.TOLERATED_DELAY_MS - toleranceMs,
-                            gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs))
-                    + toleranceMs;
+            firstDeferredSendMs = gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs);
+            watermarkMs =
+                    Math.min(startMs + ShardClock.TOLERATED_DELAY_MS - toleranceMs, firstDeferredSendMs) + toleranceMs;
             return startQueries(mailbox, this);
         }
 
