@@ -81,8 +81,10 @@ final class SingleMessageSender {
         }
         // A message on a deleted mailbox's channel would be in doubt if its former shard did not answer.
         Stream stream = streams.get(mailbox);
-        if (stream != null && stream.openCallCount == 0 && (stream.channel.isSuperseded() || stream.mayBeVetoed())) {
+        if (stream != null && stream.openCallCount == 0 && stream.channel.isSuperseded()) {
             stream.closeStream();
+        } else if (stream != null && stream.openCallCount == 0 && stream.mayBeVetoed()) {
+            stream.reopenChannel();
         }
         return streams.computeIfAbsent(mailbox, Stream::new);
     }
@@ -134,11 +136,11 @@ final class SingleMessageSender {
 
     private final class Stream implements ClusterAccess.ChannelListener {
         private final SenderSession session = SenderSession.createUnnamed(router.getSendContext(), "");
-        private final SendChannel channel;
+        private SendChannel channel;
         private final ArrayDeque<PendingMessage> messages = new ArrayDeque<>(1);
         private int openCallCount;
         private long acknowledgedSequence;
-        private final long controllerChangeCount =
+        private long controllerChangeCount =
                 router.getSendContext().controllerChangeCount.get();
         private long checkedAtNs = router.getLoop().getNanoTime();
         private @Nullable Cancellable vetoCheck;
@@ -159,6 +161,16 @@ final class SingleMessageSender {
             return veto != null
                     || controllerChangeCount
                             != router.getSendContext().controllerChangeCount.get();
+        }
+
+        /** The next message then waits for the controllers. The sender keeps its name and numbering. */
+        void reopenChannel() {
+            Objects.requireNonNullElse(vetoCheck, Cancellable.NONE).cancel();
+            vetoCheck = null;
+            veto = null;
+            controllerChangeCount = router.getSendContext().controllerChangeCount.get();
+            channel.cancel();
+            channel = session.openChannel(channel.getName(), this);
         }
 
         /** Repeats the opening, which asks the controllers again. Messages continue meanwhile. */
@@ -190,6 +202,11 @@ final class SingleMessageSender {
                     messages.stream().filter(message -> !message.ended).toList();
             messages.clear();
             return remaining;
+        }
+
+        @Override
+        public void onOpened(long lastSequence) {
+            acknowledgedSequence = lastSequence;
         }
 
         @Override

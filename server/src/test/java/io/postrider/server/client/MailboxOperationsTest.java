@@ -198,6 +198,18 @@ class MailboxOperationsTest extends ClientFixture {
     }
 
     @Test
+    void sendMessageKeepsItsSenderAndNumberingAfterSetController() {
+        createMailbox(mailbox);
+        client.sendMessage(mailbox, 1).join();
+        client.setController(ControllerScope.ofMailbox(mailbox), "{ allowSender: () => true }").join();
+        client.sendMessage(mailbox, 2).join();
+
+        var messages = pollMessages(client.openSubscription(mailbox, "reader").join(), 2);
+        assertThat(messages.getLast().sender()).isEqualTo(messages.getFirst().sender());
+        assertThat(messages.getLast().sequence()).isEqualTo(2);
+    }
+
+    @Test
     void newVetoReachesTheOpenChannelOfSendMessage() throws InterruptedException {
         createMailbox(mailbox);
         try (PostriderClient other = connectClient()) {
