@@ -7,6 +7,8 @@
   releases the name. One that does not know the channel, as with plain HTTP, keeps it until it has been idle for two sweeps. Earlier log entries keep the old rule.
 - **Tests:** `DeviceTokenTest.sharedTokenCannotFenceAnOpenSenderOfTheOperator`, and two tests in `SenderNameTest`. `ChannelApplierTest` has the case again that it had dropped (K75).
   Two of its tests relied on the old rule, and now name the operator's generation as abandoned.
+- **Gap:** A tester (a model) opened the name on a second mailbox. The operator's later open there got `SENDER_FENCED`, which ends all its channels. It now gets `UNAUTHORIZED`
+  (`sharedTokenCannotFenceAnOperatorThroughASecondMailbox`), and three tests expect that code instead.
 - **Cost:** A device gets `UNAUTHORIZED` while an operator uses its name. After a killed script, its open waits up to 6 s. After a test with `curl` and no `DELETE`, it is refused for up to 3 minutes.
 - **Failed attempt:** Refusing the shared token outright was [tried earlier](owners-and-tokens.md), and locked devices out for 7 days.
 - **Limit:** Holders of one token name look the same to a node, and so can act as each other. A name that passes to another token keeps its numbering, which a device

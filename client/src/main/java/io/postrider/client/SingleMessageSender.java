@@ -168,7 +168,8 @@ final class SingleMessageSender {
             Objects.requireNonNullElse(vetoCheck, Cancellable.NONE).cancel();
             vetoCheck = null;
             veto = null;
-            controllerChangeCount = router.getSendContext().controllerChangeCount.get();
+            controllerChangeCount =
+                    router.getSendContext().controllerChangeCount.get();
             channel.cancel();
             channel = session.openChannel(channel.getName(), this);
         }

@@ -23,6 +23,13 @@ final class ChannelApplier {
         SenderIdentity sender = open.sender();
         Channel channel = mailbox.channels.findBySender(sender);
         boolean isTakeover = channel != null && Ownership.mayTakeName(channel, sender, open.forgedGenerations());
+        if (channel != null
+                && !isTakeover
+                && open.forgedGenerations() != null
+                && Ownership.isContested(channel.sender.identity(), sender)) {
+            // SENDER_FENCED would also end the sender's channels to the mailboxes whose name the device cannot take.
+            return Ownership.createRefusal("sender", sender.name(), channel.sender.owner(), sender.owner());
+        }
         Failure refusal = channel == null || isTakeover ? null : checkReopening(channel.sender.identity(), sender);
         if (refusal != null) {
             return refusal;

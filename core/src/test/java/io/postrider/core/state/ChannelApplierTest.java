@@ -99,7 +99,7 @@ class ChannelApplierTest {
         assertThat(openChannel(SenderIdentity.Kind.NAMED, 2, "device"))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.SENDER_FENCED);
         assertThat(openChannel(SenderIdentity.Kind.NAMED, 1, "operator"))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.SENDER_FENCED);
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
         assertThat(openAfterForgery(new SenderIdentity(SenderIdentity.Kind.NAMED, "rig", 1, "", "operator"), 3))
                 .isInstanceOf(OperationResult.ChannelState.class);
     }

@@ -201,7 +201,8 @@ class MailboxOperationsTest extends ClientFixture {
     void sendMessageKeepsItsSenderAndNumberingAfterSetController() {
         createMailbox(mailbox);
         client.sendMessage(mailbox, 1).join();
-        client.setController(ControllerScope.ofMailbox(mailbox), "{ allowSender: () => true }").join();
+        client.setController(ControllerScope.ofMailbox(mailbox), "{ allowSender: () => true }")
+                .join();
         client.sendMessage(mailbox, 2).join();
 
         var messages = pollMessages(client.openSubscription(mailbox, "reader").join(), 2);

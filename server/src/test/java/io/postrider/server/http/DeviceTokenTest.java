@@ -147,15 +147,26 @@ class DeviceTokenTest {
                     "POST /v1/channels?sender=ranked&mailbox=token/rig/1",
                     "");
             assertUnauthorized(issuedSender.getLastSequence("token/rig/1"), "belongs to 'device'");
-            assertThatThrownBy(operatorSender.getLastSequence("token/rig/1")::join)
-                    .cause()
-                    .hasFieldOrPropertyWithValue("code", ErrorCode.SENDER_FENCED);
+            assertUnauthorized(operatorSender.getLastSequence("token/rig/1"), "belongs to 'device'");
             assertThat(device.openSender("ranked")
                             .join()
                             .getLastSequence("token/rig/1")
                             .join())
                     .isZero();
         }
+    }
+
+    @Test
+    void sharedTokenCannotFenceAnOperatorThroughASecondMailbox() throws Exception {
+        cluster.client.createMailbox("token/second").join();
+        Sender sender = cluster.client.openSender("spread").join();
+        sender.openChannels(List.of("token/rig/1")).join();
+        cluster.sendRequest(
+                0, cluster.file.deriveToken(Role.DEVICE), "POST /v1/channels?sender=spread&mailbox=token/second", "");
+
+        assertUnauthorized(sender.openChannels(List.of("token/second")), "belongs to 'device'");
+        sender.send("token/rig/1", 1);
+        sender.close().join();
     }
 
     @Test

@@ -33,7 +33,7 @@ class SenderNameTest {
         long operatorGeneration = allocateGeneration();
         openChannel(Role.DEVICE, allocateGeneration());
         assertThat(openChannel(Role.OPERATOR, operatorGeneration))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.SENDER_FENCED);
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
 
         assertThat(openChannel(Role.DEVICE, 1L << 62)).isInstanceOf(OperationResult.ChannelState.class);
         assertThat(openChannel(Role.OPERATOR, allocateGeneration())).isInstanceOf(OperationResult.ChannelState.class);
