@@ -28,6 +28,8 @@ at each start, and an inode that changed after the last write counts as a restor
 built. Each skip uses about 6 million of a mailbox's 2^31 channel ids and adds a gap that every offset conversion visits, so a cluster that is
 switched off daily would exhaust its ids within a year. It needs wider channel ids first.
 
+A tester (a model) also showed that a backup of 0.5.0 which is restored to another path goes unnoticed. It looks exactly like an upgrade.
+
 **Test.** `BackupRestoreTest`, and in `FileDiskTest` `noticesThatTheDirectoryIsACopy`, `noticesARestoreThatKeepsTheInode` and `tellsABackupOfAnEarlierReleaseFromAnEmptiedDirectory`.
 
 **Cost.** Offsets can also jump when a single node starts on a copied directory. Each start has one more fsync per event loop.

@@ -42,6 +42,16 @@ admission follows the quorum's window. The age of the oldest unacknowledged entr
 | `bench failover`, 60,000 messages/s, one run each: p99 from the fifth second, ms | 9,691 | 33 |
 | The same: highest latency, ms | 11,487 | 3,157 |
 
+**The test is marginal.** It failed once in CI after an unrelated change. Of seeds 1 to 30, 12 exceed its 5 s, with a median of 4.9 s and a maximum of 9.9 s. Detection takes about 2.2 s, and the query then waits for a
+queue that has grown to 3 s before the window shrank. Two attempts failed and were not kept:
+
+| Attempt | Seeds over 5 s | Longest |
+|---|---|---|
+| Also shrink the window when the last tick's heartbeat is unanswered | 13 | 9.4 s |
+| Send no further entries while that heartbeat is unanswered | 9 | Over 15 s, twice |
+
+In the traced slow run, the first transfer did not complete. Its cause was not found.
+
 ## Failures
 
 - The successor returned leadership within 0.2 to 0.4 s, before it had any sample of the slow node. Hence the wait after a resignation.
