@@ -23,3 +23,9 @@ An alarm needs an earlier due time, as in the failed attempt, or an expiration a
 its first message records a job and sets a deadline, a worker that polls the briefcase answers at once, and the same sender sets the next deadline 4 s later.
 Without the backlog that deadline never expires. With it, the worker had no time to answer. The three tests therefore assert what the guarantees exclude.
 A handler can detect such a gap from `acceptedAtMs`.
+
+## A slow run later in the same batch
+
+`RandomTopologyTest` missed a silence of 1.4 s whose last heartbeat had run in a batch of 1 s. Workers report no time for each run, so a timer counts from the end of its batch.
+The oracle counted from the start of the batch, which the simulator gives to all its runs, although no reply can leave before the end. It now counts from the end.
+That a later, slow run postpones the timer remains open (`slowRunLaterInItsTaskDoesNotPostponeATimer`, expected to fail). A fix needs run times from both kinds of worker, and was not attempted.

@@ -50,6 +50,20 @@ class WatchdogLimitsTest {
         checkSilenceInBacklog("relay", "rig");
     }
 
+    @Test
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
+    void slowRunLaterInItsTaskDoesNotPostponeATimer() {
+        WatchdogOracle.Device device = startDevice("rig");
+        // The first slow runs take the group to an isolated lane, and let the next messages gather in the inbox.
+        SenderHistory other = sendOtherMessages("rig", 1, run -> run.setDurationMs(500));
+        scheduler.runFor(1500);
+        scenario.sendMessages(other.getStream("rig"), 1);
+        scheduler.runFor(100);
+        device.startSilence(1650);
+        scenario.sendMessages(other.getStream("rig"), 1);
+        assertAlarmCount(device, 1);
+    }
+
     private void checkSilenceInBacklog(String... path) {
         WatchdogOracle.Device device = startDevice(path);
         sendOtherMessages(path[0], 350, run -> run.setDurationMs(15));

@@ -36,8 +36,13 @@ final class WatchdogOracle {
 
     private static final class Heartbeat {
         long sentMs;
-        long firstRunMs = Long.MAX_VALUE;
+        final List<Run> runs = new ArrayList<>(1);
         int alarmCount;
+
+        /** Returns when a reply of its first run could have left the worker. */
+        long getFirstRunMs() {
+            return runs.stream().mapToLong(Run::getBatchEndMs).min().orElse(Long.MAX_VALUE);
+        }
     }
 
     /** It never waits for an acknowledgement, so each of its pauses is a silence of its own. */
@@ -117,7 +122,7 @@ final class WatchdogOracle {
     /** A silence counts from the first run of the preceding heartbeat, because a device may await that run's reply. */
     List<String> listMissedAlarms() {
         return listGaps(
-                (last, next) -> last.alarmCount == 0 && next.sentMs - last.firstRunMs > TIMEOUT_MS + TOLERANCE_MS);
+                (last, next) -> last.alarmCount == 0 && next.sentMs - last.getFirstRunMs() > TIMEOUT_MS + TOLERANCE_MS);
     }
 
     private List<String> listGaps(BiPredicate<Heartbeat, Heartbeat> condition) {
@@ -133,8 +138,8 @@ final class WatchdogOracle {
                                     device.path,
                                     last.sentMs,
                                     next.sentMs,
-                                    last.firstRunMs,
-                                    next.firstRunMs));
+                                    last.getFirstRunMs(),
+                                    next.getFirstRunMs()));
                 }
             }
         }
@@ -164,7 +169,7 @@ final class WatchdogOracle {
                     scenario.history.emitMessage(run, hop.device.path.get(nextIndex), 0),
                     new Hop(hop.device, hop.heartbeat, nextIndex));
         } else {
-            hop.heartbeat.firstRunMs = Math.min(hop.heartbeat.firstRunMs, run.getStartMs());
+            hop.heartbeat.runs.add(run);
             run.emitEffect(new Effect.SetTimer(String.valueOf(devices.indexOf(hop.device)), TIMEOUT_MS, false));
         }
     }
