@@ -32,7 +32,7 @@ A second tester (a model) found the first four, three of which were regressions.
 | A timer's first send during a bulk delete found its destination deleted, in 6 of 24 runs. A client's message could do the same. | Only known senders were paused. | All selected mailboxes are paused after the check, and awaited again (`firstSendDuringAnEarlierStageIsNoDeadLetter`). |
 | A caller that was cut off for 10 s lost the pause. | The pause was short, because it also had to end after a failed call. | A failed or cancelled call ends it, so it can last 45 s. No stage begins before expired pauses are renewed (`callerThatIsCutOffCausesNoDeadLetter`). |
 | After a failed delete, a mailbox that kept moving stayed paused. A tester (a model) found this regression. | Each owner restarted the duration. | It counts on the mailbox's clock (`pauseOfADeadCallerExpires`). |
-| A timeout during the pause listed a mailbox as both `failed` and `unknown`. The same tester found this. | An unanswered pause counted as doubt about the deletion. | It is `failed` (`timeoutOfThePauseIsNotApplied`). |
+| A timeout during the pause listed a mailbox as both `failed` and `unknown`. The same tester found this. | An unanswered pause counted as doubt about the deletion. | It is `failed` (`timeoutOfThePauseIsNotApplied`). The first fix did that in all steps, so a repeated call denied a deletion that had begun. A black-box scenario found this (`deletionThatHasBegunIsUnknownInEachCall`). |
 | After Ctrl-C of a script, a watchdog downstream of a paused relay raised a false alarm. Another tester (a model) found this regression. | The longer pause exceeded the 30 s after which a relay counts as stuck. | A pause restarts that timeout (`WatchdogPathTest.relayThatAKilledBulkDeleteHasPausedRaisesNoAlarm`). |
 
 Deleting 30,000 mailboxes on four cores took 2.8 to 3.7 s in three runs, and 1.5 to 2.2 s on 0.5.0. The mailboxes of a killed caller now wait 45 s instead of 10 s.

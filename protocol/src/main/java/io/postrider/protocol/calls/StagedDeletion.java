@@ -118,12 +118,11 @@ final class StagedDeletion {
         List<String> newNames = filterRemaining(names).stream()
                 .filter(name -> pauser.tryAddMailbox(getMailbox(name)))
                 .toList();
+        BulkRun<OperationResult> run = createRun(newNames, _ -> onPaused.accept(newNames));
+        run.setExceptionMapper(exception -> extendException(removeDoubt(exception)));
         // The second request follows, in the log, the messages that were admitted before the first was applied.
-        runStep(
-                newNames,
-                item -> item.executeOperation(
-                        InputPauser.PAUSE, _ -> item.executeOperation(InputPauser.PAUSE, item::succeed)),
-                _ -> onPaused.accept(newNames));
+        run.startItems(item ->
+                item.executeOperation(InputPauser.PAUSE, _ -> item.executeOperation(InputPauser.PAUSE, item::succeed)));
     }
 
     private void waitUntilIdle(Collection<String> names, int roundNumber, Runnable onIdle) {
@@ -176,15 +175,20 @@ final class StagedDeletion {
             Collection<String> names,
             Consumer<BulkRun<OperationResult>.Item> action,
             Consumer<Map<String, OperationResult>> onSucceeded) {
-        List<SelectedMailbox> mailboxes = filterRemaining(names).stream()
-                .map(name -> new SelectedMailbox(name, getMailbox(name).location(), true))
-                .toList();
-        BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, onSucceeded);
-        run.setExceptionMapper(exception -> extendException(removeDoubt(exception)));
+        BulkRun<OperationResult> run = createRun(names, onSucceeded);
+        run.setExceptionMapper(this::extendException);
         run.startItems(action);
     }
 
-    /** Only a pause can be in doubt before a stage, and the failure of the call ends that. */
+    private BulkRun<OperationResult> createRun(
+            Collection<String> names, Consumer<Map<String, OperationResult>> onSucceeded) {
+        List<SelectedMailbox> mailboxes = filterRemaining(names).stream()
+                .map(name -> new SelectedMailbox(name, getMailbox(name).location(), true))
+                .toList();
+        return new BulkRun<>(router, sessions, call, mailboxes, onSucceeded);
+    }
+
+    /** An unanswered pause deletes nothing, and the failure of the call ends it. */
     private static BulkException removeDoubt(BulkException exception) {
         Map<String, PostriderException> failed = new LinkedHashMap<>(exception.getFailed());
         exception
@@ -222,6 +226,7 @@ final class StagedDeletion {
         PostriderException skipped = new PostriderException(
                 new Failure(exception.getCode(), "not attempted after this failure: " + exception.getMessage()), false);
         remaining.keySet().forEach(name -> failed.putIfAbsent(name, skipped));
+        failed.keySet().removeAll(exception.getUnknown().keySet());
         int skippedCount = failed.size() - exception.getFailed().size();
         String suffix = skippedCount == 0
                 ? ""

@@ -184,6 +184,21 @@ class StagedDeletionTest {
     }
 
     @Test
+    void deletionThatHasBegunIsUnknownInEachCall() {
+        createMailbox("hub", 0, true);
+        createMailbox("rig", 1, false);
+        setHandler("hub", Handler.DETACH, run -> run.throwError("no report"));
+
+        for (int count = 0; count < 2; count++) {
+            BulkException exception =
+                    (BulkException) scenario.assertFailure(startDeletion("*"), ErrorCode.GROUP_SUSPENDED, "hub");
+
+            assertThat(exception.getUnknown()).containsOnlyKeys("hub");
+            assertThat(exception.getFailed()).containsOnlyKeys("rig");
+        }
+    }
+
+    @Test
     void timeoutOfThePauseIsNotApplied() {
         createMailbox("hub", 0, true);
         createMailbox("rig", 1, false);
