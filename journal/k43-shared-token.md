@@ -9,6 +9,8 @@
   Two of its tests relied on the old rule, and now name the operator's generation as abandoned.
 - **Gap:** A tester (a model) opened the name on a second mailbox. The operator's later open there got `SENDER_FENCED`, which ends all its channels. It now gets `UNAUTHORIZED`
   (`sharedTokenCannotFenceAnOperatorThroughASecondMailbox`), and three tests expect that code instead.
+- **Gap:** Another tester (a model) restarted the node that had passed on an operator's HTTP message, which counted as the end of the operator's client. A gateway is no longer
+  asked (`endOfAGatewayDoesNotReleaseTheNameOfAnOperator`).
 - **Cost:** A device gets `UNAUTHORIZED` while an operator uses its name. After a killed script, its open waits up to 6 s. After a test with `curl` and no `DELETE`, it is refused for up to 3 minutes.
 - **Failed attempt:** Refusing the shared token outright was [tried earlier](owners-and-tokens.md), and locked devices out for 7 days.
 - **Limit:** Holders of one token name look the same to a node, and so can act as each other. A name that passes to another token keeps its numbering, which a device

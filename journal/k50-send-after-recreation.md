@@ -4,5 +4,7 @@
 - **Symptom:** `SENDER_EXPIRED` with the outcome `unknown`.
 - **Cause:** The call uses the cached channel of the deleted mailbox. After a retransmission, nothing shows whether the first copy was saved
   before the deletion.
-- **Fix:** Not attempted. It needs a read before every send, or a record of each deletion with its time.
-- **Test:** `SendChannelTest.reportsNoDoubtIfTheMailboxWasRecreatedBeforeARetransmittedSend`, which is expected to fail.
+- **Fix:** None, and no code was tried. The outcome is true: the client sees the same events if the frozen node saved the first copy just before the deletion, and a resend would then
+  deliver it twice. A read before every send would only move the doubt to a deletion between the read and the send, and would make each send wait for the directory.
+  An exact answer needs the last sequences of every deleted mailbox's channels, without a bound in time.
+- **Test:** `SendChannelTest.reportsNoDoubtIfTheMailboxWasRecreatedBeforeARetransmittedSend`, which is expected to fail. No document promises what it asserts.

@@ -8,3 +8,5 @@
 - **Test:** `UnreachableDirectoryTest`.
 - **Cost:** A signature for each item that has a location, and about 30 more characters in a handle.
 - **Limit:** A device that passes no `location` still needs the former shard or the directory after a move.
+- **Still open:** Without `sessionId`, a subscription's open or delete takes a number from the directory, which orders it after abandoned requests.
+  `subscriptionOpensAtItsLocationWithoutASessionId` is expected to fail. The [tickets](n103-late-abandoned-call.md#attempt-tickets-for-the-repeat-of-another-client) that were tried give that order without the directory.

@@ -17,3 +17,12 @@
 A tester (a model) found that after a call had expired at 12 minutes, the next `setParams` or delete of that mailbox returned normally and did nothing. The expired
 call had returned its session to the pool, so the fence and the next request had the same id. A session with an abandoned request is no longer reused.
 Test: `AbandonedCallTest.changeAfterAnExpiredCallApplies`.
+
+## Attempt: tickets, for the repeat of another client
+
+A leader answered each client's change with an unreplicated ticket that held a time, and logged it only with that ticket. A ticket expired when a related change with a later one was logged,
+with the term, with a move, and after 10 minutes. A waiting caller fetched another, and an abandoned request got no further. This cost one round trip per change.
+
+It passed the tests of N103, of [K23](k23-late-retries.md) and of [N101](n101-cut-off-http-channel.md). It was not merged, because 9 of 1,181 simulator tests failed, and no time was left to repair
+them and run the tests on processes. Seven drop or hold the first response to a change, or send changes as single frames, and probably only need to allow for the ticket. The others were timer checks
+under the shifted timing, whose cause is unknown: in seed 99 a timer expired 106 ms early, and `RandomTopologyTest` missed an alarm with `SLOW_HANDLER` and seed 2. The attempt touched no timer code.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Call<T> {
     private static final long MAX_TIMER_DELAY_MS = TimeUnit.HOURS.toMillis(1);
 
-    final CompletableFuture<T> future = new CompletableFuture<>();
+    final CompletableFuture<T> future = new CallFuture<>();
     private final EventLoop loop;
     private final String name;
     private final CallOptions options;

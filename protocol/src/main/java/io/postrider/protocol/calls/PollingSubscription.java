@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class PollingSubscription extends Subscription {
     private @Nullable OperationCall fetch;
     private @Nullable Cancellable tailTimer;
     private @Nullable Failure failure;
+    private volatile @Nullable CompletableFuture<List<Message>> lastPoll;
 
     PollingSubscription(
             Router router,
@@ -82,6 +84,20 @@ final class PollingSubscription extends Subscription {
 
     @Override
     public CompletableFuture<List<Message>> poll(long timeoutMs) {
+        // The next acknowledgement would otherwise discard a page that nobody has read.
+        if (lastPoll instanceof CallFuture<List<Message>> previous
+                && previous.isAbandoned()
+                && !previous.cancel(false)
+                && previous.state() == Future.State.SUCCESS
+                && !previous.resultNow().isEmpty()) {
+            return previous;
+        }
+        CompletableFuture<List<Message>> result = startPoll(timeoutMs);
+        lastPoll = result;
+        return result;
+    }
+
+    private CompletableFuture<List<Message>> startPoll(long timeoutMs) {
         return runner.runCall("poll", options, call -> {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);

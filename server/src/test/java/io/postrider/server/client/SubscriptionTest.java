@@ -1,6 +1,7 @@
 package io.postrider.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
@@ -10,7 +11,11 @@ import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SubscriptionTest extends ClientFixture {
     @Test
@@ -78,6 +83,26 @@ class SubscriptionTest extends ClientFixture {
 
         sender.flush().join();
         assertFailsWith(ErrorCode.SUBSCRIPTION_NOT_FOUND, tail.poll(60_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pollWhoseGetTimedOutLeavesItsPageToTheNextPoll(boolean hasPageArrived) throws Exception {
+        createMailbox(mailbox);
+        Subscription subscription = client.openSubscription(mailbox, "reader").join();
+        var abandoned = subscription.poll(60_000);
+        assertThatThrownBy(() -> abandoned.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        if (hasPageArrived) {
+            sendMessages(mailbox, 1);
+            while (!abandoned.isDone()) {
+                Thread.sleep(10);
+            }
+        }
+
+        var next = subscription.poll(10_000);
+        sendMessages(mailbox, hasPageArrived ? 2 : 1);
+
+        assertThat(next.join()).map(message -> message.body().decode()).containsExactly(1);
     }
 
     @Test

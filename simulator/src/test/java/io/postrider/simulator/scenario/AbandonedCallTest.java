@@ -84,6 +84,37 @@ class AbandonedCallTest {
         assertThat(mailbox.state.groups).hasSize(1);
     }
 
+    @Test
+    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
+    void copyThatOutlastsTheResultOfItsRequestDoesNotApplyAgain() {
+        MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
+        List<RequestFrame> frames = new ArrayList<>();
+        scenario.cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            RequestFrame request = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame) : null;
+            if (request != null && request.request() instanceof DataRequest.Execute) {
+                frames.add(request);
+            }
+            return true;
+        });
+        Subscription subscription = scenario.cluster.await(scenario.operator.openSubscription("rig", "pager"));
+        List<RequestFrame> copies = List.copyOf(frames);
+        scenario.cluster.await(subscription.delete());
+        scenario.scheduler.runFor(TimeUnit.MINUTES.toMillis(18));
+
+        copies.forEach(this::deliverCopy);
+
+        assertThat(mailbox.state.subscriptions).isEmpty();
+    }
+
+    private void deliverCopy(RequestFrame copy) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        scenario.cluster
+                .addClient(Role.OPERATOR)
+                .router()
+                .callShard(copy.shardId(), copy.request(), response::complete);
+        scenario.cluster.await(response);
+    }
+
     private void assertLateDeleteIsIgnored(ClusterClient successor) {
         scenario.createMailbox("rig", scenario.getMachine(0));
         ClusterClient client = scenario.operator.withOptions(CallOptions.DEFAULT.withTimeoutMs(300));
@@ -105,13 +136,7 @@ class AbandonedCallTest {
                 .await(successor.openSubscription("rig", "pager"))
                 .delete());
         scenario.cluster.await(successor.openSubscription("rig", "pager"));
-        CompletableFuture<Response> response = new CompletableFuture<>();
-        RequestFrame late = heldFrames.getFirst();
-        scenario.cluster
-                .addClient(Role.OPERATOR)
-                .router()
-                .callShard(late.shardId(), late.request(), response::complete);
-        scenario.cluster.await(response);
+        deliverCopy(heldFrames.getFirst());
 
         assertThat(scenario.cluster
                         .await(successor.describeMailbox("rig"))

@@ -55,6 +55,20 @@ class SenderNameTest {
     }
 
     @Test
+    void endOfAGatewayDoesNotReleaseTheNameOfAnOperator() {
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        SimulatedClient gateway = scenario.cluster.addClient(Role.OPERATOR);
+        gateway.router().getSendContext().reporter.isGateway = true;
+        SenderHistory sender = scenario.history.openSender(gateway, "probe");
+        scenario.cluster.waitUntil("the sender is open", sender::isOpen);
+        scenario.sendMessages(sender.getStream("rig"), 1);
+        scenario.cluster.getNetwork().isolateHost(gateway.host());
+
+        assertThat(openChannel(Role.DEVICE, allocateGeneration()))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+    }
+
+    @Test
     void sharedTokenTakesTheNameOfAnOperatorWithoutAClientOnceItIsIdle() {
         scenario.createMailbox("rig", scenario.getMachine(0));
         openChannel(Role.OPERATOR, allocateGeneration());

@@ -81,7 +81,7 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
     private void checkUsage(long mailboxId, Channel channel, Consumer<Boolean> callback) {
         boolean isRecent = channel.getIdleMinutes() < MAX_IDLE_MINUTES;
         ClientId client = channel.client;
-        if (client == null) {
+        if (client == null || client.isGateway()) {
             callback.accept(isRecent);
             return;
         }

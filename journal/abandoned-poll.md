@@ -1,0 +1,9 @@
+# A Java poll whose `get` timed out lost its page
+
+- **Found by:** a tester (a model), in the code. The test reproduced it on node processes.
+- **Symptom:** In a loop of `poll(60_000).get(1, SECONDS)`, a page went to a future that nobody read again. The next acknowledgement then discarded it.
+- **Cause:** A timeout of `get` does not end the call.
+- **Fix:** The next poll cancels such a poll, or returns its page. Reading the future again, or adding a stage, keeps it.
+- **Test:** `SubscriptionTest.pollWhoseGetTimedOutLeavesItsPageToTheNextPoll`.
+- **Limit:** A timeout on a derived stage and an interrupted `get` still need `cancel`. If two threads poll one subscription, one can replace the poll of the other between
+  two timed `get` calls. That one then sees a cancellation, or the same page. A subscription retains its last page until the next poll.
