@@ -11,7 +11,8 @@ follower. The change was undone.
 channels and subscriptions only the allowance of a shortage. The allowance is that of the node, because workers check briefcases without knowing their shard.
 
 **What remains.** Creations, attachments and arrivals still follow the leader's heap alone, for the reason above, and so do backlogs. A follower whose heap is much smaller than its
-leader's can be halted by one large briefcase before it reports anything.
+leader's can be halted by one large briefcase before it reports anything. So can fast growth in small steps, as a tester (a model) showed with half the heap
+(`shortageOfAFollowerStopsGrowthThatPrecedesItsReport`, an expected failure): the report needs a collection and a heartbeat.
 
 **Test.** `HeapLimitsTest.shortageOfAFollowerStopsTheGrowthOfExistingMailboxes`.
 

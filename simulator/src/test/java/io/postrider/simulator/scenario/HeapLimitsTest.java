@@ -34,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** State that grows without end on nodes with a tiny heap. */
 class HeapLimitsTest {
@@ -201,6 +202,19 @@ class HeapLimitsTest {
         scenario.scheduler.runFor(3000);
 
         assertThat(backlog.state.getUndeliveredBytes()).isLessThan(2 * HEAP_BYTES / 32);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K35", withExceptions = AssertionError.class)
+    void shortageOfAFollowerStopsGrowthThatPrecedesItsReport() {
+        cluster.groupReplicasByShard().get(rig.shardId).stream()
+                .filter(replica -> replica != cluster.findLeader(rig.shardId))
+                .forEach(replica -> replica.getNode().setLiveHeapBytes(HEAP_BYTES / 10 * 9));
+
+        scenario.openSender(null).getStream("rig").sendMessage(20);
+        scenario.scheduler.runFor(3000);
+
+        assertThat(rig.state.channels.asList()).isEmpty();
     }
 
     @Test
