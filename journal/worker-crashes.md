@@ -29,4 +29,4 @@ message says that the worker process is not available.
 ## Connections to a dead process
 
 On two cores, `WorkerIsolationTest` once saw a healthy batch evicted three times after a crash. By the code, the pool offers a process until its monitor notices the end, and each connection to it
-cost an eviction. A refused connection to a process that had been ready now goes to the next one. The cause is inferred, and no test forces that order.
+cost an eviction. A refused connection to a process that had been ready now goes to the next one. The cause is inferred. `RemoteWorkerTest.refusedConnectionCostsNoEviction` forces that order, and fails without the fix.

@@ -1,5 +1,7 @@
 package io.postrider.script;
 
+import io.postrider.protocol.value.Values;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
@@ -91,6 +93,41 @@ class JavaReloadTest {
 
     @Test
     void randomProgramsDoNotDependOnReloads() {
+        GroupDefinition definition = defineInterpreter("");
+        for (int seed = 0; seed < 500; seed++) {
+            ReloadComparison.compareSchedules(definition, generateInstructions(new Random(seed * 7919L), seed % 2 * 5000));
+        }
+    }
+
+    /** The expected result is that of one task, in which the briefcase stays a plain Java object. */
+    @Test
+    void randomProgramsDoNotDependOnRollbacksOrReplacements() {
+        List<GroupDefinition> versions =
+                List.of(defineInterpreter(""), defineInterpreter("static final Object ADDED = List.of(List.of(1));"));
+        for (int seed = 0; seed < 40; seed++) {
+            Random random = new Random(seed * 7907L);
+            List<List<Integer>> instructions = generateInstructions(random, seed % 2 * 5000);
+            try (TestGroup expected = new TestGroup(versions.getFirst());
+                    TestGroup actual = new TestGroup(versions.getFirst())) {
+                expected.commit(instructions.toArray());
+                for (List<Integer> instruction : instructions) {
+                    actual.commit(instruction);
+                    switch (random.nextInt(8)) {
+                        case 0 -> actual.simulateMove();
+                        case 1 -> assertThat(actual.handle(Stream.concat(instruction.stream(), Stream.of(0)).toList()))
+                                .isInstanceOf(TaskResult.Failed.class);
+                        case 2 -> assertThat(actual.replace(versions.get(random.nextInt(2)).withParams(Values.encode(Map.of("limit", random.nextInt(3))))))
+                                .isInstanceOf(TaskResult.Committed.class);
+                        default -> {}
+                    }
+                }
+                assertThat(actual.getBriefcaseJson()).as("seed %d", seed).isEqualTo(expected.getBriefcaseJson());
+            }
+        }
+    }
+
+    /** Returns a group that applies the instruction in each message, and then throws if that has a sixth element. */
+    private static GroupDefinition defineInterpreter(String otherMembers) {
         StringBuilder cases = new StringBuilder();
         for (int index = 0; index < EXPRESSIONS.size(); index++) {
             cases.append("case %d -> state.put(key, %s);\n".formatted(-1 - index, EXPRESSIONS.get(index)));
@@ -98,7 +135,7 @@ class JavaReloadTest {
         for (int index = 0; index < OPERATIONS.size(); index++) {
             cases.append("case %d -> %s;\n".formatted(index, OPERATIONS.get(index)));
         }
-        GroupDefinition definition = defineGroup(CONSTANTS, """
+        return defineGroup(otherMembers + CONSTANTS, """
                 List<Integer> instruction = (List) message.getBody();
                 String key = "slot" + instruction.get(1);
                 Object value = state.get(key), other = state.get("slot" + instruction.get(2)), result;
@@ -107,23 +144,19 @@ class JavaReloadTest {
                 try { result = switch (instruction.get(0)) { %s default -> null; }; }
                 catch (RuntimeException exception) { result = exception.getClass(); }
                 state.merge("trace", String.valueOf(result).replaceAll("@\\\\w+", ""), (trace, line) -> trace + "|" + line);
+                if (instruction.size() > 5) throw new IllegalStateException("rollback");
                 """.formatted(cases));
-        for (int seed = 0; seed < 500; seed++) {
-            Random random = new Random(seed * 7919L);
-            int paddingLength = seed % 2 * 5000;
-            ReloadComparison.compareSchedules(
-                    definition,
-                    Stream.generate(() -> List.of(
-                                    random.nextInt(4) == 0
-                                            ? -1 - random.nextInt(EXPRESSIONS.size())
-                                            : random.nextInt(OPERATIONS.size()),
-                                    random.nextInt(2),
-                                    random.nextInt(2),
-                                    random.nextInt(4),
-                                    paddingLength))
-                            .limit(60)
-                            .toList());
-        }
+    }
+
+    private static List<List<Integer>> generateInstructions(Random random, int paddingLength) {
+        return Stream.generate(() -> List.of(
+                        random.nextInt(4) == 0 ? -1 - random.nextInt(EXPRESSIONS.size()) : random.nextInt(OPERATIONS.size()),
+                        random.nextInt(2),
+                        random.nextInt(2),
+                        random.nextInt(4),
+                        paddingLength))
+                .limit(60)
+                .toList();
     }
 
     @Test

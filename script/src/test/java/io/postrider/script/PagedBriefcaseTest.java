@@ -1,5 +1,6 @@
 package io.postrider.script;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -107,6 +108,27 @@ class PagedBriefcaseTest {
             group.commit(0);
             assertThat(Briefcase.measureChange(group.commit(0))).isLessThan(100);
             assertThat(group.getBriefcase()).isEqualTo(Map.of("0", 3, "text", text));
+        }
+    }
+
+    /** The pages of the unread key are corrupt, so decoding one fails the run. */
+    @Test
+    void unreadKeyStaysUndecoded() {
+        String source = """
+                { createBriefcase: () => ({ count: 0, archive: Array.from({ length: 5000 }, (_, index) => `archived ${index}`) }),
+                  onMessage({ body }, { briefcase }) { briefcase.count += body ? briefcase.archive[2500].length : 1; } }""";
+        try (TestGroup group = new TestGroup(source)) {
+            List<BriefcaseChange.KeyChange> pages = ((BriefcaseChange.Patch) group.getCommittedBriefcase()).keys();
+            for (BriefcaseChange.KeyChange page : pages) {
+                int textIndex = new String(page.value(), StandardCharsets.ISO_8859_1).indexOf("archived");
+                if (textIndex >= 0) {
+                    Arrays.fill(page.value(), textIndex - 2, page.value().length, Byte.MAX_VALUE);
+                }
+            }
+            group.replaceBriefcase(new BriefcaseChange.Patch(true, pages));
+
+            assertThat(group.handle(false)).isInstanceOf(TaskResult.Committed.class);
+            assertThat(group.handle(true)).isInstanceOf(TaskResult.Failed.class);
         }
     }
 

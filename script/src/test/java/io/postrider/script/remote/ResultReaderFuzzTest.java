@@ -1,5 +1,8 @@
 package io.postrider.script.remote;
 
+import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
@@ -46,6 +49,14 @@ public class ResultReaderFuzzTest {
         assertThat(readResults(HexFormat.of().parseHex("05000200" + hex)))
                 .as(description)
                 .hasSize(expectedCount);
+    }
+
+    /** The result commits page 0, whose only byte is no page header. */
+    @Test
+    @ExpectedToFail(value = "K42", withExceptions = AssertionError.class)
+    void corruptPageDiscardsTheWholeFrame() {
+        assertThat(readResults(HexFormat.of().parseHex("0500020%d0100017f01".formatted(BriefcaseForm.ALL_PAGES.ordinal()))))
+                .isEmpty();
     }
 
     private static List<TaskResult> readResults(byte[] input) {

@@ -74,6 +74,19 @@ class IsolateTest {
         }
     }
 
+    /** Each briefcase has under 4 KiB, so it is not paged. Kept decoded, they exceed the limit below. */
+    @Test
+    void manyBriefcasesDoNotStayDecoded() throws JavetException {
+        String source = "{onTimer(n,c){c.briefcase=Array.from({length:1500},()=>new Set())}}";
+        try (Isolate isolate = new Isolate(options, () -> {}, _ -> "")) {
+            for (int slot = 0; slot < 1600; slot++) {
+                assertThat(runRequest(isolate, createRequest(slot, source))).hasSizeBetween(3000, 4096);
+            }
+            isolate.runtime.lowMemoryNotification();
+            assertThat(isolate.runtime.getV8HeapStatistics().join().getUsedHeapSize()).isLessThan(150L << 20);
+        }
+    }
+
     private static byte[] runRequest(Isolate isolate, byte[] request) throws JavetException {
         isolate.prepareInput(request.length).put(request);
         byte[] results = new byte[isolate.runBatch(request.length)];
@@ -81,15 +94,19 @@ class IsolateTest {
         return results;
     }
 
-    /** Returns a request that loads a group into slot 0, and commits the run of one timer. */
     private static byte[] createRequest() {
+        return createRequest(0, "{onTimer(n,c){c.briefcase=`${c.mailbox} ${n} ${c.params.n} ${c.briefcase}`}}");
+    }
+
+    /** Returns a request that loads a group into {@code slot}, and commits the run of one timer. */
+    private static byte[] createRequest(int slot, String source) {
         byte[] uncertainty = Values.encode("");
         byte[] timerName = Values.encode("tick");
         int namesPosition = WorkerProtocol.REQUEST_HEADER_BYTES + WorkerProtocol.TASK_BYTES;
         int commandsPosition = namesPosition + uncertainty.length + timerName.length;
         ByteWriter request = new ByteWriter();
         int[] header = {1, 0, 2, 0, commandsPosition, commandsPosition};
-        int[] task = {0, Handler.TIMER.ordinal() | (1 << Byte.SIZE), 1, namesPosition};
+        int[] task = {slot, Handler.TIMER.ordinal() | (1 << Byte.SIZE), 1, namesPosition};
         Arrays.stream(header).forEach(request::writeInt);
         Arrays.stream(task).forEach(request::writeInt);
         request.writeDouble(0);
@@ -99,8 +116,7 @@ class IsolateTest {
         request.writeByte(Command.FORGET_DEFINITIONS.ordinal());
 
         request.writeByte(Command.CODE.ordinal());
-        new ValueWriter(request)
-                .writeString("{onTimer(n,c){c.briefcase=`${c.mailbox} ${n} ${c.params.n} ${c.briefcase}`}}");
+        new ValueWriter(request).writeString(source);
         request.writeBoolean(false);
         request.writeBoolean(false);
 
@@ -111,7 +127,7 @@ class IsolateTest {
         request.writeDouble(0);
 
         request.writeByte(Command.LOAD.ordinal());
-        request.writeVarInt(0);
+        request.writeVarInt(slot);
         request.writeVarInt(0);
         new ValueWriter(request).writeString("rig");
         request.writeBoolean(false);

@@ -199,7 +199,7 @@ class FaultyGroupTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {10, 200})
+    @ValueSource(ints = {10, 200, 900})
     void slowHealthyGroupsOfLoopingCodeKeepTheirBacklog(int durationMs) {
         startLoopingGroups(40, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.endsWith("0"));
         scenario.scheduler.runFor(3000);
@@ -333,11 +333,22 @@ class FaultyGroupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K37", withExceptions = AssertionError.class)
     void healthyGroupDoesNotWaitForLoopingGroupsOfTheSameCode() {
         MailboxHistory healthy = startLoopingGroups(
                         600, GroupSpec.ErrorPolicy.SUSPEND, name -> !name.equals("loop/599"))
                 .getLast();
+        scenario.scheduler.runFor(10_000);
+        assertThat(healthy.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4);
+    }
+
+    /** Its runs outlast a probe, so it waits in quarantine behind the loops. */
+    @Test
+    @ExpectedToFail(value = "K37", withExceptions = AssertionError.class)
+    void slowHealthyGroupDoesNotWaitForLoopingGroupsOfTheSameCode() {
+        MailboxHistory healthy =
+                startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, _ -> true).getLast();
+        setMessageHandler(
+                "loop", run -> run.setDurationMs(run.getInvocation().mailbox().equals("loop/599") ? 10 : LOOP_DURATION_MS));
         scenario.scheduler.runFor(10_000);
         assertThat(healthy.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4);
     }

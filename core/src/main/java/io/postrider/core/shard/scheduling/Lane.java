@@ -301,7 +301,8 @@ final class Lane {
                 MAX_TASKS_PER_PRIORITY);
         completionListener.accept(this);
         running = false;
-        followsPreemption = hasPreemption && getQueuedCount() > 0;
+        // While code is delayed, a batch may only unload its groups.
+        followsPreemption = (hasPreemption || (followsPreemption && batch.getTaskCount() == 0)) && getQueuedCount() > 0;
         batch.clear();
         // New collections are cheaper to fill; see WorkBatch.clear.
         taskGroups = new ArrayList<>(taskGroups.size());
