@@ -8,7 +8,7 @@ Their values do not distinguish these from a setting.
 **Rejected.** Shipping the changed variables would make the code hash depend on the script's caches, so a rerun would conflict with its own group. It would also have to copy all hidden state, including new closures, to keep it consistent.
 
 **Fix.** The script's text does distinguish them: a setter is called in a statement that discards its result. `HiddenStateCheck` compares the variables that such a function assigns or uses, and those that its direct callees assign,
-and `defineGroup` refuses a difference. In the user's own modules it compares every closure that `LoadScopes` reports and that a shipped function uses; a tester (a model) found that comparing the others refused a counter that only the script used. A first version accepted `z.config(...)`, because the copy that the console evaluates found zod's settings in the script's global object.
+and `defineGroup` refuses a difference. In the user's own modules it compares every closure that `LoadScopes` reports and that a shipped function uses; a tester (a model) found that comparing the others refused a counter that only the script used. Another found that the first search for used closures stopped two properties deep, and confused equal names; it now follows all members and helpers, and tells scopes apart by their line. A first version accepted `z.config(...)`, because the copy that the console evaluates found zod's settings in the script's global object.
 
 Of 17 scripts with 12 packages, `defineGroup` refuses the 5 that configure moment, dayjs, date-fns, bignumber.js or zod. Of the 12 that only call a package it refuses one, as 0.5.0 does: `lodash-es` exports its cache of paths.
 
@@ -19,4 +19,5 @@ Instrumenting all functions would change the text that a self-contained definiti
 
 **Still open.** A setting stays unnoticed if the script uses the result of its call, if the assignment is two or more calls deep, if handlers call the same function, or if a function of another module created the closure.
 
-**Test.** `HandlerModulesTest.unexportedSettingOfAPackageIsShippedOrRefused`. The expected failure is `settingWhoseCallReturnsAValueIsRefused`.
+**Test.** `HandlerModulesTest.unexportedSettingOfAPackageIsShippedOrRefused`. The expected failures are `settingWhoseCallReturnsAValueIsRefused` and `reorderedClosuresOfAModuleAreRefused`.
+The version with frames passed the latter, but reported scopes do not say which function has which. That case was first dropped from the test, which a tester (a model) noticed.

@@ -52,10 +52,23 @@ for (const exports of [`export const { ${names} } = api`, 'module.exports = api'
 const createOwnFiles = (/** @type {string} */ statement) => ({
   'limits.js': `const create = (limit) => ({ setLimit: (value) => (limit = value), getLimit: () => limit });
     export const nextId = (() => { let id = 0; const startMs = Date.now(); return () => startMs + ++id; })();
+    export const nextLimit = ((limit) => () => ++limit)(0);
     export const low = create(5), high = create(100), rules = [85, 95].map((max) => () => max);`,
-  'main.js': formatScript(`import { high, low, nextId, rules } from './limits.js'; ${statement}`, 'high.getLimit() + low.getLimit() + rules[0]()'),
+  'main.js': formatScript(`import { high, low, nextId, nextLimit, rules } from './limits.js'; ${statement}`, 'high.getLimit() + low.getLimit() + rules[0]()'),
 });
-assertEqual(await runProject(createOwnFiles('nextId()')), [190, 190]);
+assertEqual(await runProject(createOwnFiles('nextId(); nextLimit()')), [190, 190]);
 for (const statement of ['const limit = high.setLimit(5)', '[6].forEach(low.setLimit)']) {
   assertMatches(await findProjectError(createOwnFiles(statement)), /(limit|max) in .*limits.js would have another value/);
+}
+for (const [wrapper, path] of [
+  ['{ a: { b: { c: limiter } } }', '.a.b.c'],
+  ['new Map([[1, limiter]])', '.get(1)'],
+  ['((inner) => ({ setLimit: (value) => inner.setLimit(value), getLimit: () => inner.getLimit() }))(limiter)', ''],
+]) {
+  const files = {
+    'limits.js': `const create = (limit) => ({ setLimit: (value) => (limit = value), getLimit: () => limit });
+      export const limits = ${wrapper.replace('limiter', 'create(100)')};`,
+    'main.js': formatScript(`import { limits } from './limits.js'; limits${path}.setLimit(5)`, `limits${path}.getLimit()`),
+  };
+  assertMatches(`${wrapper}: ${await findProjectError(files)}`, /would have another value/);
 }

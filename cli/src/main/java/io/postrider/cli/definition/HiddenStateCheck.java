@@ -1,5 +1,7 @@
 package io.postrider.cli.definition;
 
+import java.util.Objects;
+import io.postrider.script.definition.Scope;
 import com.google.javascript.jscomp.parsing.parser.trees.UpdateExpressionTree;
 import io.postrider.cli.module.DiscardedCall;
 import io.postrider.cli.module.ModuleLoader;
@@ -26,14 +28,17 @@ final class HiddenStateCheck {
     private final Inspector inspector;
     private final FunctionReader functions;
     private final ModuleLoader loader;
+    private final Value visitedObjects;
     private final Supplier<Value> createComparison;
     private final Map<Variable, Setting> settings = new HashMap<>();
-    private final Set<Variable> usedVariables = new HashSet<>();
+    private final Set<ScopedVariable> usedVariables = new HashSet<>();
 
     /** {@code expression} contains {@code $} for the variable. */
     record Difference(String name, String location, Value expression) {}
 
     private record Variable(Path file, String name) {}
+
+    private record ScopedVariable(Path file, int scopeLine, String name) {}
 
     /** With {@code needsDefault}, a variable that starts without a value is taken for a lazy cache. */
     private record Setting(String callText, boolean needsDefault) {}
@@ -43,6 +48,7 @@ final class HiddenStateCheck {
         this.inspector = inspector;
         this.functions = functions;
         this.loader = loader;
+        visitedObjects = inspector.getValue("createSet");
         this.createComparison = createComparison;
     }
 
@@ -55,17 +61,26 @@ final class HiddenStateCheck {
         }
     }
 
-    /** Records the variables that the functions in a shipped variable of the user's modules capture. */
+    /** Records the variables that the functions below a shipped variable of the user's modules capture, also through helpers. */
     void addShippedValue(Value value) {
-        Value members = inspector.getValue("listFunctions", value);
+        Value members = inspector.getValue("listFunctions", value, visitedObjects);
         for (long index = 0; index < members.getArraySize(); index++) {
             Value function = members.getArrayElement(index);
             if (functions.isUserFunction(function) && !functions.isPackageFunction(function)) {
                 Path file = functions.getPath(function);
-                functions
-                        .listCaptures(function)
-                        .forEach(reference -> usedVariables.add(new Variable(file, reference.name())));
+                functions.listCaptures(function).forEach(reference -> addUsedVariable(file, Objects.requireNonNull(reference.findVariable())));
             }
+        }
+    }
+
+    private void addUsedVariable(Path file, Scope.Variable variable) {
+        String name = variable.name;
+        int line = variable.scope.tree.location.start.line + 1;
+        // BundlePrinter compares the top-level variables of the user's modules.
+        if (!variable.scope.isTopLevel() && usedVariables.add(new ScopedVariable(file, line, name))) {
+            loader.listLoadedScopes(file).stream()
+                    .filter(scope -> scope.line() == line && scope.getters().hasMember(name))
+                    .forEach(scope -> addShippedValue(readVariable(scope.getters(), name)));
         }
     }
 
@@ -77,10 +92,9 @@ final class HiddenStateCheck {
             Set<String> names = scope.getters().getMemberKeys();
             for (String name : names) {
                 Setting setting = settings.get(new Variable(file, name));
-                // BundlePrinter compares the top-level variables of the user's modules.
                 if (scope.isPackage()
                         ? setting == null
-                        : scope.isTopLevel() || !usedVariables.contains(new Variable(file, name))) {
+                        : !usedVariables.contains(new ScopedVariable(file, scope.line(), name))) {
                     continue;
                 }
                 List<LoadedScope> instances = scopes.stream()

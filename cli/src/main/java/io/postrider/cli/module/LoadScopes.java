@@ -101,7 +101,7 @@ final class LoadScopes {
                 .toList();
         return names.isEmpty()
                 ? ""
-                : "__isLoaded||__postriderTrack(" + path + "," + scope.isTopLevel() + ","
+                : "__isLoaded||__postriderTrack(" + path + "," + (scope.isTopLevel() ? 0 : scope.tree.location.start.line + 1) + ","
                         + StateTracker.formatObject(names, name -> "()=>" + name) + ")";
     }
 

@@ -47,8 +47,8 @@ public final class ModuleLoader {
     private final Map<Path, List<LoadedScope>> scopesByPath = new HashMap<>();
     private @Nullable Value support;
 
-    /** A scope that {@link LoadScopes} has reported. {@code getters} has a function for each captured variable. */
-    public record LoadedScope(boolean isPackage, boolean isTopLevel, Value getters) {}
+    /** A scope that {@link LoadScopes} has reported. {@code getters} has a function for each captured variable. {@code line} is 0 for the top level. */
+    public record LoadedScope(boolean isPackage, int line, Value getters) {}
 
     /** Must precede the first import. {@code context} reads its files through a {@link ModuleFileSystem}. */
     public void attachContext(Context context) {
@@ -67,7 +67,7 @@ public final class ModuleLoader {
                     ModuleFile file = getFile(Path.of(arguments[0].asString()));
                     return scopesByPath
                             .computeIfAbsent(file.path, _ -> new ArrayList<>())
-                            .add(new LoadedScope(file.isPackage(), arguments[1].asBoolean(), arguments[2]));
+                            .add(new LoadedScope(file.isPackage(), arguments[1].asInt(), arguments[2]));
                 });
     }
 

@@ -87,11 +87,20 @@
     } catch {} // Loading left the variable's scope before its declaration.
   }
 
-  /** Returns the functions and accessors that are at most `depth` properties below `value`. @param {any} value @returns {Function[]} */
-  function listFunctions(value, depth = 2) {
-    if (typeof value === 'function') return [value];
-    if (depth === 0 || !isObject(value) || ArrayBuffer.isView(value) || getType(value) === 'namespace') return [];
-    return Object.values(Object.getOwnPropertyDescriptors(value)).flatMap(({ value: member, get }) => listFunctions(get ?? member, depth - 1));
+  /** Returns the functions and accessors below `root`, and adds its objects to `visited`. @param {unknown} root @param {Set<unknown>} visited */
+  function listFunctions(root, visited) {
+    const functions = [];
+    const pending = [root];
+    for (const value of pending) {
+      if (!isObject(value) || visited.has(value) || value === globalThis || ArrayBuffer.isView(value)) continue;
+      visited.add(value);
+      if (getType(value) === 'namespace') continue;
+      if (typeof value === 'function') functions.push(value);
+      pending.push(getPrototypeOf(value));
+      for (const { value: member, get, set } of Object.values(Object.getOwnPropertyDescriptors(value))) pending.push(member, get, set);
+      if (['Map', 'Set'].includes(getType(value))) for (const entry of value.entries()) pending.push(...entry);
+    }
+    return functions;
   }
 
   /** Returns the function or setter at `path`. Calls only the getters of exports. @param {any} root @param {string} path @param {boolean} isSetter */
@@ -113,6 +122,7 @@
     listScopeGetters: ({ modules, scopes }, index) => scopes.filter(({ module }) => module === modules[index]).map(({ getters }) => getters),
     findCallee,
     listFunctions,
+    createSet: () => new Set(),
     getType,
     getPrototypeOf,
     isData,

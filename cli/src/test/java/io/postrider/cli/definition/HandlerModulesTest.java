@@ -62,6 +62,12 @@ class HandlerModulesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+    void reorderedClosuresOfAModuleAreRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("reordered-closures", directory);
+    }
+
+    @Test
     void addedPrivatePropertyOfAPackageInstanceIsStored(@TempDir Path directory) {
         scriptPassesItsAssertions("private-package-state", directory);
     }
