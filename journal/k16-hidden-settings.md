@@ -15,7 +15,7 @@ Of 17 scripts with 12 packages, `defineGroup` refuses the 5 that configure momen
 **Reading a closure.** The first version read the frames of GraalJS, which `ArchitectureTest` forbids because it pins that library's version. `LoadScopes` now makes a module report its top level and the functions that it calls while it loads.
 Instrumenting all functions would change the text that a self-contained definition ships.
 
-**Cost.** Loading a module and `defineGroup` do more work, which was not measured.
+**Cost.** Loading a module and `defineGroup` do more work, which was not measured. A tester (a model) found the first comparison of scopes quadratic in the number of closures; it now groups them once.
 
 **Still open.** A setting stays unnoticed if the script uses the result of its call, if the assignment is two or more calls deep, if handlers call the same function, or if a function of another module created the closure.
 

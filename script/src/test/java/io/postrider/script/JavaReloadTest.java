@@ -1,14 +1,14 @@
 package io.postrider.script;
 
-import io.postrider.protocol.value.Values;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.value.Values;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -95,7 +95,8 @@ class JavaReloadTest {
     void randomProgramsDoNotDependOnReloads() {
         GroupDefinition definition = defineInterpreter("");
         for (int seed = 0; seed < 500; seed++) {
-            ReloadComparison.compareSchedules(definition, generateInstructions(new Random(seed * 7919L), seed % 2 * 5000));
+            ReloadComparison.compareSchedules(
+                    definition, generateInstructions(new Random(seed * 7919L), seed % 2 * 5000));
         }
     }
 
@@ -114,10 +115,14 @@ class JavaReloadTest {
                     actual.commit(instruction);
                     switch (random.nextInt(8)) {
                         case 0 -> actual.simulateMove();
-                        case 1 -> assertThat(actual.handle(Stream.concat(instruction.stream(), Stream.of(0)).toList()))
-                                .isInstanceOf(TaskResult.Failed.class);
-                        case 2 -> assertThat(actual.replace(versions.get(random.nextInt(2)).withParams(Values.encode(Map.of("limit", random.nextInt(3))))))
-                                .isInstanceOf(TaskResult.Committed.class);
+                        case 1 ->
+                            assertThat(actual.handle(Stream.concat(instruction.stream(), Stream.of(0))
+                                            .toList()))
+                                    .isInstanceOf(TaskResult.Failed.class);
+                        case 2 ->
+                            assertThat(actual.replace(versions.get(random.nextInt(2))
+                                            .withParams(Values.encode(Map.of("limit", random.nextInt(3))))))
+                                    .isInstanceOf(TaskResult.Committed.class);
                         default -> {}
                     }
                 }
@@ -150,7 +155,9 @@ class JavaReloadTest {
 
     private static List<List<Integer>> generateInstructions(Random random, int paddingLength) {
         return Stream.generate(() -> List.of(
-                        random.nextInt(4) == 0 ? -1 - random.nextInt(EXPRESSIONS.size()) : random.nextInt(OPERATIONS.size()),
+                        random.nextInt(4) == 0
+                                ? -1 - random.nextInt(EXPRESSIONS.size())
+                                : random.nextInt(OPERATIONS.size()),
                         random.nextInt(2),
                         random.nextInt(2),
                         random.nextInt(4),

@@ -1,6 +1,5 @@
 package io.postrider.script;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -13,6 +12,7 @@ import io.postrider.protocol.value.Values;
 import io.postrider.script.resource.TextResources;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -1,18 +1,20 @@
 package io.postrider.cli.definition;
 
-import java.util.Objects;
-import io.postrider.script.definition.Scope;
 import com.google.javascript.jscomp.parsing.parser.trees.UpdateExpressionTree;
 import io.postrider.cli.module.DiscardedCall;
 import io.postrider.cli.module.ModuleLoader;
 import io.postrider.cli.module.ModuleLoader.LoadedScope;
 import io.postrider.script.definition.Reference;
+import io.postrider.script.definition.Scope;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -68,7 +70,9 @@ final class HiddenStateCheck {
             Value function = members.getArrayElement(index);
             if (functions.isUserFunction(function) && !functions.isPackageFunction(function)) {
                 Path file = functions.getPath(function);
-                functions.listCaptures(function).forEach(reference -> addUsedVariable(file, Objects.requireNonNull(reference.findVariable())));
+                functions
+                        .listCaptures(function)
+                        .forEach(reference -> addUsedVariable(file, Objects.requireNonNull(reference.findVariable())));
             }
         }
     }
@@ -87,29 +91,46 @@ final class HiddenStateCheck {
     /** Compares the scopes of {@code file} with those of the module at {@code moduleIndex} in the evaluated {@code bundle}. */
     @Nullable
     Difference findDifference(Path file, Value bundle, int moduleIndex) {
-        List<LoadedScope> scopes = loader.listLoadedScopes(file);
-        for (LoadedScope scope : scopes) {
-            Set<String> names = scope.getters().getMemberKeys();
-            for (String name : names) {
-                Setting setting = settings.get(new Variable(file, name));
-                if (scope.isPackage()
-                        ? setting == null
-                        : !usedVariables.contains(new ScopedVariable(file, scope.line(), name))) {
-                    continue;
+        Map<Set<String>, List<LoadedScope>> scopesByNames = new LinkedHashMap<>();
+        for (LoadedScope scope : loader.listLoadedScopes(file)) {
+            scopesByNames
+                    .computeIfAbsent(new LinkedHashSet<>(scope.getters().getMemberKeys()), _ -> new ArrayList<>())
+                    .add(scope);
+        }
+        for (Map.Entry<Set<String>, List<LoadedScope>> entry : scopesByNames.entrySet()) {
+            for (String name : entry.getKey()) {
+                Difference difference = compareInstances(
+                        new Variable(file, name),
+                        entry.getValue(),
+                        () -> listCopies(bundle, moduleIndex, entry.getKey(), name));
+                if (difference != null) {
+                    return difference;
                 }
-                List<LoadedScope> instances = scopes.stream()
-                        .filter(other -> other.getters().getMemberKeys().equals(names))
-                        .toList();
-                List<Value> copies = listCopies(bundle, moduleIndex, names, name);
-                // The bundle omits unused declarations, and also records the scopes that other modules create.
-                List<Value> candidates = copies.size() == instances.size()
-                        ? List.of(copies.get(instances.indexOf(scope)))
-                        : copies.size() > instances.size() ? copies : List.of();
-                Value expression = compareValue(readVariable(scope.getters(), name), candidates, setting);
-                if (expression != null) {
-                    String cause = setting == null ? "" : ", which " + setting.callText + " has set,";
-                    return new Difference(name, " in " + file + cause, expression);
-                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Difference compareInstances(
+            Variable variable, List<LoadedScope> instances, Supplier<List<Value>> listCopies) {
+        Setting setting = settings.get(variable);
+        List<Value> copies = null;
+        for (int index = 0; index < instances.size(); index++) {
+            LoadedScope scope = instances.get(index);
+            if (scope.isPackage()
+                    ? setting == null
+                    : !usedVariables.contains(new ScopedVariable(variable.file, scope.line(), variable.name))) {
+                continue;
+            }
+            copies = copies == null ? listCopies.get() : copies;
+            // The bundle omits unused declarations, and also records the scopes that other modules create.
+            List<Value> candidates = copies.size() < instances.size()
+                    ? List.of()
+                    : copies.subList(index, index + 1 + copies.size() - instances.size());
+            Value expression = compareValue(readVariable(scope.getters(), variable.name), candidates, setting);
+            if (expression != null) {
+                String cause = setting == null ? "" : ", which " + setting.callText + " has set,";
+                return new Difference(variable.name, " in " + variable.file + cause, expression);
             }
         }
         return null;
@@ -158,6 +179,9 @@ final class HiddenStateCheck {
     private @Nullable Value compareValue(Value value, List<Value> candidates, @Nullable Setting setting) {
         Value expression = null;
         for (Value candidate : candidates) {
+            if (inspector.getFlag("areEqualPrimitives", value, candidate)) {
+                return null;
+            }
             // The shipped code found such an object in the script's globals, which nodes lack.
             boolean isShared = setting != null && value.equals(candidate) && inspector.getFlag("isAddedGlobal", value);
             expression = isShared

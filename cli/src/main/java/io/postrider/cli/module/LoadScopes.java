@@ -101,7 +101,8 @@ final class LoadScopes {
                 .toList();
         return names.isEmpty()
                 ? ""
-                : "__isLoaded||__postriderTrack(" + path + "," + (scope.isTopLevel() ? 0 : scope.tree.location.start.line + 1) + ","
+                : "__isLoaded||__postriderTrack(" + path + ","
+                        + (scope.isTopLevel() ? 0 : scope.tree.location.start.line + 1) + ","
                         + StateTracker.formatObject(names, name -> "()=>" + name) + ")";
     }
 

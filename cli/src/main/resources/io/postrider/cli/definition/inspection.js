@@ -122,6 +122,7 @@
     listScopeGetters: ({ modules, scopes }, index) => scopes.filter(({ module }) => module === modules[index]).map(({ getters }) => getters),
     findCallee,
     listFunctions,
+    areEqualPrimitives: (first, second) => !isObject(first) && Object.is(first, second),
     createSet: () => new Set(),
     getType,
     getPrototypeOf,

@@ -1,8 +1,5 @@
 package io.postrider.script.remote;
 
-import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
@@ -12,10 +9,13 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Also a Jazzer target: a worker's results are consistent with the batch, or are refused as a whole. */
 public class ResultReaderFuzzTest {
@@ -55,7 +55,8 @@ public class ResultReaderFuzzTest {
     @Test
     @ExpectedToFail(value = "K42", withExceptions = AssertionError.class)
     void corruptPageDiscardsTheWholeFrame() {
-        assertThat(readResults(HexFormat.of().parseHex("0500020%d0100017f01".formatted(BriefcaseForm.ALL_PAGES.ordinal()))))
+        assertThat(readResults(
+                        HexFormat.of().parseHex("0500020%d0100017f01".formatted(BriefcaseForm.ALL_PAGES.ordinal()))))
                 .isEmpty();
     }
 

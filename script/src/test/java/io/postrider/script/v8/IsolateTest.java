@@ -83,7 +83,8 @@ class IsolateTest {
                 assertThat(runRequest(isolate, createRequest(slot, source))).hasSizeBetween(3000, 4096);
             }
             isolate.runtime.lowMemoryNotification();
-            assertThat(isolate.runtime.getV8HeapStatistics().join().getUsedHeapSize()).isLessThan(150L << 20);
+            assertThat(isolate.runtime.getV8HeapStatistics().join().getUsedHeapSize())
+                    .isLessThan(150L << 20);
         }
     }
 

@@ -345,10 +345,11 @@ class FaultyGroupTest {
     @Test
     @ExpectedToFail(value = "K37", withExceptions = AssertionError.class)
     void slowHealthyGroupDoesNotWaitForLoopingGroupsOfTheSameCode() {
-        MailboxHistory healthy =
-                startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, _ -> true).getLast();
+        MailboxHistory healthy = startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, _ -> true)
+                .getLast();
         setMessageHandler(
-                "loop", run -> run.setDurationMs(run.getInvocation().mailbox().equals("loop/599") ? 10 : LOOP_DURATION_MS));
+                "loop",
+                run -> run.setDurationMs(run.getInvocation().mailbox().equals("loop/599") ? 10 : LOOP_DURATION_MS));
         scenario.scheduler.runFor(10_000);
         assertThat(healthy.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4);
     }
