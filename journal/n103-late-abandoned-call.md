@@ -25,4 +25,4 @@ with the term, with a move, and after 10 minutes. A waiting caller fetched anoth
 
 It passed the tests of N103, of [K23](k23-late-retries.md) and of [N101](n101-cut-off-http-channel.md). It was not merged, because 9 of 1,181 simulator tests failed, and no time was left to repair
 them and run the tests on processes. Seven drop or hold the first response to a change, or send changes as single frames, and probably only need to allow for the ticket. The others were timer checks
-under the shifted timing, whose cause is unknown: in seed 99 a timer expired 106 ms early, and `RandomTopologyTest` missed an alarm with `SLOW_HANDLER` and seed 2. The attempt touched no timer code.
+under the shifted timing. A model traced both to the checkers: the oracle of `RandomTopologyTest` has since been changed, and `TimerChecker` skips a first run whose later commit failed (seed 99).

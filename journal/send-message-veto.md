@@ -8,5 +8,7 @@
 - **Cost:** Up to one more log entry and hook call a second for each mailbox that gets such messages.
 - **Regression:** The first fix replaced those channels, which changed the sender's name and numbering. A tester (a model) got a false alarm from a watchdog per sender.
   Test: `sendMessageKeepsItsSenderAndNumberingAfterSetController`.
+  The second kept both but replaced the `SendChannel`, which forgot the time of its last message, so a blocked `flush` looked like a silence. The channel now repeats its opening in place.
+  Test: `SenderTest.blockedFlushAfterSetControllerIsNoSilenceOfSendMessage`.
 - **Limit:** After another client's change, the next message, or those of one second, still pass. A check before each message would make it wait for the
   catalog's lease, and for 250 ms in a cut-off site. That was not built.

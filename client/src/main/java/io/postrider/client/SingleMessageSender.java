@@ -136,7 +136,7 @@ final class SingleMessageSender {
 
     private final class Stream implements ClusterAccess.ChannelListener {
         private final SenderSession session = SenderSession.createUnnamed(router.getSendContext(), "");
-        private SendChannel channel;
+        private final SendChannel channel;
         private final ArrayDeque<PendingMessage> messages = new ArrayDeque<>(1);
         private int openCallCount;
         private long acknowledgedSequence;
@@ -170,8 +170,7 @@ final class SingleMessageSender {
             veto = null;
             controllerChangeCount =
                     router.getSendContext().controllerChangeCount.get();
-            channel.cancel();
-            channel = session.openChannel(channel.getName(), this);
+            channel.repeatOpening();
         }
 
         /** Repeats the opening, which asks the controllers again. Messages continue meanwhile. */
@@ -203,11 +202,6 @@ final class SingleMessageSender {
                     messages.stream().filter(message -> !message.ended).toList();
             messages.clear();
             return remaining;
-        }
-
-        @Override
-        public void onOpened(long lastSequence) {
-            acknowledgedSequence = lastSequence;
         }
 
         @Override

@@ -308,6 +308,20 @@ public final class SendChannel extends MailboxTracker
         }
     }
 
+    /** Holds the next messages of this open, idle channel until the controllers have admitted its sender again. */
+    public void repeatOpening() {
+        endAttempt();
+        Operation opening =
+                new Operation.OpenChannel(Objects.requireNonNull(session).getIdentity());
+        pendingStep = executeOperation(opening, (_, result) -> {
+            if (result instanceof Failure failure && failure.code() == ErrorCode.VETOED) {
+                failChannel(failure);
+            } else {
+                onLocated();
+            }
+        });
+    }
+
     /** Cancels the channel and releases its state in the mailbox. */
     @Override
     public Cancellable close(Runnable onClosed) {

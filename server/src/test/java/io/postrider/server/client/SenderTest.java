@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
+import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
@@ -158,6 +159,24 @@ class SenderTest extends ClientFixture {
         close.cancel(false);
         other.openSender().join();
         assertThrowsWith(ErrorCode.CANCELLED, other::close);
+    }
+
+    @Test
+    void blockedFlushAfterSetControllerIsNoSilenceOfSendMessage() {
+        String watched = getChild("watched");
+        createMailbox(watched, PostriderClient.defineGroup("watchdog", """
+                { createBriefcase: () => [],
+                  onMessage(message, ctx) { ctx.briefcase.push(message.body); ctx.setTimer('silence', 3000); },
+                  onTimer(name, ctx) { ctx.briefcase.push(name); } }"""));
+        PostriderClient other = connectClient();
+        Sender sender = fillBacklog(other);
+        other.sendMessage(watched, 1).join();
+        other.setController(ControllerScope.ofMailbox(mailbox), null).join();
+        assertFailsWith(ErrorCode.BACKLOG_FULL, sender.flush(CallOptions.DEFAULT.withTimeoutMs(4000)));
+        other.sendMessage(watched, 2).join();
+        other.abort();
+
+        assertThat(awaitBriefcase(watched, "watchdog").toString()).startsWith("[1, 2");
     }
 
     private Sender fillBacklog(PostriderClient owner) {
