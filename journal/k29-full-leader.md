@@ -20,3 +20,6 @@ stayed full.
 **Gaps.** Two testers (models) showed on disks of 300 MiB that a follower below a quarter of its reserve accepted no snapshot, however small, and so stayed full. A segment's overshoot got it
 there, and so did a restart of the other follower, which released all withheld entries. A download may now use half of whatever is free, and entries that cannot fit stay withheld even if the quorum needs them.
 The shard then waits for the other follower or for space. Two more cases of the same test show both.
+
+**Still open.** On real processes, the case with the restart then passed once and failed once: the follower went from 45 MiB to no free byte within 2 s, and stayed full after the drain. The cause was not traced, and no
+test shows it. The check counts compressed bytes of log, whereas message pages are not compressed, and a new leader streams until its first tick. Restarting the full node ended that state in an earlier run.
