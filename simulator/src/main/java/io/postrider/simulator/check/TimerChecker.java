@@ -68,7 +68,7 @@ final class TimerChecker extends Checker {
     @Override
     void onRunExecuted(Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        if (message != null && !run.hasFailed() && hasOnlyTimerEffects(run)) {
+        if (message != null && !run.hasError() && hasOnlyTimerEffects(run)) {
             firstRunTimesMs.putIfAbsent(RunKey.of(run, message), run.getStartMs());
         }
     }

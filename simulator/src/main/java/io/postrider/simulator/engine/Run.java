@@ -70,6 +70,11 @@ public final class Run {
         return error != null || (unencodable && !isRepaired);
     }
 
+    /** Returns whether this run threw or timed out. A run whose commit fails later has still completed. */
+    public boolean hasError() {
+        return error != null;
+    }
+
     public void emitEffect(Effect effect) {
         effects.add(effect);
     }
