@@ -32,6 +32,9 @@ The n-th control effect that a group emits again cannot have had a number below 
 **Open.** A tester (a model) showed that a repeated run can cause a new event, such as a second timer or a message to a relay, whose sends are then delivered twice
 (`sendOfAMessageThatARepeatedRunSendsAgainIsNotRepeated`, an expected failure). A fix must carry the doubt along with messages and timers, and was not attempted.
 
+**Regression.** Since a recovered route changes to a channel of its own (see [K2](k2-stale-copy-as-second-owner.md)), a second recovery whose survivor lacks that change does not see what the lost history sent
+there, and repeats it (`sendIsNotRepeatedAfterASecondRecovery`, an expected failure). A tester (a model) showed that. The change stays, because without it sends were lost. A fix must also read the channel with the previous offset.
+
 **Limits.** The others rest on evidence at the destination, and have no test. A create or delete is repeated if the name was deleted or created again in between, because the evidence went with
 the mailbox. A send is repeated if the lost history opened its route under another id, which needs groups that first send to different destinations in another order.
 

@@ -65,6 +65,21 @@ class RepeatedEffectTest extends RecoveryTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
+    void sendIsNotRepeatedAfterASecondRecovery() {
+        setMessageHandler(run -> run.emitEffect(SEND));
+        sendMessages(1);
+        loseChanges(() -> {}, sourceShardId);
+        fixture.waitUntilSettled();
+        setTimer(6000);
+
+        loseChanges(() -> fixture.runFor(8000), sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(2);
+    }
+
+    @Test
     void sendOfATimerThatIsDueAfterTheRecoveryIsDelivered() {
         setTimer(60_000);
         loseChanges(() -> sendMessages(2), sourceShardId);
