@@ -15,6 +15,8 @@ a move takes the detach along, and a forced detach is meant to interrupt.
 The delete must still end. If the group is suspended, paused by its dead letters, or makes no progress for 30 s, the source gets the dead letter `detachGroup NAME`,
 in the entry that binds the delete to its target, and the delete proceeds. Refusing the delete instead would have left handlers unable to remove a broken mailbox.
 
+The deletion's own 30 s first included that wait, so a slow deletion after a long detach became a dead letter. A tester (a model) found this (`longDetachDoesNotCountAsAStallOfTheDeletion`).
+
 A mailbox's own deletion delays all its later effects, including those of `onDetach`, so waiting in place would deadlock. It moves to the end of the outbox every 100 ms instead (`RequeueControl`).
 A tester (a model) found that 1,000 such deletions then took 100 ms each, so that command also drops the repeats of the deletion and of the detach (`repeatedOwnDeletionsDoNotDelayEachOther`).
 It waits for an output to a full mailbox without a timeout, as it does for an earlier one.

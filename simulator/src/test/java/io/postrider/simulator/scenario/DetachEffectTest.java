@@ -8,10 +8,13 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.MailboxHistory;
@@ -126,6 +129,23 @@ class DetachEffectTest {
         scenario.openStream("parent");
 
         assertThat(group.removed).isFalse();
+        assertDetachPrecedesDeletion();
+    }
+
+    @Test
+    void longDetachDoesNotCountAsAStallOfTheDeletion() {
+        runDurationMs = 900;
+        // As in a real worker, a slow run ends its task.
+        scenario.cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, EngineFaults.NONE.maxBatchMicros()));
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.UpdateLocations);
+        startDetach(new Effect.DeleteMailbox("rig", true));
+        scenario.cluster.getNetwork().addFilter(filter);
+        scenario.cluster.waitUntil("the group is removed", () -> group.removed);
+
+        scenario.scheduler.runFor(2000);
+        scenario.cluster.getNetwork().removeFilter(filter);
+
         assertDetachPrecedesDeletion();
     }
 

@@ -109,7 +109,10 @@ final class ControlEffectRunner {
                 control,
                 target,
                 delete.force(),
-                targetId -> executeUntilDecided(target, targetId, requestId, operation, wait),
+                targetId -> {
+                    wait.restartTimeout();
+                    return executeUntilDecided(target, targetId, requestId, operation, wait);
+                },
                 failure -> {
                     // A bulk delete may have removed more mailboxes before the source than the directory remembers.
                     if (source.deleting || failure.code() != ErrorCode.MAILBOX_NOT_FOUND) {

@@ -33,6 +33,10 @@ final class DeletionWait implements ClusterAccess.OperationCallback {
         this.stepName = stepName;
         this.isMutual = isMutual;
         this.callback = callback;
+        restartTimeout();
+    }
+
+    void restartTimeout() {
         progressNanos = loop.getNanoTime();
     }
 
@@ -46,7 +50,7 @@ final class DeletionWait implements ClusterAccess.OperationCallback {
     public void onPending(boolean advanced) {
         int timeoutMs = isMutual.getAsBoolean() ? MUTUAL_STALL_TIMEOUT_MS : STALL_TIMEOUT_MS;
         if (advanced) {
-            progressNanos = loop.getNanoTime();
+            restartTimeout();
         } else if (loop.getNanoTime() - progressNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
             call.cancel();
             callback.accept(new Failure(
