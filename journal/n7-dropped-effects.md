@@ -41,4 +41,4 @@ the mailbox. A send is repeated if the lost history opened its route under anoth
 **Test.** `RepeatedEffectTest`, and in `LostHistoryTest` `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`
 and `controlEffectOfANewMessageApplies`.
 
-**Cost.** One read and one command for each route, and an empty outbox for each recovered mailbox. With several groups, more sends are in doubt than were delivered. With several groups, more sends are in doubt than were delivered. With several groups, more sends are in doubt than were delivered.
+**Cost.** One read and one command for each route, and an empty outbox for each recovered mailbox. With several groups, more sends are in doubt than were delivered.

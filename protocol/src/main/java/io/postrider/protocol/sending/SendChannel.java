@@ -48,6 +48,9 @@ public final class SendChannel extends MailboxTracker
     /** An owner repeats an open query sooner, unless the mailbox has left it. */
     private static final int MAX_QUERY_INTERVAL_MS = 1000;
 
+    private static final int MAX_ANSWER_WAIT_MS = 1000;
+    private static final int ANSWER_CHECK_INTERVAL_MS = 10;
+
     private final SendContext context;
     private final @Nullable SenderSession session;
     private final ClusterAccess.ChannelListener listener;
@@ -526,7 +529,20 @@ public final class SendChannel extends MailboxTracker
 
     @Override
     protected void onLost(Failure failure, @Nullable MailboxLocation replacement) {
-        failChannel(replacement == null ? failure : new Failure(ErrorCode.SENDER_EXPIRED, failure.message()));
+        endAttempt();
+        failAfterAnswers(
+                replacement == null ? failure : new Failure(ErrorCode.SENDER_EXPIRED, failure.message()),
+                context.loop.getMonotonicMs() + MAX_ANSWER_WAIT_MS);
+    }
+
+    /** The directory's answer can overtake the refusal of a run, without which a client's outcome would be unknown. */
+    private void failAfterAnswers(Failure failure, long deadlineMs) {
+        if (session == null || unansweredRunCount == 0 || context.loop.getMonotonicMs() >= deadlineMs) {
+            failChannel(failure);
+        } else {
+            pendingStep = context.loop.schedule(
+                    ANSWER_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> failAfterAnswers(failure, deadlineMs));
+        }
     }
 
     private void requestChannelId(Operation.OpenChannel operation) {

@@ -185,6 +185,21 @@ class SendChannelTest {
     }
 
     @Test
+    void reportsNoDoubtIfTheDirectoryAnswersBeforeTheLastRefusal() {
+        RecordingChannel channel = openWarmChannel("box", 1);
+        cluster.shards.deleteMailbox("box");
+        cluster.shards.createMailbox("box", getDataShard(2));
+        cluster.appendDelayMs = 50;
+        channel.sendValues(1, 4);
+        cluster.loop.runFor(30, TimeUnit.MILLISECONDS);
+
+        assertThat(channel.sendAndAwaitFailure()).isEqualTo(ErrorCode.SENDER_EXPIRED);
+
+        assertThat(cluster.countRequests(DataRequest.Append.class)).isEqualTo(2);
+        assertThat(channel.inDoubt).isFalse();
+    }
+
+    @Test
     void reportsDoubtWhenAcknowledgementWasLost() {
         RecordingChannel channel = openWarmChannel("box", 1);
         cluster.appendDelayMs = 60_000;
