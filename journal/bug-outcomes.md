@@ -1,6 +1,7 @@
 # Outcome of each bug
 
-Models found these bugs. N rows were reproduced on real processes; K rows come from earlier records. The README's
+Models found these bugs. N rows are from this release's tests, nearly all on real processes; K rows come from earlier records.
+A regression or variant is in the file of the bug whose fix it concerns. The README's
 [known issues](../README.md#known-issues) describe what remains. "Fixed in part" includes a fix that has a new limit.
 
 | Id | Outcome | Record |
@@ -22,19 +23,19 @@ Models found these bugs. N rows were reproduced on real processes; K rows come f
 | N15 | Fixed | [`flush` and `close` succeeded after messages were discarded](n15-unobserved-flush.md) |
 | N16 | Fixed | [Python's `get_last_sequence` was stale](n16-stale-last-sequence.md) |
 | N17 | Fixed | [commands exited with 0 when their output could not be written](n17-output-errors.md) |
-| N18 | Fixed in part | [A failed bulk delete removed later stages](n18-bulk-delete.md) |
+| N18 | Fixed | [A failed bulk delete removed later stages](n18-bulk-delete.md) |
 | N19 | Fixed in part | [A delete made outputs undeliverable](n19-undeliverable-outputs.md) |
 | N20 | Fixed | [A subscription of format 1 kept messages from the first group](n20-old-subscription.md) |
 | N21 | Fixed | [A rollback erased an expiration](n21-rollback-erases-alarm.md) |
-| N22 | Fixed in part | [The end of a silence raised another device's alarm](n22-fan-in-false-alarm.md) |
+| N22 | Fixed | [The end of a silence raised another device's alarm](n22-fan-in-false-alarm.md) |
 | N23 | Fixed | [A blocked client got a false alarm after two sends](n23-flush-after-two-sends.md) |
 | N24 | Fixed | [A watchdog on a reply path raised a false alarm](n24-reply-path-false-alarm.md) |
 | N25 | Fixed | [The timer of a replay expired at once or never](n25-replayed-timer.md) |
 | N26 | Fixed | [The upgrade dropped queued expirations](n26-format-1-expirations.md) |
 | N27 | Fixed | [Move effects and timers waited for each other](n27-moves-and-timers-deadlock.md) |
-| N28 | Fixed in part | [Timers in a ring took 45 s](n28-timers-in-a-ring.md) |
+| N28 | Fixed | [Timers in a ring took 45 s](n28-timers-in-a-ring.md) |
 | N29 | Fixed | [Ticks filled the backlog behind a subscription](n29-ticks-fill-backlog.md) |
-| N30 | Fixed in part | [A replacement gave stored instances another class](n30-stored-classes.md) |
+| N30 | Fixed | [A replacement gave stored instances another class](n30-stored-classes.md) |
 | N31 | Fixed | [a Java group read the params of another mailbox](n31-params-of-another-group.md) |
 | N32 | Fixed | [a preemption in a static initializer broke a correct group](n32-preempted-initializer.md) |
 | N33 | Fixed | [a preemption left a cache partly filled](n33-partial-cache.md) |
@@ -54,10 +55,10 @@ Models found these bugs. N rows were reproduced on real processes; K rows come f
 | N47 | Fixed | [A snapshot restored one controller copy per mailbox](n47-controller-copies.md) |
 | N48 | Fixed | [The outbox limit ignored the params of effects](n48-effect-params.md) |
 | N49 | Fixed | [The results of detachGroup were encoded in one array](n49-detached-results.md) |
-| N50 | Fixed in part | [A bulk move of large mailboxes halted the replicas](n50-bulk-move.md) |
+| N50 | Fixed | [A bulk move of large mailboxes halted the replicas](n50-bulk-move.md) |
 | N51 | Fixed | [setParams had no heap check](n51-params-in-a-shortage.md) |
 | N52 | Fixed | [An HTTP read of a legal briefcase exhausted the heap](n52-http-briefcase.md) |
-| N53 | Fixed in part | [One large message to many subscribers halted its leader](n53-fan-out.md) |
+| N53 | Fixed | [One large message to many subscribers halted its leader](n53-fan-out.md) |
 | N54 | Fixed | [A damaged record length was allocated](n54-unverified-record-length.md) |
 | N55 | Fixed in part | [A full destination left a departed mailbox without an owner](n55-departed-to-a-full-disk.md) |
 | N56 | Fixed | [Groups stalled after the upgrade from format 1](n56-stalled-backlog.md) |
@@ -77,7 +78,7 @@ Models found these bugs. N rows were reproduced on real processes; K rows come f
 | N70 | Fixed | [Python could not connect to a seed by its short name](n70-seed-names.md) |
 | N71 | Fixed | [`cluster stop` succeeded without stopping anything](n71-stop-without-pid-files.md) |
 | N72 | Fixed | [A failed Python channel took the sequences of its successor](n72-reopened-channel.md) |
-| N73 | Fixed in part | [New bodies under saved sequences got a plain 200](n73-missing-ignored-count.md) |
+| N73 | Fixed | [New bodies under saved sequences got a plain 200](n73-missing-ignored-count.md) |
 | N74 | Fixed | [Ctrl-C in the console's `poll` skipped a page](n74-cancelled-console-poll.md) |
 | N75 | Fixed | [Ctrl-C in Python's `flush` hid discarded messages](n75-interrupted-flush.md) |
 | N76 | Fixed | [A short stall hid a long silence](n76-stall-hides-silence.md) |
@@ -91,111 +92,135 @@ Models found these bugs. N rows were reproduced on real processes; K rows come f
 | N84 | Fixed | [Sender generations repeated after a forced recovery](n84-repeated-generations.md) |
 | N85 | Fixed | [`defineGroup` dropped a function that the script had set in a module](n85-module-functions.md) |
 | N86 | Fixed in part | [A briefcase lost the content of a package's object](n86-package-objects.md) |
-| N87 | Fixed in part | [inherited and imported Java constants lost their identity](n87-inherited-java-constants.md) |
+| N87 | Fixed | [inherited and imported Java constants lost their identity](n87-inherited-java-constants.md) |
 | N88 | Fixed | [a jar's services and resources were invisible](n88-jar-resources.md) |
-| N89 | Fixed in part | [Java classes were initialized in alphabetical order](n89-initialization-order.md) |
+| N89 | Fixed | [Java classes were initialized in alphabetical order](n89-initialization-order.md) |
 | N90 | Fixed | [the upgrade suspended Java groups of 0.4.0](n90-java-groups-of-format-1.md) |
 | N91 | Fixed | [The console shipped another variable than the handler used](n91-console-variables.md) |
 | N92 | Fixed | [a damaged scratch file changed an acknowledged message](n92-scratch-file-checksums.md) |
 | N93 | Fixed | A second path to [N18](n18-bulk-delete.md) |
 | N94 | Fixed | [A short stall hid a long silence in Python](n94-python-stall-hides-silence.md) |
-| N95 | Fixed in part | [Cyclic params of two groups, and the order of a `Set`](n95-params.md) |
+| N95 | Fixed | [Cyclic params of two groups, and the order of a `Set`](n95-params.md) |
 | N96 | Fixed | [N2](n2-quorum-on-one-machine.md) with sites as failure domains |
 | N97 | Fixed | [A replay repeated sends of 0.4.0](n97-old-dead-letters.md) |
 | N98 | Fixed | [a deposed leader redelivered messages and vetoed with a removed controller](n98-deposed-leader-answers.md) |
 | N99 | Fixed | [`status` was healthy while an outbox fell behind](n99-lagging-outbox.md) |
 | N100 | Fixed in part | [`status` missed a moving mailbox](n100-status-of-moving-mailbox.md) |
-| N101 | Fixed | [Open HTTP channels stopped in a cut-off site](n101-cut-off-http-channel.md) |
+| N101 | Fixed in part | [Open HTTP channels stopped in a cut-off site](n101-cut-off-http-channel.md) |
 | N102 | Fixed | [The archive did not run when unpacked over 0.4.0](n102-jars-of-earlier-release.md) |
 | N103 | Fixed in part | [A timed-out call applied after its repeat](n103-late-abandoned-call.md) |
 | N104 | Fixed | [Replacement machines took the ids of intact shards](n104-repeated-shard-ids.md) |
 | N105 | Fixed | [`status` was healthy although two followers could not reach each other](n105-link-between-followers.md) |
 | N106 | Fixed | [A failed connection made a live node count as down](n106-unrelayed-node-calls.md) |
-| N107 | Attempt failed | [Later effects overtake a detach](n107-detach-effect.md) |
+| N107 | Fixed in part | [Later effects overtake a detach](n107-detach-effect.md) |
 | N108 | Fixed | [An HTTP poll of a moving mailbox was empty](n108-empty-page-during-move.md) |
+| N110 | Fixed | [A `multiprocessing` child did not flush its sender](multiprocessing-exit.md) |
+| N111 | Fixed | [A cancelled `close` discarded messages without a report](cancelled-close.md) |
+| N112 | Fixed | [`logs` omitted the first lines of a recreated mailbox](logs-of-recreated-mailbox.md) |
+| N113 | Fixed in part | [A slowly read `tail` stopped a mailbox's senders](slow-tail.md) |
+| N114 | Fixed in part | [Copies of a large call competed on a slow link](slow-link.md) |
+| N115 | Fixed | [An empty `$bigint` gave status 500](empty-bigint.md) |
+| N116 | Fixed | [Replacing a definition of 0.5.0 by itself broke its stored constants](tree-definitions.md) |
+| N117 | Fixed | [Skipping an expiration of 0.4.0 stopped a repeating timer](skipped-format-1-expiration.md) |
+| N118 | Fixed | [`logs` reported 5e14 missed lines after a restore](missed-log-lines.md) |
+| N119 | Fixed | [The first send to a recovered mailbox became a dead letter](send-to-recovered-destination.md) |
+| N120 | Fixed | [Sends stalled for 10 s where a mailbox with timers replies](reply-cycle-stall.md) |
+| N121 | Fixed | [`defineGroup` took exponential time for a constant with shared members](shared-members.md) |
+| N122 | Fixed | [`safeParse` of zod 4 failed in handlers](lazy-prototypes.md) |
+| N123 | Fixed | [`defineGroup` reported a syntax error for a template literal](template-literals.md) |
+| N124 | Fixed in part | [`sendMessage` bypassed a new `allowSender` veto](send-message-veto.md) |
+| N125 | Fixed | [`deleteDeadLetters` returned 0 for unlisted letters](unlisted-dead-letters.md) |
+| N126 | Fixed in part | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
+| N127 | Changed, and not run under systemd | [systemd stopped a node when only a worker was killed](systemd-oom-policy.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |
 | K4 | Fixed | [A stale counter got status 200 for ignored bodies](k4-stale-counter.md) |
-| K5 | Impossible, by argument | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K5 | Attempt failed | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
 | K6 | Impossible, by argument | [Two faults that have no fix](k6-k31-indistinguishable-faults.md) |
-| K7 | Not attempted | Known issues |
-| K8 | Attempt failed | [A suspended relay raised a false alarm](k8-suspended-relay.md) |
+| K7 | Impossible, by argument | [An expiration did not say that the timer had stopped waiting](uncertain-expirations.md) |
+| K8 | Impossible, by argument | [A suspended relay raised a false alarm](k8-suspended-relay.md) |
 | K9 | Fixed in part | [Timers did not wait for an idle relay](k9-idle-relay.md) |
-| K10 | Not attempted | Known issues |
+| K10 | Fixed in part | [A client that was blocked for over 30 s got a false alarm](k10-k62-blocked-client.md) |
 | K11 | Attempt failed | [A backlog hid a silence](k11-backlog-hides-silence.md) |
 | K12 | Fixed in part | [A relay lost the end of a silence](k12-relay-loses-silence.md) |
-| K13 | Attempt failed | [A dead client hid the silence of senders that share a timer](k13-shared-timer.md) |
+| K13 | Fixed | [A dead client hid the silence of senders that share a timer](k13-shared-timer.md) |
 | K14 | Fixed in part | [A change of leader shifted timers](k14-failover-shifts-timers.md) |
 | K15 | Not attempted | Inexact timers in overloaded runs on 100 machines |
-| K16 | Attempt failed | [A setting in a closure or a package's variable is lost](k16-hidden-settings.md) |
+| K16 | Fixed in part | [A setting in a closure or a package's variable is lost](k16-hidden-settings.md) |
 | K17 | Fixed | [Changes to a package outlasted their run](k17-lasting-package-state.md) |
-| K18 | Not attempted | Known issues |
+| K18 | Fixed in part | [K18: Java state outside the briefcase changed at a move](k18-undetected-java-state.md) |
 | K19 | Attempt failed | [Commit timing decides whether a transient excess fails a JavaScript group](k19-transient-briefcase-size.md) |
 | K20 | Fixed in part | [A healthy backlog went to the replacement](k20-healthy-backlog.md) |
-| K21 | Not attempted | Known issues |
-| K22 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K21 | Not attempted | [Faults that stay: K21, K30, K55 and K56](k21-k30-k55-k56-open-faults.md) |
+| K22 | Fixed | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
 | K23 | Fixed in part | [Late retries were taken for new requests](k23-late-retries.md) |
 | K24 | Fixed | [A forced delete left a handled send as a dead letter](k24-forced-delete.md) |
 | K25 | Fixed in part | [Names without mailboxes, and mailboxes without names](k25-k34-unreported-names.md) |
 | K26 | Impossible, by argument | [A late open without a generation fences its retry](k26-late-open.md) |
 | K27 | Impossible, by argument | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
-| K28 | Not attempted | `planMoves` once lost its traffic |
-| K29 | Attempt failed | [A leader with a full disk refused sends although its followers had space](k29-full-leader.md) |
-| K30 | Not attempted | Known issues |
+| K28 | A matching cause is fixed | [planMoves lost its traffic after 56 s](k28-late-sweep.md) |
+| K29 | Fixed | [A leader with a full disk refused sends although its followers had space](k29-full-leader.md) |
+| K30 | Fixed in part | [A leader with a full disk refused sends although its followers had space](k29-full-leader.md) |
 | K31 | Impossible, by argument | [Two faults that have no fix](k6-k31-indistinguishable-faults.md) |
 | K32 | Fixed in part | [`status` omitted shards that never started](k32-unstarted-shards.md) |
-| K33 | Impossible if the cycle multiplies messages; otherwise not attempted | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K33 | Fixed if the cycle only forwards; otherwise impossible | [An outbox exceeded its limit, and stopped a cycle](k49-outbox-limit.md) |
 | K34 | Fixed | [Names without mailboxes, and mailboxes without names](k25-k34-unreported-names.md) |
-| K35 | Attempt failed | [a follower cannot refuse its leader's state](k35-follower-shortage.md) |
+| K35 | Fixed in part | [a follower cannot refuse its leader's state](k35-follower-shortage.md) |
 | K36 | Fixed in part | [On a saturated core, a faulty group was suspended only after a minute](k36-slow-suspension.md) |
-| K37 | Not attempted | Known issues |
+| K37 | Fixed in part | [K37: a healthy group waited for the loops of its code](k37-lost-probes.md) |
 | K38 | Not attempted | Throughput collapses under overload |
-| K39 | Not attempted | Known issues |
+| K39 | Fixed in part | [A slow control effect delayed those of other groups](k52-slow-control-effect.md) |
 | K40 | Fixed | [Two copies of a node displaced each other for ever](k40-displacing-copies.md) |
-| K41 | Not attempted | Known issues |
+| K41 | Not attempted | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
 | K42 | Fixed in part | [The node trusted the length of a worker's frame](k42-worker-frame-length.md) |
-| K43 | Not attempted | [The shared token can fence an operator's sender](k43-shared-token.md) |
-| K44 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
-| K45 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
-| K46 | Not attempted | Known issues |
-| K47 | Not attempted | Credentials cannot be rotated |
-| K48 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
-| K49 | Not attempted | Known issues |
-| K50 | Not attempted | [`sendMessage` can fail after a recreation](k50-send-after-recreation.md) |
+| K43 | Fixed in part | [The shared token can fence an operator's sender](k43-shared-token.md) |
+| K44 | Fixed in part | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K45 | Fixed | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K46 | Fixed in part | [An expiration did not say that the timer had stopped waiting](uncertain-expirations.md) |
+| K47 | Needs new features | [K22, K44, K45, K47, K48, K71: Holes in access control](access-limits.md) |
+| K48 | Needs a new feature | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K49 | Fixed in part | [An outbox exceeded its limit, and stopped a cycle](k49-outbox-limit.md) |
+| K50 | Fixed in part | [`sendMessage` can fail after a recreation](k50-send-after-recreation.md) |
 | K51 | Not attempted | Known issues |
-| K52 | Not attempted | Known issues |
-| K53 | Not attempted | Repeated evictions after a worker crash |
+| K52 | Fixed in part | [A slow control effect delayed those of other groups](k52-slow-control-effect.md) |
+| K53 | Not reproduced; its earlier fix has a test | [Which run a worker's end fails](worker-crashes.md) |
 | K54 | Fixed | [an interrupt reached the runs of other groups](n79-interrupt-flag.md) |
-| K55 | Not attempted | Known issues |
-| K56 | Not attempted | Known issues |
-| K57 | Not attempted | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
-| K58 | Fixed in part | [A node with a shortage still got new mailboxes](k58-shortage-probe.md) |
-| K59 | Not attempted | Known issues |
+| K55 | Impossible, by argument | [Faults that stay: K21, K30, K55 and K56](k21-k30-k55-k56-open-faults.md) |
+| K56 | Not attempted | [Faults that stay: K21, K30, K55 and K56](k21-k30-k55-k56-open-faults.md) |
+| K57 | Fixed in part | [A move to a site failed if its destination failed over](k57-failover-out-of-site.md) |
+| K58 | Fixed | [A node with a shortage still got new mailboxes](k58-shortage-probe.md) |
+| K59 | Not attempted | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
 | K60 | Fixed | [Half-closed and deeply pipelined HTTP connections were dropped](k60-half-close.md) |
 | K61 | Fixed in part | [A kill could leave a file in shared memory](k61-orphaned-request-memory.md) |
-| K62 | Not attempted | Known issues |
+| K62 | Fixed in part | [A client that was blocked for over 30 s got a false alarm](k10-k62-blocked-client.md) |
 | K63 | Fixed | [A short poll returned nothing although messages were saved](k63-short-poll.md) |
 | K64 | Fixed | [Draining a disk without a free byte sometimes stopped](k64-draining-without-a-free-byte.md) |
 | K65 | Not attempted | Stalled outputs on 300 and 1,000 machines |
-| K66 | Fixed in part | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K66 | Fixed in part | [A bulk delete did not know the targets of onDetach](k66-detach-order.md) |
 | K67 | Fixed in part | [A move repeated a sweep](k67-repeated-sweep.md) |
-| K68 | Not attempted | `MoveBetweenBatchesTest` would fail for 6 of 800 seeds |
-| K69 | Not attempted | Known issues |
-| K70 | Not attempted | Missing regression tests |
-| K71 | Not attempted | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
-| K72 | Not attempted | Known issues |
+| K68 | Traced; no bug | [Move between batches](move-between-batches.md) |
+| K69 | Not attempted | The wait of 750 ms under CPU pressure is [documented](../docs/scaling.md), and only costs time |
+| K70 | Fixed in part | The restart of a round of timer queries has only an indirect test, and old seeds do not replay their failures |
+| K71 | Fixed | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
+| K72 | Not attempted | [K72: a test lost its bound of 200 ms for dead letters](k72-dead-letter-bound.md) |
 | K73 | Not attempted | Waits that tests gained after failures |
 | K74 | Not attempted | Set-ups that changed after failures |
-| K75 | Not attempted | Cases that checkers dropped |
+| K75 | Fixed in part | `ChannelApplierTest` has its case again. The simulated operator still repairs K31 and K32 |
 | K76 | Not attempted | The benchmark gate tolerates late timers |
-| K77 | Fixed in part | The suite runs the scenarios, but not the history check |
-| K78 | Fixed in part | The suite runs the upgrade scenario; other conditional skips remain |
+| K77 | Fixed in part | [The availability check blamed the cluster for its own clients' start-up](k77-availability-check.md) |
+| K78 | Fixed | CI fails without numpy, tmux or shared memory, and runs both upgrades |
 | K79 | Not attempted | The full size ran only once |
 | | Fixed | [A dead client caused false alarms for others](deferred-client.md) |
 | | Fixed | [A wait threw although it was asked to report](paused-group-report.md) |
 | | Fixed | [`status` missed a slow disk](slow-disk-samples.md) |
 | | Fixed | [A move of 200,000 timers halted nodes](timers-in-one-array.md) |
+
+## Contradictions in the manual
+
+Fifteen pairs of statements contradicted each other, such as where a first subscription starts, and whether a forced delete runs `onDetach`.
+The pages now state what the code does. Thirteen places promised less than the brief. Each is one of the rows above, or one of these documented choices:
+`'deadLetter'` and `skip` leave gaps, `ctx.detachGroup` discards the final briefcase, and a suspended group's full backlog stops its mailbox's senders.
 
 ## Remainders without a test
 
@@ -203,13 +228,20 @@ Most were read in the code, and not reproduced.
 
 - N1: data of 0.5.0 in which the group is gone and a slow subscription holds the events cannot be recognized. The next group repeats them.
 - N2: a shard whose reachable voters share one failure domain stops, and cannot repair itself. The single voter after a forced recovery acknowledges alone.
-- N5, N81: a detach or delete that began on 0.5.0 keeps the old behaviour.
-- N19: a caller that cannot reach a paused mailbox for 10 s loses the pause.
-- N60: `/healthz` of a new node can stay 503 while another voter is down.
-- N73: an equal body under a used sequence counts as a retry. An array of 10,000 items for one channel took 30 s and partly timed out; 0.5.0 took 0.6 s.
-- N75: an interrupt once made Python's `flush` raise `cannot release un-acquired lock`.
-- N86: a stored package cache of an unknown shape that gains a function fails the run.
-- N101: an HTTP subscription open or delete without `sessionId` needs the directory.
-- `safeParse` of zod 4 fails in handlers. `sendMessage` once bypassed a new `allowSender` veto through its open channel.
-- N19: a timer that makes its mailbox's first send during a bulk delete can find the destination deleted (6 of 24 runs, and 2 of 24 on 0.5.0).
-- N50: a waiting move above a 32nd of the heap blocks the other moves of that size from its node.
+- N5: a failed detach of 0.5.0 stays in effect if an effect has addressed its mailbox.
+- N7: a create or delete effect repeats after a forced recovery if the name was deleted or created again in between.
+- N73: an equal body under a used sequence counts as a retry.
+- N86: a new `_` array or object of strings in a stored package object is dropped as a cache. A stored cache of an unknown shape that gains a function fails the run.
+- N114: a single frame that needs over 60 s requires a longer `timeoutMs`.
+- N124: after another client's `allowSender` veto, `sendMessage` passes one more message, or 1 s of them.
+- N126: an interrupted `get` on a Java poll, or a timeout on a derived stage, loses the page unless the poll is cancelled.
+- K16: two scopes on one line with the same variable name cause a false refusal.
+- K23: the bounds of 1,000 batches and 16,384 creations.
+- K43: holders of one token name can act as each other.
+- K45: the holder of the node key can run a false node that confirms a false list of voters.
+
+## Weak tests
+
+- `CongestedLinkTest` passes on its seed, but [12 of 30 other seeds](slow-leaders.md) exceed its bound. Two fixes failed.
+- `WatchdogOracle` now counts a silence from the end of a batch, [after a seed failed](k11-backlog-hides-silence.md). The delay that it no longer reports is an expected failure of K11.
+- Two cases of `SilenceGateTest` allow the wait that [the fix of K13](k13-shared-timer.md) costs, and `WatchdogPathTest` the longer wait for [a blocked client](k10-k62-blocked-client.md).

@@ -23,7 +23,7 @@
   ones wait over 10 s. Under such faults the first suspension takes 6 to over 10 s.
 - Timeouts count CPU time. Beside three busy processes on its core, a group that calls `Array.from({length: 2e9})` is [suspended after 23 s](k36-slow-suspension.md).
 - Beside uninterruptible Java handlers, other Java groups have a p99 of 1.0 to 1.3 s.
-- Messages that precede a node's first attach wait 290 to 460 ms. A running control effect delays those of other groups.
+- Messages that precede a node's first attach wait 290 to 460 ms.
 - With 4,000 mailboxes, timers added 4 to 11% of CPU time and up to 35% to the p99. A repeating timer costs a commit per expiration.
 - Each commit compares a large typed array in full (7 to 9 ms per 10 MB), and replicates a changed string whole.
 - Variables of an enclosing function are refused in handlers, and building a zod schema in one throws. Only x86-64 Linux is supported.
@@ -40,15 +40,15 @@
 ## Operation
 
 - Only dead letters with a message can be replayed.
-- A catalog failover resets the rebalancer's cooldowns. Headroom ignores a mailbox's rate, and nothing moves a mailbox that becomes hot where it is. `planMoves` once lost its traffic after 56 s.
+- A catalog failover resets the rebalancer's cooldowns. Headroom ignores a mailbox's rate, and nothing moves a mailbox that becomes hot where it is.
 - `status` does not show which nodes are secondary.
 - `tail` takes at most 2,000 mailboxes, and misses a new mailbox's messages until its next scan. Python reads 200,000 last sequences in 41 s.
 - After tombstones are merged, a transitive wait may also cover other mailboxes with the same name prefix.
 
 ## Tests and code
 
-- The restart of a round of timer queries that waits for a deferred message has no regression test. Neither has the reproduction with large decoded briefcases.
-- `MoveBetweenBatchesTest` would fail for 6 of 800 seeds, with one more redirect. Older regression seeds no longer replay their failures.
+- The restart of a round of timer queries that waits for a deferred message has no regression test.
+- `MoveBetweenBatchesTest` would fail for 3 of 800 seeds, in which [a batch crosses the redirect](move-between-batches.md). Older regression seeds no longer replay their failures.
 - `SmallBatchLimiterTest` allows a wait of 770 ms instead of 270. `TimerChecker` allows an earlier expiration after a change of leader.
 - [The audit](library-audit.md) lists the decoders that were not fuzzed, and the libraries that were not read.
 - The `protocol` module still holds the client's engine and the recovery tools. ArchUnit forbids cycles of packages, but not of classes, and its rule for leader-only
