@@ -16,3 +16,16 @@
 |---|---|
 | `deadClientDoesNotStopSendersThatShareATimer` | `deadClientDoesNotStopSendersWhosePausesAreBelowTheTimeout` |
 | `messagesDoNotWaitForTimersThatNoMessageChanges` | `messagesWithATimerEachWaitNoLongerThanTheTimers`, `sendersWithATimerPerMessageCatchUpAfterAHold` |
+
+## Open: a workload with a timer for each message is not sustained
+
+`postrider bench shapes --seed 544372772 --rate 5000` has 20 senders for each mailbox, and shared relays. One run each, on four hardware threads of a loaded machine:
+
+| Version | p50 and p99 of the last 30 s |
+|---|---|
+| Release 0.5.0 | 54 and 279 ms |
+| With this fix | 12.1 and 26.9 s |
+| Without its part for the first reset | 11.4 and 28.4 s |
+| Without both parts | 7.3 and 18.3 s |
+
+The results were exact with the fix. Undoing it does not restore the latency, so it stays. The cause is not traced; the [ordering of silences at shared relays](n22-fan-in-false-alarm.md) is a suspect.
