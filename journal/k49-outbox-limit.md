@@ -14,5 +14,6 @@ one message each. A ring of n mailboxes therefore drains if the backlog limit ho
 
 Dead letters also once reached 1.5 times the limit. A letter is larger than its effect by its error message, so an outbox at its limit grows when all its small sends fail.
 The group is paused by then, and the sends cannot be dropped, so that excess remains.
+`DeadLetterLimitTest.deadLettersExceedTheOutboxLimitByOneRunAtMost` reaches 41,580 bytes with a limit of 32,768, and is expected to fail.
 
 Counting an outbox's excess toward its mailbox's backlog was rejected: a mailbox that sends much to itself in one run could then accept nothing.

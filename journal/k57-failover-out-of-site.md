@@ -13,3 +13,6 @@ A second move was rejected, because one call must cause at most one arrival. The
 `--failure-domain site`. It also fails if the repair removes the preferred node first, or the same replica has made such a handover within 10 minutes. That interval bounds the pauses from a substitute that keeps resigning.
 
 `callFailsInsteadOfMovingToAnotherMachineOfTheSite` had the same set-up and required the failure. It now also drops the offers of leadership.
+
+A move effect to a full disk still becomes a dead letter. `MoveEffectTest.moveToAFullDiskWaitsForFreeSpace` requires it to wait, and is expected to fail.
+It requires more than `docs/guarantees.md`, which documents that dead letter.

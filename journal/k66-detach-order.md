@@ -14,3 +14,4 @@ One that fails reports no target, and counts as no attempt.
 
 No order exists if two `onDetach` handlers send to each other: each must handle the other's message before its own `onDetach`. A handler that chooses its target
 by chance or by the clock can also differ from its preview. The call then throws `DEAD_LETTERS`, and the message stays as a dead letter.
+`StagedDeletionTest.bulkDeleteSucceedsIfTwoDetachHandlersSendToEachOther` shows the first case, and is expected to fail.

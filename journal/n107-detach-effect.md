@@ -21,6 +21,8 @@ A mailbox's own deletion delays all its later effects, including those of `onDet
 A tester (a model) found that 1,000 such deletions then took 100 ms each, so that command also drops the repeats of the deletion and of the detach (`repeatedOwnDeletionsDoNotDelayEachOther`).
 It waits for an output to a full mailbox without a timeout, as it does for an earlier one.
 If its group is suspended, the dead letter would be deleted with the mailbox, so there is none. A detach that began on 0.5.0 has no record, and is not awaited.
+`ownDeletionInterruptsADetachWhoseOutputIsStuck` shows the missing timeout, and is expected to fail. It requires more than `docs/guarantees.md`, which states that exception.
+No test covers the missing report for a suspended group.
 
 `suspensionMakesTheEffectADeadLetterAndKeepsTheDetach` required a dead letter without any delete. No document promises that, and it needs the wait of the failed attempt.
 `suspensionKeepsTheDetachAndFailsATransitiveWait` and `forcedDeleteOfASuspendedGroupMakesTheDetachADeadLetter` replace it.

@@ -41,3 +41,4 @@ We first chose 60 s, but sends with the default timeout would have failed.
 A pause must expire, because a dead caller cannot be told from one that is cut off. If the caller is away for 45 s after a destination was deleted,
 a send can therefore still become a dead letter. The failure of one delete also ends the pauses of a concurrent one, until its renewal within 5 s.
 Mailboxes outside the selection are not paused, so one that overloads a selected cycle can still cause 256 rounds.
+`StagedDeletionTest.callerOutageLongerThanThePauseCausesNoDeadLetter` shows the expired pause, and is expected to fail.

@@ -8,4 +8,5 @@
 - **Cost:** Such a tail fails, where it used to throttle the senders. Without the 5 s, a burst into a small backlog would also end a fast tail.
 - **Limit:** A refusal for a shortage of heap does not end a tail, but the description names it.
 - **Still open:** A tail that fills the backlog within 5 s gives senders the retryable `BACKLOG_FULL` for the rest of that time, and is not listed yet. The tester's
-  script fills 32 MiB that fast with `sendMessage`, and so still fails. No test covers that.
+  script fills 32 MiB that fast with `sendMessage`, and so still fails. `SlowTailTest.tailThatFillsTheBacklogWithinSecondsCausesNoRefusal` shows the refusals (N113),
+  and is expected to fail.

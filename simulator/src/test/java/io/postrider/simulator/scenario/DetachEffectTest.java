@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A message to {@code parent} makes it detach the group of {@code rig}, which has a backlog. */
 class DetachEffectTest {
@@ -180,6 +181,31 @@ class DetachEffectTest {
         }
 
         assertDetachPrecedesDeletion();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N107", withExceptions = AssertionError.class)
+    void ownDeletionInterruptsADetachWhoseOutputIsStuck() {
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || RequestFrame.CODEC.decode(frame).shardId() != results.shardId);
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.DETACH) {
+                scenario.history.emitMessage(run, "results", 20);
+            } else if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.DetachGroup("rig", "check", false));
+                run.emitEffect(new Effect.DeleteMailbox("rig", true));
+            }
+        });
+        scenario.openStream("rig");
+        scenario.cluster.waitUntil("the group is removed", () -> group.removed);
+
+        // Three times the stall timeout of another mailbox's forced delete.
+        scenario.scheduler.runFor(90_000);
+
+        assertThat(results.events).isEmpty();
+        assertThat(rig.phase).isEqualTo(MailboxHistory.Phase.DELETED);
     }
 
     @Test

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delete without force ends although its mailboxes are active, and makes none of their effects undeliverable. */
 class StagedDeletionTest {
@@ -184,6 +185,27 @@ class StagedDeletionTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N19", withExceptions = AssertionError.class)
+    void callerOutageLongerThanThePauseCausesNoDeadLetter() {
+        MailboxHistory hub = createMailbox("hub", 0, true);
+        MailboxHistory rig = startReports("rig", 300);
+        SimulatedClient caller = cluster.addClient(Role.OPERATOR);
+        SimulatedNetwork.FrameFilter filter = (from, _, _, _, _) -> !from.equals(caller.endpoint());
+        var outage = scenario.runAtStep("Delete", () -> cluster.getNetwork().addFilter(filter));
+        var _ = caller.operations()
+                .withOptions(CallOptions.DEFAULT.withTimeoutMs(120_000))
+                .deleteMailbox(Selector.of("*"), false);
+        cluster.await(outage);
+        scenario.scheduler.runFor(Operation.PauseInputs.DURATION_MS - 5000);
+        assertThat(hub.phase).isEqualTo(MailboxHistory.Phase.DELETED);
+        assertThat(rig.state.getDeadLetters()).isEmpty();
+
+        scenario.scheduler.runFor(15_000);
+
+        assertThat(rig.state.getDeadLetters()).isEmpty();
+    }
+
+    @Test
     void deletionThatHasBegunIsUnknownInEachCall() {
         createMailbox("hub", 0, true);
         createMailbox("rig", 1, false);
@@ -279,6 +301,20 @@ class StagedDeletionTest {
         assertDeletion(startDeletion("*"));
 
         assertThat(last.events).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K66", withExceptions = AssertionError.class)
+    void bulkDeleteSucceedsIfTwoDetachHandlersSendToEachOther() {
+        createMailbox("first", 0, true);
+        createMailbox("second", 1, true);
+        setHandler("first", Handler.DETACH, run -> scenario.history.emitMessage(run, "second", 20));
+        setHandler("second", Handler.DETACH, run -> scenario.history.emitMessage(run, "first", 20));
+
+        CompletableFuture<Void> deletion = startDeletion("*");
+        cluster.waitUntil("the deletion has ended", deletion::isDone);
+
+        assertThat(deletion).isCompleted();
     }
 
     @Test
