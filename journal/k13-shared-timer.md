@@ -24,8 +24,9 @@
 | Version | p50 and p99 of the last 30 s |
 |---|---|
 | Release 0.5.0 | 54 and 279 ms |
+| e15c8301, before the fixes of this bug and of N22 and N28 | 101 and 479 ms |
 | With this fix | 12.1 and 26.9 s |
 | Without its part for the first reset | 11.4 and 28.4 s |
 | Without both parts | 7.3 and 18.3 s |
 
-The results were exact with the fix. Undoing it does not restore the latency, so it stays. The cause is not traced; the [ordering of silences at shared relays](n22-fan-in-false-alarm.md) is a suspect.
+The results were exact with the fix. Undoing it does not restore the latency, so it stays. The cause is a change after e15c8301, or the load of the machine, which varied. It is not traced.
