@@ -20,7 +20,8 @@ Earlier checks by models found these.
 - **Cost:** One request to each peer per revocation, and up to one more in 5 s.
 - **Failed attempt:** Asking the catalog every 5 s exceeded the bound of `ReconnectTest` on the frames that one node receives.
 - **Impossible:** A site that was cut off before the revocation sees the same events with and without it, and must keep serving its devices. The revocation then throws `UNAVAILABLE` and names
-  those nodes. A backup likewise has no trace of later revocations.
+  those nodes. A backup likewise has no trace of later revocations. `ControllerChangeTest.siteThatWasPartitionedBeforeARevocationRefusesTheToken` shows the cut-off site, and is
+  expected to fail.
 
 ## K45, K71: A false list of voters made a shard unreachable
 

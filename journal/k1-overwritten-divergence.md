@@ -13,7 +13,8 @@ loss.
 may lack, up to 4,096, and shrinks again when all have caught up.
 
 **Limits.** It misses histories that split within one term, which needs a leader that is restored with its memory. A replica that was replaced meanwhile is
-deleted without a comparison. Both need faults outside the fault model, and neither was attempted.
+deleted without a comparison. Both need faults outside the fault model, and neither was attempted. `SnapshotDivergenceTest.divergenceWithinOneTermIsDetected` shows the first,
+and is expected to fail. It builds the two logs directly, because the simulator cannot restore the memory of a process.
 
 **Test.** The cases of `DivergenceTest` with 2,000 entries, and `replicasStopIfTheirHistoriesDivergedMoreThan16TermsAgo`.
 

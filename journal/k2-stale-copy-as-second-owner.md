@@ -34,7 +34,8 @@ had not learned the move yet. That is the case of rule 3.
 recovered mailbox now changes to a channel of its own once it has read the old one (`sendsOfTheFirstCopyAreDeliveredAfterThoseOfAStaleOne`). And if the catalog was down too, nothing
 compared the suspended copies again. Their leader now does (`mailboxResumesIfTheCatalogMissedTheRecovery`).
 
-**Open.** By the code, a second forced recovery of the stale copy's shard, before the missing machines return, makes its messages count as old, and they are discarded.
+**Open.** A second forced recovery of the stale copy's shard, before the missing machines return, makes its messages count as old, and they are discarded.
+`LostJoinTest.messageThatAStaleCopyAcceptedSurvivesASecondRecoveryOfItsShard` shows it, and is expected to fail.
 
 **What no fix can do.** Take two runs that differ only in an entry that two replicas stored while the third was down, and then destroy those two.
 All surviving disks are equal in both runs, so every recovery acts alike in both:

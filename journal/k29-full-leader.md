@@ -23,3 +23,7 @@ The shard then waits for the other follower or for space. Two more cases of the 
 
 **Still open.** On real processes, the case with the restart then passed once and failed once: the follower went from 45 MiB to no free byte within 2 s, and stayed full after the drain. The cause was not traced, and no
 test shows it. The check counts compressed bytes of log, whereas message pages are not compressed, and a new leader streams until its first tick. Restarting the full node ended that state in an earlier run.
+
+About 100 variants of the restart case of `IneligibleNodeTest`, with other message sizes, counts and free space, did not reproduce it. Message pages take no space on a simulated disk. A follower that had
+space when the other one stopped often reached 0 bytes for a moment, but none stayed there. Another trigger did leave a follower at 0 bytes 150 s after the drain: with 200 KiB free, ten messages of
+20,000 bytes filled it before the other follower stopped. That case was not traced either, and has no test.

@@ -14,3 +14,4 @@ the last 4 s, and `TransitMerger` subtracts those whose departure the source doe
 `movingMailboxIsCountedOnce`, `backlogOfMovingMailboxIsReported` and `lagOfMovingMailboxIsReported`.
 
 A leader does not know the released departures of its predecessor, so a mailbox that moves in the first 8 s of its source's term can still count twice in one result.
+`HiddenProblemTest.mailboxThatMovesEarlyInTheTermOfItsSourceIsCountedOnce` shows it, and is expected to fail.

@@ -16,4 +16,5 @@ Without the bound, a new source leader, which sends the whole backlog again, cou
 
 **What remains.** A mailbox that is larger than that waits for space, and loses nothing. A disk can fill after any check, and the source cannot take the
 mailbox back: it cannot tell a refused last chunk from one that a later leader of the destination still commits. A logged cancellation at the destination would allow
-that, and was not attempted.
+that, and was not attempted. `IneligibleNodeTest.remainderOfOver256MibArrivesAfterHalfOfTheReserveIsUsed` shows the wait, and is expected to fail. It sets the
+transfer's byte count and the destination's free space instead of copying 256 MiB.

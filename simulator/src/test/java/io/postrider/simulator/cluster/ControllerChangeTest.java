@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request that starts after {@code setController} has returned never meets an earlier cluster or site controller. */
 class ControllerChangeTest {
@@ -180,6 +181,35 @@ class ControllerChangeTest {
 
         assertThat(voters.get(0).getNodes().getFirst().getRuntime().checkRevocation(device))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K44", withExceptions = AssertionError.class)
+    void siteThatWasPartitionedBeforeARevocationRefusesTheToken() {
+        Principal device = new Principal(Role.DEVICE, new DeviceToken(7, "gateway", List.of("*"), List.of(), 0));
+        List<SimulatedMachine> firstSite = List.copyOf(cluster.getMachines());
+        List<SimulatedMachine> secondSite = fixture.addSite("site-1", 2);
+        secondSite.forEach(SimulatedMachine::start);
+        fixture.waitUntilSettled();
+        for (SimulatedMachine remote : secondSite) {
+            for (SimulatedMachine local : firstSite) {
+                remote.getHost().blockFramesTo(local.getHost());
+                local.getHost().blockFramesTo(remote.getHost());
+            }
+        }
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        fixture.getClient()
+                .router()
+                .callUntilAvailable(ShardIds.CATALOG, new ClusterRequest.RevokeTokens(List.of(7L)), response::complete);
+        fixture.await(response);
+        // The first use of a token starts the requests to peers.
+        cluster.getNodes().forEach(node -> node.getRuntime().checkRevocation(device));
+        fixture.runFor(30_000);
+
+        assertThat(firstSite)
+                .allMatch(machine -> machine.getNodes().getFirst().getRuntime().checkRevocation(device) != null);
+        assertThat(secondSite)
+                .allMatch(machine -> machine.getNodes().getFirst().getRuntime().checkRevocation(device) != null);
     }
 
     @Test

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced recovery that involves a machine which was down while another joined. */
 class LostJoinTest {
@@ -126,6 +127,27 @@ class LostJoinTest {
                 .map(message -> message.body().decode())
                 .containsExactly("new");
         assertThat(fixture.getStatus().reasons().toString()).doesNotContain("suspended");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
+    void messageThatAStaleCopyAcceptedSurvivesASecondRecoveryOfItsShard() {
+        ClusterFixture fixture = recoverWithoutSecondSite();
+        relayMessage(fixture);
+        List<SimulatedMachine> replacements = fixture.addSite("site-0", 2);
+        replacements.forEach(SimulatedMachine::start);
+        fixture.runFor(60_000);
+        replacements.forEach(SimulatedMachine::destroy);
+        ClusterClient operator = fixture.cluster.addClient(Role.OPERATOR).operations();
+        fixture.await(operator.recover(RecoveryMode.ACCEPT_DATA_LOSS));
+        assertThat(fixture.await(operator.listMailboxes(Selector.of("moved"))))
+                .singleElement()
+                .matches(mailbox -> mailbox.description().backlog() == 1);
+
+        startSecondSite(fixture);
+        fixture.await(operator.recover(RecoveryMode.ACCEPT_DATA_LOSS));
+
+        assertThat(fixture.getStatus().reasons().toString()).contains("suspended second copies", "'moved'");
     }
 
     @Test

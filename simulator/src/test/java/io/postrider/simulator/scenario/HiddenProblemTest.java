@@ -18,6 +18,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Problems that no single leader's replicas and inboxes show make the cluster unhealthy. */
 class HiddenProblemTest {
@@ -92,6 +93,23 @@ class HiddenProblemTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N100", withExceptions = AssertionError.class)
+    void mailboxThatMovesEarlyInTheTermOfItsSourceIsCountedOnce() {
+        scenario.getMachine(0).kill();
+        scenario.scheduler.runFor(2000);
+        scenario.getMachine(0).start();
+        scenario.cluster.waitUntil(
+                "machine-0 leads again",
+                () -> scenario.cluster.findLeader(mailbox.shardId) != null
+                        && scenario.getLeaderMachine(mailbox.shardId) == scenario.getMachine(0));
+        scenario.scheduler.runFor(3000);
+        assertThat(getStatus().sumReports(ShardReport::mailboxCount)).isOne();
+
+        assertThat(moveDuringStatusRequest(1).sumReports(ShardReport::mailboxCount))
+                .isOne();
+    }
+
+    @Test
     void backlogOfMovingMailboxIsReported() {
         assertThat(getStatusAcrossMove(0).sumReports(ShardReport::backlogBytes)).isPositive();
     }
@@ -106,6 +124,10 @@ class HiddenProblemTest {
         scenario.cluster.getHandlers().setBehavior(run -> run.throwError("invalid reading"));
         scenario.openStream("rig");
         scenario.scheduler.runFor(10_000);
+        return moveDuringStatusRequest(lateMachineIndex);
+    }
+
+    private ClusterStatus moveDuringStatusRequest(int lateMachineIndex) {
         long lateNodeId = scenario.getMachine(lateMachineIndex)
                 .getNodes()
                 .getFirst()

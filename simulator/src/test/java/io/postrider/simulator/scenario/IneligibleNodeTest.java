@@ -128,6 +128,23 @@ class IneligibleNodeTest {
         });
     }
 
+    /** The test skips the first chunks: it advances the byte count, and takes the half of the reserve that they would use. */
+    @Test
+    @ExpectedToFail(value = "N55", withExceptions = AssertionError.class)
+    void remainderOfOver256MibArrivesAfterHalfOfTheReserveIsUsed() {
+        Object driver = readField(
+                readField(readField(scenario.cluster.findLeader(mailbox.shardId), "service"), "leader"), "moves");
+        assertArrivalOnFullDisks(200, () -> {
+            Object transfer = readField(((MoveDriver) driver).listMoves().getFirst(), "transfer");
+            try {
+                findField(transfer, "roundBytes").setLong(transfer, 256 << 20);
+            } catch (ReflectiveOperationException exception) {
+                throw new IllegalStateException(exception);
+            }
+            scenario.getMachine(1).getDisks().forEach(disk -> disk.limitFreeBytes(120 << 10));
+        });
+    }
+
     private static Object readField(Object owner, String name) {
         try {
             return findField(owner, name).get(owner);

@@ -1,0 +1,52 @@
+package io.postrider.replication.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.api.ReplicationSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A follower compares its committed entries with the snapshot that would overwrite them. */
+class SnapshotDivergenceTest {
+    /** A leader that is restored with its memory keeps its term, and proposes other entries for the same indexes. */
+    @Test
+    @ExpectedToFail(value = "K1", withExceptions = AssertionError.class)
+    void divergenceWithinOneTermIsDetected(@TempDir Path followerDirectory, @TempDir Path leaderDirectory)
+            throws IOException {
+        try (StoreFixture follower = new StoreFixture(followerDirectory, ReplicationSettings.TINY);
+                StoreFixture leader = new StoreFixture(leaderDirectory, ReplicationSettings.TINY)) {
+            ShardLog followerLog = createCommittedLog(follower, 5, (byte) 1);
+            ShardLog leaderLog = createCommittedLog(leader, 10, (byte) 2);
+            assertThat(followerLog.listTermStarts(5)).hasSize(1).isEqualTo(leaderLog.listTermStarts(10));
+            EntryIndex index = leaderLog.getIndex();
+            assertThat(followerLog.getIndex().getDigest(5)).isNotEqualTo(index.getDigest(5));
+
+            SnapshotInfo snapshot = new SnapshotInfo(
+                    1,
+                    1,
+                    index.getPosition(10),
+                    0,
+                    ReplicationSettings.TINY.blockBytes(),
+                    index.getDigest(10),
+                    leaderLog.listTermStarts(10));
+
+            assertThat(followerLog.divergesFrom(snapshot)).isTrue();
+        }
+    }
+
+    /** All entries are of term 1, and those after the first contain {@code payloadByte}. */
+    private static ShardLog createCommittedLog(StoreFixture fixture, int lastIndex, byte payloadByte) {
+        ShardLog log = fixture.store.createLog(StoreFixture.MEMBERSHIP);
+        log.appendEntry(new LogRecord(RecordType.TERM_START, log.getShardId(), 1, 1, Slice.of(new byte[] {7})));
+        for (int index = 2; index <= lastIndex; index++) {
+            StoreFixture.appendEntry(log, index, 1, new byte[] {payloadByte});
+        }
+        fixture.runTasks();
+        log.setCommitIndex(lastIndex);
+        return log;
+    }
+}
