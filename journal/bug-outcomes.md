@@ -172,7 +172,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K38 | Not attempted | Throughput collapses under overload |
 | K39 | Fixed in part | [A slow control effect delayed those of other groups](k52-slow-control-effect.md) |
 | K40 | Fixed | [Two copies of a node displaced each other for ever](k40-displacing-copies.md) |
-| K41 | Not attempted | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
+| K41 | Not attempted; [an hour of churn](k41-hour-of-churn.md) showed no leak | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
 | K42 | Fixed in part | [The node trusted the length of a worker's frame](k42-worker-frame-length.md) |
 | K43 | Fixed in part | [The shared token can fence an operator's sender](k43-shared-token.md) |
 | K44 | Fixed in part | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |

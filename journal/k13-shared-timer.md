@@ -17,7 +17,7 @@
 | `deadClientDoesNotStopSendersThatShareATimer` | `deadClientDoesNotStopSendersWhosePausesAreBelowTheTimeout` |
 | `messagesDoNotWaitForTimersThatNoMessageChanges` | `messagesWithATimerEachWaitNoLongerThanTheTimers`, `sendersWithATimerPerMessageCatchUpAfterAHold` |
 
-## Open: a workload with a timer for each message is not sustained
+## Latency of a workload with deadlines
 
 `postrider bench shapes --seed 544372772 --rate 5000` has 20 senders for each mailbox, and shared relays. One run each, on four hardware threads of a loaded machine:
 
@@ -28,5 +28,7 @@
 | With this fix | 12.1 and 26.9 s |
 | Without its part for the first reset | 11.4 and 28.4 s |
 | Without both parts | 7.3 and 18.3 s |
+| With this fix, on a quiet machine | A p99 of 557 ms, and sustained |
 
-The results were exact with the fix. Undoing it does not restore the latency, so it stays. The cause is a change after e15c8301, or the load of the machine, which varied. It is not traced.
+The results were exact with the fix. Undoing it does not restore the latency, so it stays. The three slow runs had a load average of 37 to 65,
+and the first two rows ran while it fell. Each row is one run, and the versions were not compared under equal load.
