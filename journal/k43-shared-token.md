@@ -7,6 +7,7 @@
   releases the name. One that does not know the channel, as with plain HTTP, keeps it until it has been idle for two sweeps. Earlier log entries keep the old rule.
 - **Tests:** `DeviceTokenTest.sharedTokenCannotFenceAnOpenSenderOfTheOperator`, and two tests in `SenderNameTest`. `ChannelApplierTest` has the case again that it had dropped (K75).
   Two of its tests relied on the old rule, and now name the operator's generation as abandoned.
+  So did two scenarios: one now expects the refusal and then fences with an operator, and the other gives each role its own sender name.
 - **Gap:** A tester (a model) opened the name on a second mailbox. The operator's later open there got `SENDER_FENCED`, which ends all its channels. It now gets `UNAUTHORIZED`
   (`sharedTokenCannotFenceAnOperatorThroughASecondMailbox`), and three tests expect that code instead.
 - **Gap:** Another tester (a model) restarted the node that had passed on an operator's HTTP message, which counted as the end of the operator's client. A gateway is no longer

@@ -62,12 +62,13 @@ class AccessScenario(ClusterTestCase):
         channel = {"sender": "http", "mailbox": "box"}
         opened = json.loads(self.send_request(self.url, "POST /v1/channels", self.tokens["device"], channel)[1])
         bodies = {
-            "POST /v1/senders": {"sender": "other"},
-            "POST /v1/channels": {**channel, "sender": "other"},
             "POST /v1/messages": {"channel": opened["channel"], "firstSequence": 1, "bodies": [{"index": 1}]},
         }
         tokens = {"absent": None, "wrong": "0" * 64, "truncated": self.tokens["operator"][:-2], **self.tokens}
         for url, (role, token) in product([self.url, self.url.replace("http", "https")], tokens.items()):
+            # The shared token cannot take a sender name that the operator is using.
+            bodies["POST /v1/senders"] = {"sender": role}
+            bodies["POST /v1/channels"] = {**channel, "sender": role}
             for request, roles in ROLES_BY_REQUEST.items():
                 with self.subTest(url=url, role=role, request=request):
                     status, text = self.send_request(url, request, token, bodies.get(request))

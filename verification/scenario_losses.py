@@ -115,7 +115,7 @@ class LossScenario(ClusterTestCase):
             self.assertEqual(result.returncode, expected_status, result.stderr)
         self.assert_counted("rig", 1)
 
-    def test_operator_whose_sender_name_a_device_took_gets_an_error(self):
+    def test_only_an_operator_fences_the_sender_of_an_operator(self):
         self.start_cluster()
         self.run_script(
             """
@@ -125,8 +125,13 @@ class LossScenario(ClusterTestCase):
             sender.flush();
         """
         )
-        command = [POSTRIDER, "send", "rig", "--sender=probe", "--cluster", self.cluster.directory / "device.json"]
-        subprocess.run(command, input='"device"\n', text=True, check=True)
+        command = [POSTRIDER, "send", "rig", "--sender=probe", "--cluster"]
+        device_file = self.cluster.directory / "device.json"
+        process = subprocess.run([*command, device_file], input='"device"\n', text=True, capture_output=True)
+        self.assertEqual(process.returncode, 1)
+        self.assertIn("belongs to 'operator'", process.stderr)
+        self.run_script("sender.send('rig', 'continued'); sender.flush()")
+        subprocess.run([*command, self.cluster.operator_file], input='"successor"\n', text=True, check=True)
         self.assert_refused(self.console.try_script("sender.send('rig', 'fenced'); sender.flush()"), "SENDER_FENCED")
         bodies = self.run_script("openSubscription('rig', 'reader').poll().map(({ body }) => body)")
-        self.assertEqual(bodies, ["operator", "device"])
+        self.assertEqual(bodies, ["operator", "continued", "successor"])
