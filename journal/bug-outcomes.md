@@ -132,6 +132,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N125 | Fixed | [`deleteDeadLetters` returned 0 for unlisted letters](unlisted-dead-letters.md) |
 | N126 | Fixed in part | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
 | N127 | Changed, and not run under systemd | [systemd stopped a node when only a worker was killed](systemd-oom-policy.md) |
+| N128 | Not attempted | [Moves kept a message waiting for 112 s](n128-moves-extend-deferral.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -402,6 +403,32 @@ class WatchdogLimitsTest {
         scheduler.runFor(15_000);
         network.removeFilter(filter);
         assertAlarmCount(device, 1);
+    }
+
+    @Test
+    void deferralOfAMessageEndsAfter10Seconds() {
+        checkDeferralEnds(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail(value = "N128", withExceptions = AssertionError.class)
+    void movesDoNotExtendTheDeferralOfAMessage() {
+        AtomicInteger moveCount = new AtomicInteger();
+        checkDeferralEnds(() -> scenario.moveMailbox("rig", scenario.getMachine(moveCount.incrementAndGet() % 2 * 2)));
+    }
+
+    private void checkDeferralEnds(Runnable periodicAction) {
+        WatchdogOracle.Device device = startDevice("rig");
+        startDevice("relay", "rig");
+        blockAppends("relay");
+        device.isSending = false;
+        scheduler.runFor(2000);
+        SentMessage message = device.sender.getStream("rig").sendMessage(20);
+        for (int index = 0; index < 10; index++) {
+            scheduler.runFor(2000);
+            periodicAction.run();
+        }
+        assertThat(message.acceptance).isNotNull();
     }
 
     @Test
