@@ -44,6 +44,15 @@ class ChannelTest(unittest.TestCase):
                 stall_time = min(now, 100)
                 self.assertEqual(channel.report_sequence(200 + stall_time, long_stall_time=stall_time), expected)
 
+    def test_unacknowledged_message_keeps_the_answer_open_during_a_long_stall(self) -> None:
+        channel = Channel("rig")
+        with mock.patch("time.monotonic", return_value=0) as get_time:
+            channel.add_body("1", 0, blocked_seconds=0)
+            for now, expected in [(3, OPEN_SEQUENCE), (33, OPEN_SEQUENCE), (129, OPEN_SEQUENCE), (130, 1)]:
+                get_time.return_value = now
+                stall_time = min(now, 100)
+                self.assertEqual(channel.report_sequence(200 + stall_time, long_stall_time=stall_time), expected)
+
     def test_timers_wait_for_as_long_as_the_application_was_blocked(self) -> None:
         channel = Channel("rig")
         with mock.patch("time.monotonic", return_value=0) as get_time:
