@@ -34,8 +34,12 @@ had not learned the move yet. That is the case of rule 3.
 recovered mailbox now changes to a channel of its own once it has read the old one (`sendsOfTheFirstCopyAreDeliveredAfterThoseOfAStaleOne`). And if the catalog was down too, nothing
 compared the suspended copies again. Their leader now does (`mailboxResumesIfTheCatalogMissedTheRecovery`).
 
-**Open.** A second forced recovery of the stale copy's shard, before the missing machines return, makes its messages count as old, and they are discarded.
-`LostJoinTest.messageThatAStaleCopyAcceptedSurvivesASecondRecoveryOfItsShard` shows it, and is expected to fail.
+**Third fix: a second recovery.** Rule 3 counted only the messages since the shard's latest recovery, so another recovery made them look old, and they were discarded. A mailbox now stores the offset
+of its last message. Reader offsets jump at each recovery, so the other copy has that offset exactly if its history includes the message. A copy that fails this check is suspended
+(`LostJoinTest.messageThatAStaleCopyAcceptedSurvivesASecondRecoveryOfItsShard`). Counting from the first recovery instead was rejected: every later stale copy of that shard would then be kept, and the operator
+told to delete the current one (`LostHistoryTest.staleCopyWhoseMessagesTheCurrentOneHasIsDiscardedAfterAnEarlierRecovery`).
+
+The check needs the other copy. If the operator has deleted that one while the stale copy's shard was down, and then recovers that shard a second time, the deletion applies to both copies.
 
 **What no fix can do.** Take two runs that differ only in an entry that two replicas stored while the third was down, and then destroy those two.
 All surviving disks are equal in both runs, so every recovery acts alike in both:

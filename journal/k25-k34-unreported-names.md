@@ -12,7 +12,11 @@ mailbox of each name. `status` reports both, and calls to a lost mailbox fail at
 
 **Failed attempt.** With `MAILBOX_NOT_FOUND`, a creation reported that the mailbox was being deleted. The code is `UNAVAILABLE`.
 
-**Limits.** If a data shard and the directory shard have both lost entries, a lost deletion leaves the same state as a lost
+**Second fix.** Once a directory shard had been recovered, every deletion that a data shard lost later was undone, although the directory had applied it. Each directory shard now keeps the last locations of its 4,096 latest
+deleted mailboxes (`RecentDeletions`), and a copy at such a location is discarded (`LostHistoryTest.deletionThatOnlyTheShardLostStaysInEffectAfterARecoveryOfTheDirectory`). Matching by id was rejected, because a copy at another location
+may have messages that the deleted one lacked. So was a range of lost ids, which depends on the clocks. The list takes up to about 400 KB for each directory replica.
+
+**Limits.** A deletion that a recovered directory does not remember leaves the same state as a lost
 creation. The mailbox is kept. No fix exists: if both have lost the deletion, the surviving disks equal those of a run without it, in which discarding the
 mailbox would lose data. `LostHistoryTest.deletionThatTheShardAndTheDirectoryLostStaysInEffect` is an expected failure, and no document promises what it asserts.
 

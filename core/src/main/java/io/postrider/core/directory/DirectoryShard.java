@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a partition of the directory, which maps mailbox names to locations. */
@@ -172,7 +173,12 @@ public final class DirectoryShard implements ShardService {
     /** A directory that has lost nothing lacks only the names of deleted mailboxes. */
     private void restoreNames(DirectoryRequest.RestoreNames request, Consumer<Response> responder) {
         if (request.isUnconditional() || getLog().hasAcceptedDataLoss()) {
-            Objects.requireNonNull(restorer).restoreNames(request.entries(), responder);
+            Objects.requireNonNull(restorer)
+                    .restoreNames(
+                            request.entries().stream()
+                                    .filter(entry -> request.isUnconditional() || !state.wasDeletedAt(entry.location()))
+                                    .toList(),
+                            responder);
         } else {
             responder.accept(Response.DONE);
         }
@@ -180,7 +186,12 @@ public final class DirectoryShard implements ShardService {
 
     private void reconcileLocations(List<DirectoryRequest.NamedLocation> entries, Consumer<Response> responder) {
         Runnable respond = () -> responder.accept(new DirectoryResponse.ReconciledLocations(
-                entries.stream().map(entry -> lookUpName(entry.name())).toList(), getLog().hasAcceptedDataLoss()));
+                entries.stream().map(entry -> lookUpName(entry.name())).toList(),
+                getLog().hasAcceptedDataLoss(),
+                IntStream.range(0, entries.size())
+                        .filter(index -> state.wasDeletedAt(entries.get(index).location()))
+                        .boxed()
+                        .toList()));
         List<DirectoryRequest.NamedLocation> moved = entries.stream()
                 .filter(entry -> state.getNames().isOlderThan(entry.name(), entry.location()))
                 .toList();
@@ -206,7 +217,7 @@ public final class DirectoryShard implements ShardService {
         Request query = new DataRequest.QueryMailbox(location.mailboxId());
         lossQueries.put(name, context.cluster().callShard(location.shardId(), query, response -> {
             lossQueries.remove(name);
-            if (response instanceof DataResponse.MailboxPresence(DataResponse.Presence presence, boolean _)
+            if (response instanceof DataResponse.MailboxPresence(DataResponse.Presence presence, boolean _, boolean _)
                     && presence == DataResponse.Presence.ABSENT) {
                 getLog().confirmLeadership(() -> removeIfUnchanged(new DirectoryRequest.NamedLocation(name, location)));
             }

@@ -44,6 +44,7 @@ final class DirectoryState {
     private final TombstoneTable tombstones = new TombstoneTable();
     private final TreeMap<Integer, ArrayDeque<Installation>> unconfirmedByShard = new TreeMap<>();
     private final CreationLog creations = new CreationLog();
+    private final RecentDeletions deletions = new RecentDeletions();
     private final CodeTable codes = new CodeTable();
     /** An entry applies while the name has that location. */
     private final Map<String, MailboxLocation> lostLocations = new TreeMap<>();
@@ -77,6 +78,9 @@ final class DirectoryState {
 
     @Tag(6)
     record LostName(NamedLocation entry) implements Part {}
+
+    @Tag(7)
+    record Deletion(MailboxLocation location) implements Part {}
 
     @Tag(90)
     record EvictedNames(DirectoryRequest.Tombstone summary) implements Part {}
@@ -113,6 +117,11 @@ final class DirectoryState {
     boolean isLost(String name) {
         MailboxLocation location = lostLocations.get(name);
         return location != null && location.equals(names.getLocation(name));
+    }
+
+    /** Returns false for a deletion that is no longer recent. */
+    boolean wasDeletedAt(MailboxLocation location) {
+        return deletions.containsLocation(location);
     }
 
     List<String> listLostNames() {
@@ -155,14 +164,22 @@ final class DirectoryState {
                 lost.entries().forEach(entry -> lostLocations.put(entry.name(), entry.location()));
             }
             case DirectoryCommand.AddNames addition ->
-                addition.entries().forEach(entry -> names.addName(entry.name(), entry.location()));
+                addition.entries().forEach(entry -> {
+                    names.addName(entry.name(), entry.location());
+                    deletions.removeMailbox(entry.location().mailboxId());
+                });
             case DirectoryCommand.ChangeLocations change -> {
                 change.tombstones().forEach(tombstones::addTombstone);
                 change.moved().forEach(entry -> names.raiseEpoch(entry.name(), entry.location()));
-                change.deleted()
-                        .forEach(entry ->
-                                names.removeName(entry.name(), entry.location().mailboxId()));
+                change.deleted().forEach(this::removeName);
             }
+        }
+    }
+
+    private void removeName(NamedLocation entry) {
+        names.removeName(entry.name(), entry.location().mailboxId());
+        if (finishedRecoveryCount != null) {
+            deletions.addLocation(entry.location());
         }
     }
 
@@ -269,6 +286,7 @@ final class DirectoryState {
         tombstones.evicted.listEntries().forEach(summary -> head.add(new EvictedNames(summary)));
         tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
         lostLocations.forEach((name, location) -> head.add(new LostName(new NamedLocation(name, location))));
+        deletions.getLocations().forEach(location -> head.add(new Deletion(location)));
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
             @Override
@@ -301,6 +319,7 @@ final class DirectoryState {
                                     interner.internController(item.controller()),
                                     item.specHash()));
                 case LostName(NamedLocation entry) -> lostLocations.put(entry.name(), entry.location());
+                case Deletion deletion -> deletions.addLocation(deletion.location());
                 case Code code -> codes.addCode(code.code());
                 case Header header -> {
                     term = header.term();

@@ -21,7 +21,8 @@ import java.util.function.Consumer;
  * a deletion after the request has arrived. That either withdraws the candidate or follows the restoration in the log.
  */
 final class NameRestorer {
-    private static final DataResponse SERVED = new DataResponse.MailboxPresence(DataResponse.Presence.SERVED, false);
+    private static final DataResponse SERVED =
+            new DataResponse.MailboxPresence(DataResponse.Presence.SERVED, false, false);
 
     private final ClusterAccess cluster;
     private final NameTable names;

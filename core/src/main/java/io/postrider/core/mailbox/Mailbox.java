@@ -232,6 +232,20 @@ public final class Mailbox extends MailboxLeaderFields {
         }
     }
 
+    /** Returns the reader offset after the last message, or 0. */
+    public long getMessageEndReaderOffset() {
+        return messageEndOffset == 0 ? 0 : readerOffsets.toReaderOffset(messageEndOffset - 1) + 1;
+    }
+
+    /**
+     * Returns whether this copy's history includes the event at {@code readerOffset} of another copy. Reader offsets jump at
+     * each forced recovery, so two histories share only the offsets of their common prefix.
+     */
+    public boolean hasAcceptedEvent(long readerOffset) {
+        long offset = readerOffsets.toInboxOffset(readerOffset);
+        return offset < inbox.getNextOffset() && readerOffsets.toReaderOffset(offset) == readerOffset;
+    }
+
     /** Releases the events that every cursor has passed. */
     public void releaseConsumedEvents() {
         long offset = getGroupStartOffset();

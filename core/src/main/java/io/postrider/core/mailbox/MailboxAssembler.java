@@ -78,6 +78,7 @@ public final class MailboxAssembler {
         mailbox.moveId = header.moveId();
         mailbox.lastMessageAtMs = header.lastMessageAtMs();
         mailbox.lastMessageClockMs = header.lastMessageClockMs();
+        mailbox.messageEndOffset = header.messageEndOffset();
         mailbox.lastChannelId = header.lastChannelId();
         mailbox.lastGroupId = header.lastGroupId();
         mailbox.lastTimerGeneration = header.lastTimerGeneration();

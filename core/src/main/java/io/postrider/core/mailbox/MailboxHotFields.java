@@ -34,6 +34,9 @@ public abstract class MailboxHotFields extends MailboxExecution {
     /** The shard's clock at the last message, or 0 if this shard has accepted none. */
     public long lastMessageClockMs;
 
+    /** The inbox offset after the last message, or 0 if no entry of format 3 has accepted one. */
+    public long messageEndOffset;
+
     /** The size of the outbox's entries. */
     long outboxBytes;
 

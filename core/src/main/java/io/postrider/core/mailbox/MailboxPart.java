@@ -57,7 +57,8 @@ public sealed interface MailboxPart {
             int inputPauseCount,
             List<Long> recoveryGaps,
             List<EffectDetach> effectDetaches,
-            long inputPauseEndMs)
+            long inputPauseEndMs,
+            long messageEndOffset)
             implements MailboxPart {}
 
     @Tag(2)

@@ -242,7 +242,8 @@ public final class MailboxWriter {
                 mailbox.inputPauseCount,
                 mailbox.readerOffsets.gaps(),
                 mailbox.effectDetaches,
-                mailbox.inputPauseEndMs));
+                mailbox.inputPauseEndMs,
+                mailbox.messageEndOffset));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

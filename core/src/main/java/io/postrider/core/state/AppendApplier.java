@@ -105,8 +105,7 @@ final class AppendApplier {
         }
         destination.acceptMessage(state.timeMs, sequence, body, 0, body.length);
         destination.recordChannelChange(route.channelId);
-        destination.lastMessageAtMs = state.timeMs;
-        destination.lastMessageClockMs = state.clockMs;
+        recordLastMessage(destination);
         state.listener.onSendDelivered(source, route, destination, body.length);
         state.listener.onMessagesAccepted(destination, 1);
         return true;
@@ -132,8 +131,7 @@ final class AppendApplier {
         Reason reason = acceptMessages(mailbox, array, position, startsAsPredicted);
         if (mailbox.getSelectedSequence() != previousSequence) {
             mailbox.recordChannelChange(channelId);
-            mailbox.lastMessageAtMs = state.timeMs;
-            mailbox.lastMessageClockMs = state.clockMs;
+            recordLastMessage(mailbox);
             state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }
         checkPrediction(mailbox, startsAsPredicted && reason == null);
@@ -144,6 +142,14 @@ final class AppendApplier {
             return new RunRefusal(runIndex, Reason.REPEATED, previousSequence, null);
         }
         return reason == null ? null : new RunRefusal(runIndex, reason, mailbox.getSelectedSequence(), null);
+    }
+
+    private void recordLastMessage(Mailbox mailbox) {
+        mailbox.lastMessageAtMs = state.timeMs;
+        mailbox.lastMessageClockMs = state.clockMs;
+        if (state.getFormatVersion() >= 3) {
+            mailbox.messageEndOffset = mailbox.inbox.getNextOffset();
+        }
     }
 
     private void checkPrediction(Mailbox mailbox, boolean isCorrect) {

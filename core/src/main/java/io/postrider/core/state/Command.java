@@ -156,9 +156,13 @@ public sealed interface Command {
     @Tag(8)
     record ForgetClosure(ChannelClosure closure) implements Command {}
 
-    /** Removes a stale copy. The name and the outbox's channels stay, because they belong to the current copy. */
+    /**
+     * Removes a stale copy. The name and the outbox's channels stay, because they belong to the current copy.
+     *
+     * @param hasNewMessages whether the current copy lacks a message of this one, which is then only suspended
+     */
     @Tag(9)
-    record DiscardCopy(long mailboxId, long epoch) implements Command {}
+    record DiscardCopy(long mailboxId, long epoch, boolean hasNewMessages) implements Command {}
 
     /** Makes a stale copy supersede the later epochs that a forced recovery has lost. */
     @Tag(10)

@@ -28,7 +28,9 @@ final class CopyApplier {
         }
         suspendCopy(command.mailboxId(), command.epoch());
         SuspendedCopy copy = state.recovery.suspendedCopies.get(command.mailboxId());
-        if (copy != null && !(copy.hasNewMessages() && state.getFormatVersion() >= 3)) {
+        if (copy != null && command.hasNewMessages()) {
+            state.recovery.suspendedCopies.put(command.mailboxId(), new SuspendedCopy(copy.mailbox(), true));
+        } else if (copy != null && !(copy.hasNewMessages() && state.getFormatVersion() >= 3)) {
             state.recovery.discardSuspendedCopy(command.mailboxId());
         }
     }

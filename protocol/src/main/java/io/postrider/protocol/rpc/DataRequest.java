@@ -161,9 +161,17 @@ public sealed interface DataRequest extends Request {
     @Tag(7)
     record QueryMove(long mailboxId, long moveId, long reservationId) implements DataRequest {}
 
-    /** Nodes only. Answered with {@code MailboxPresence}. */
+    /**
+     * Nodes only. Answered with {@code MailboxPresence}.
+     *
+     * @param messageEndOffset the reader offset after the last message of the caller's copy, or 0
+     */
     @Tag(8)
-    record QueryMailbox(long mailboxId) implements DataRequest {}
+    record QueryMailbox(long mailboxId, long messageEndOffset) implements DataRequest {
+        public QueryMailbox(long mailboxId) {
+            this(mailboxId, 0);
+        }
+    }
 
     /**
      * Gives the directory the locations of the shard's mailboxes, and is then answered with {@code Done}.

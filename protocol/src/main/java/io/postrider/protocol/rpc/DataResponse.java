@@ -49,9 +49,14 @@ public sealed interface DataResponse extends Response {
     @Tag(16)
     record MoveState(boolean active) implements DataResponse {}
 
-    /** {@code hasLeft} is true while the shard has a departure or a deletion of the mailbox. */
+    /**
+     * Answers a {@code QueryMailbox}.
+     *
+     * @param hasLeft whether the shard has a departure or a deletion of the mailbox
+     * @param lacksMessage whether the shard has a copy that never accepted the last message of the caller's copy
+     */
     @Tag(17)
-    record MailboxPresence(Presence presence, boolean hasLeft) implements DataResponse {}
+    record MailboxPresence(Presence presence, boolean hasLeft, boolean lacksMessage) implements DataResponse {}
 
     @Tag(18)
     record Gains(List<MoveGain> gains) implements DataResponse {}

@@ -2,6 +2,7 @@ package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.MailboxLocation;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +16,15 @@ public sealed interface DirectoryResponse extends Response {
      * The current result for each entry's name, in order.
      *
      * @param mayLackNames whether a forced recovery of this directory shard may have lost creations
+     * @param deletedIndexes the entries whose mailboxes are known to have been deleted at their location, in ascending order
      */
     @Tag(42)
-    record ReconciledLocations(List<NameResult> results, boolean mayLackNames) implements DirectoryResponse {}
+    record ReconciledLocations(List<NameResult> results, boolean mayLackNames, List<Integer> deletedIndexes)
+            implements DirectoryResponse {
+        public boolean mayLackName(int index) {
+            return mayLackNames && Collections.binarySearch(deletedIndexes, index) < 0;
+        }
+    }
 
     /** A page, possibly empty, and the {@code afterName} of the next one, or null after the last. */
     @Tag(43)

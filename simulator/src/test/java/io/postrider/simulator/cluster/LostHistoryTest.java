@@ -294,6 +294,29 @@ class LostHistoryTest extends RecoveryTestBase {
     }
 
     @Test
+    void deletionThatOnlyTheShardLostStaysInEffectAfterARecoveryOfTheDirectory() {
+        loseChanges(() -> {}, DIRECTORY_SHARD_ID);
+
+        loseChanges(() -> deleteMailbox(NAME), sourceShardId);
+
+        assertThat(countMailboxes()).isZero();
+        assertThat(listNames()).isEmpty();
+    }
+
+    @Test
+    void staleCopyWhoseMessagesTheCurrentOneHasIsDiscardedAfterAnEarlierRecovery() {
+        loseChanges(() -> {}, sourceShardId);
+        fixture.runFor(60_000);
+        sendAndWait(2);
+        int otherShardId = findIndependentShard(sourceShardId);
+
+        loseChanges(() -> moveMailbox(otherShardId), sourceShardId);
+
+        assertThat(countMailboxes()).isEqualTo(1);
+        assertThat(fixture.getStatus().reasons().toString()).doesNotContain("suspended");
+    }
+
+    @Test
     @ExpectedToFail(value = "K25", withExceptions = AssertionError.class)
     void deletionThatTheShardAndTheDirectoryLostStaysInEffect() {
         loseChanges(() -> deleteMailbox(NAME), DIRECTORY_SHARD_ID, sourceShardId);

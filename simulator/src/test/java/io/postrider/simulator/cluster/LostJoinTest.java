@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced recovery that involves a machine which was down while another joined. */
 class LostJoinTest {
@@ -130,7 +129,6 @@ class LostJoinTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K2", withExceptions = AssertionError.class)
     void messageThatAStaleCopyAcceptedSurvivesASecondRecoveryOfItsShard() {
         ClusterFixture fixture = recoverWithoutSecondSite();
         relayMessage(fixture);

@@ -13,6 +13,7 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -158,7 +159,9 @@ public final class Reconciler {
                 pendingEntryCount = entries.size();
                 for (int index = 0; index < entries.size(); index++) {
                     resolveEntry(
-                            entries.get(index), locations.results().get(index).location(), locations.mayLackNames());
+                            entries.get(index),
+                            locations.results().get(index).location(),
+                            locations.mayLackName(index));
                 }
             } else {
                 sendNextBatch();
@@ -172,25 +175,25 @@ public final class Reconciler {
         return copy != null && copy.hasNewMessages();
     }
 
-    private void resolveEntry(NamedLocation entry, @Nullable MailboxLocation listed, boolean mayLackNames) {
+    private void resolveEntry(NamedLocation entry, @Nullable MailboxLocation listed, boolean mayLackName) {
         MailboxLocation copy = entry.location();
         Mailbox mailbox = leadership.state.findCopy(copy.mailboxId());
         if (mailbox == null || mailbox.epoch != copy.epoch()) {
             finishEntry(null);
-        } else if (copy.equals(listed) && (round == Round.RESOLVE_CONFLICTS || !mayLackNames)) {
+        } else if (copy.equals(listed) && (round == Round.RESOLVE_CONFLICTS || !mayLackName)) {
             resumeCopy(copy);
         } else if (listed != null
                 && listed.mailboxId() == copy.mailboxId()
                 && listed.shardId() != copy.shardId()
                 && !listed.equals(vacantLocations.get(copy.mailboxId()))) {
-            queryListedShard(entry, listed);
+            queryListedShard(entry, listed, mailbox.getMessageEndReaderOffset());
         } else if (round == Round.COMPARE_COPIES) {
             finishEntry(null);
         } else if (listed != null && listed.mailboxId() == copy.mailboxId()) {
             restoreCopy(entry, listed.epoch() + 1);
-        } else if (leadership.log.hasAcceptedDataLoss() && !mayLackNames) {
+        } else if (leadership.log.hasAcceptedDataLoss() && !mayLackName) {
             // A deletion that this shard lost looks like a creation that the directory lost.
-            discardCopy(copy);
+            discardCopy(copy, false);
         } else {
             unnamedMailboxIds.add(copy.mailboxId());
             resumeCopy(copy);
@@ -198,17 +201,19 @@ public final class Reconciler {
     }
 
     /** A vacant location counts only if the directory still lists it afterwards, since the mailbox may have moved on. */
-    private void queryListedShard(NamedLocation entry, MailboxLocation listed) {
+    private void queryListedShard(NamedLocation entry, MailboxLocation listed, long messageEndOffset) {
         if (leaderlessIds.contains(listed.shardId())) {
             postponeDecision(entry.location());
             return;
         }
-        leadership.callShard(listed.shardId(), new DataRequest.QueryMailbox(listed.mailboxId()), response -> {
+        Request query = new DataRequest.QueryMailbox(listed.mailboxId(), messageEndOffset);
+        leadership.callShard(listed.shardId(), query, response -> {
+            boolean hasNewMessages = response instanceof DataResponse.MailboxPresence answer && answer.lacksMessage();
             DataResponse.Presence presence = response instanceof DataResponse.MailboxPresence answer
                     ? answer.presence()
                     : DataResponse.Presence.TRANSIENT;
             switch (presence) {
-                case SERVED -> discardCopy(entry.location());
+                case SERVED -> discardCopy(entry.location(), hasNewMessages);
                 case TRANSIENT -> {
                     // A move or a deletion may itself be waiting for this shard to resume, or for one without a leader.
                     if (!leadership.state.recovery.isSuspended && leaderlessIds.isEmpty()) {
@@ -217,7 +222,7 @@ public final class Reconciler {
                             && answer.hasLeft()
                             && round == Round.RESOLVE_CONFLICTS
                             && leadership.state.recovery.isSuspended) {
-                        discardCopy(entry.location());
+                        discardCopy(entry.location(), hasNewMessages);
                     } else {
                         postponeDecision(entry.location());
                     }
@@ -247,8 +252,9 @@ public final class Reconciler {
         }
     }
 
-    private void discardCopy(MailboxLocation copy) {
-        leadership.propose(new Command.DiscardCopy(copy.mailboxId(), copy.epoch()), 0, _ -> finishEntry(null));
+    private void discardCopy(MailboxLocation copy, boolean hasNewMessages) {
+        leadership.propose(
+                new Command.DiscardCopy(copy.mailboxId(), copy.epoch(), hasNewMessages), 0, _ -> finishEntry(null));
     }
 
     /** The next comparison announces the new epoch. If another copy was announced first, it discards this one. */

@@ -74,7 +74,7 @@ public final class RecoveryServer {
     /** Returns false if {@code request} is not one of a recovery. */
     public boolean tryServeRequest(Request request, Role role, Consumer<Response> responder) {
         Runnable action = switch (request) {
-            case DataRequest.QueryMailbox query -> () -> answerQuery(query.mailboxId(), responder);
+            case DataRequest.QueryMailbox query -> () -> answerQuery(query, responder);
             case DataRequest.ReclaimNames reclaim ->
                 () -> runRound(request, Reconciler.Round.RECLAIM_NAMES, reclaim.leaderlessIds(), responder);
             case DataRequest.Reconcile reconcile ->
@@ -151,9 +151,22 @@ public final class RecoveryServer {
     }
 
     /** A negative answer lets the directory remove the name, so it must come from current state. */
-    private void answerQuery(long mailboxId, Consumer<Response> responder) {
+    private void answerQuery(DataRequest.QueryMailbox query, Consumer<Response> responder) {
+        long mailboxId = query.mailboxId();
         leadership.log.confirmLeadership(() -> responder.accept(new DataResponse.MailboxPresence(
-                state.getPresence(mailboxId), state.hasLeft(mailboxId, Long.MIN_VALUE))));
+                state.getPresence(mailboxId), state.hasLeft(mailboxId, Long.MIN_VALUE), lacksMessage(query))));
+    }
+
+    private boolean lacksMessage(DataRequest.QueryMailbox query) {
+        Mailbox copy = state.findCopy(query.mailboxId());
+        if (copy == null) {
+            Map.Entry<Departure.Key, Departure> last =
+                    state.departures.floorEntry(new Departure.Key(query.mailboxId(), Long.MAX_VALUE));
+            copy = last != null && last.getKey().mailboxId() == query.mailboxId()
+                    ? last.getValue().mailbox()
+                    : null;
+        }
+        return copy != null && query.messageEndOffset() > 0 && !copy.hasAcceptedEvent(query.messageEndOffset() - 1);
     }
 
     private void resumeShard(Consumer<Response> responder) {

@@ -52,7 +52,7 @@ final class ReservationRestorer {
             DirectoryResponse.ReconciledLocations locations = (DirectoryResponse.ReconciledLocations) response;
             MailboxLocation listed = locations.results().getFirst().location();
             if (listed == null || listed.mailboxId() != mailbox.id) {
-                finishCheck(!locations.mayLackNames());
+                finishCheck(!locations.mayLackName(0));
             } else if (listed.epoch() <= mailbox.epoch + 1 || listed.equals(vacant)) {
                 finishCheck(false);
             } else if (listed.shardId() == leadership.context.shardId()) {
