@@ -11,7 +11,12 @@ The manual listed it, and a tester (a model) showed three cases on real processe
 Code that is attached already is not initialized twice, because a refusal would stop its moves.
 
 **A regression.** A tester (a model) found that a correct ring buffer in a nested object was suspended by equal readings, because then no start index changes the written bytes. The briefcase's own fields had that fault before.
-A field now counts as omitted only if no method that `writeBriefcase` can reach reads it (`WrittenFields`, `fieldThatTheCodecReadsMayBeNormalized`). A field that it reads and does not write is therefore no longer detected.
+A field now counts as omitted only if no method that `writeBriefcase` can reach reads it (`WrittenFields`, `fieldThatTheCodecReadsMayBeNormalized`).
+
+**A second regression.** That rule also passed a field of the briefcase class that the codec only validates, clamps or writes under a condition, which 0.5.0 had refused. There the rule of 0.5.0 is back, with one exception:
+an integer that affects the bytes once the briefcase's arrays and lists have distinct elements (`DistinctElements`), and not otherwise, is an index. The probe also tries each other integer as 1, for an empty ring.
+The test is `fieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`. Flipping the other fields until the lost one has an effect was rejected, because it passes `isArmed ? count : 0` even if runs use `count` while that is false.
+In a nested object, 0.5.0 accepted that expression, and it is correct if runs ignore the stale value, so a nested field that is read still passes (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`, an expected failure).
 
 **Cost.** Each node runs the initializers of new code once more. A group of 0.5.0 that has the first or third mistake is suspended at its next commit, until its field is stored or `transient`.
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Java handler's result must not depend on when its briefcase is committed and loaded. */
 class JavaReloadTest {
@@ -24,6 +25,10 @@ class JavaReloadTest {
             static final Comparator<String> BY_LENGTH = Comparator.comparing(String::length);
             final List<Object> steps = List.of(List.of("load"), List.of("load"), new ValueMap(Map.of(1, 2)));
             """;
+
+    private static final String TOP_LEVEL_STATE = "State extends Window { Window getWindow() { return this; } }";
+    private static final String NESTED_STATE =
+            "State { final Window window = new Window(); Window getWindow() { return window; } }";
 
     private static final List<String> EXPRESSIONS = """
             7L
@@ -319,36 +324,87 @@ class JavaReloadTest {
                 .isEqualTo("2");
     }
 
-    /** With equal elements, no value of {@code head} changes what is written. {@code since} has no effect while it is stale. */
+    /** With equal elements, no value of {@code head} changes what is written. */
+    @ParameterizedTest
+    @ValueSource(strings = {TOP_LEVEL_STATE, NESTED_STATE})
+    void fieldThatTheCodecReadsMayBeNormalized(String stateClass) {
+        GroupDefinition definition = defineWindow(stateClass, "values[(head + index) % 4]", "head++");
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(1, 2, 3)))
+                .isEqualTo("[20,20,20,20]");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "State extends Window { Window getWindow() { return this; } }",
-                "State { final Window window = new Window(); Window getWindow() { return window; } }"
+                "index < size ? values[head + index & 3] : 20",
+                "readings.get((head + index) % 4).celsius()",
+                "labels[(head + index) % 4].length() * 10"
             })
-    void fieldThatTheCodecReadsMayBeNormalized(String stateClass) {
-        String source = """
-                import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*; import java.util.stream.*;
+    void indexOfAnEmptyRingOrOfEqualObjectsMayBeNormalized(String element) {
+        assertThat(ReloadComparison.compareSchedules(defineWindow(TOP_LEVEL_STATE, element, "head++"), List.of(1, 2)))
+                .isEqualTo("[20,20,20,20]");
+    }
+
+    @Test
+    void staleFieldOfANestedObjectMayBeOmitted() {
+        GroupDefinition definition = defineWindow(NESTED_STATE, "isArmed ? count : 20", "count++");
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(1, 2, 3)))
+                .isEqualTo("[20,20,20,20]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "values[Objects.checkIndex(index, 4 + count)]",
+                "isArmed ? count : values[index]",
+                "index < size ? count : 20",
+                "Math.max(count, 20)"
+            })
+    void fieldThatTheCodecReadsButDoesNotWriteFailsTheCommit(String element) {
+        assertCountIsReportedLost(defineWindow(TOP_LEVEL_STATE, element, "count++"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit() {
+        assertCountIsReportedLost(defineWindow(NESTED_STATE, "values[Objects.checkIndex(index, 4 + count)]", "count++"));
+    }
+
+    private static void assertCountIsReportedLost(GroupDefinition definition) {
+        try (TestGroup group = new TestGroup(definition)) {
+            assertThat(group.handle(1))
+                    .isInstanceOfSatisfying(
+                            TaskResult.Failed.class,
+                            failure -> assertThat(failure.message()).contains("lose the field 'count'"));
+        }
+    }
+
+    /** The codec writes {@code element} for four indexes and restores nothing. Each run executes {@code update}. */
+    private static GroupDefinition defineWindow(String stateClass, String element, String update) {
+        return defineSource("""
+                import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*;
+                import java.util.*; import java.util.stream.*;
                 public class Check implements HandlerGroup<Check.State> {
+                    record Reading(int celsius) {}
                     static class Window {
-                        final int[] values = {20, 20, 20, 20}; int head; boolean isArmed; long since;
-                        int getValue(int index) { return values[(head + index) %% 4]; }
+                        final int[] values = {20, 20, 20, 20};
+                        final String[] labels = {"ok", "ok", "ok", "ok"};
+                        final List<Reading> readings = new ArrayList<>(Collections.nCopies(4, new Reading(20)));
+                        int head, size, count; boolean isArmed;
+                        int getValue(int index) { return %s; }
+                        void update() { %s; }
                     }
                     static class %s
                     public State createBriefcase(Object params) { return new State(); }
                     public void writeBriefcase(State state, ValueWriter writer) {
-                        Window window = state.getWindow();
-                        writer.beginArray(5).writeLong(window.isArmed ? window.since : 0);
-                        IntStream.range(0, 4).map(window::getValue).forEach(writer::writeInt);
+                        writer.beginArray(4);
+                        IntStream.range(0, 4).map(state.getWindow()::getValue).forEach(writer::writeInt);
                     }
                     public State readBriefcase(ValueReader reader) { return new State(); }
                     public void onMessage(HandlerMessage message, HandlerContext<State> context) {
-                        context.getBriefcase().getWindow().head++;
-                        context.getBriefcase().getWindow().since++;
+                        context.getBriefcase().getWindow().update();
                     }
-                }""".formatted(stateClass);
-        assertThat(ReloadComparison.compareSchedules(defineSource(source), List.of(1, 2, 3)))
-                .isEqualTo("[0,20,20,20,20]");
+                }""".formatted(element, update, stateClass));
     }
 
     @Test

@@ -96,11 +96,23 @@ final class BriefcaseCodec {
 
     /**
      * Refuses a field that comes back with another value and has no effect on what is written. A field that has one,
-     * such as the start index of a ring buffer, may be normalized.
+     * such as the start index of a ring buffer, may be normalized. In a nested object, a field that is read may also be stale.
      */
     private void checkLostField(
             List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
-        Object probe = restore.get();
+        if (affectsOutput(restore.get(), ownerPath, field, expected)) {
+            return;
+        }
+        if (!loader.getWrittenFields().hasField(field)
+                || (ownerPath.isEmpty() && !isElementIndex(field, expected, restore))) {
+            throw new IllegalArgumentException("writeBriefcase and readBriefcase lose the field '"
+                    + field.getName() + "' of "
+                    + field.getDeclaringClass().getName()
+                    + "; store it, or declare a cache or buffer as transient");
+        }
+    }
+
+    private boolean affectsOutput(Object probe, List<Field> ownerPath, Field field, @Nullable Object expected) {
         byte[] before = writeBriefcase(probe).toByteArray();
         // An index that is written modulo a length gives the same bytes, but its successor does not.
         Object successor = switch (expected) {
@@ -108,14 +120,33 @@ final class BriefcaseCodec {
             case Long number -> (Object) (number + 1);
             case null, default -> expected;
         };
-        if (Arrays.equals(before, writeWithField(probe, ownerPath, field, expected))
-                && Arrays.equals(before, writeWithField(probe, ownerPath, field, successor))
-                && !loader.getWrittenFields().hasField(field)) {
-            throw new IllegalArgumentException("writeBriefcase and readBriefcase lose the field '"
-                    + field.getName() + "' of "
-                    + field.getDeclaringClass().getName()
-                    + "; store it, or declare a cache or buffer as transient");
+        return !Arrays.equals(before, writeWithField(probe, ownerPath, field, expected))
+                || !Arrays.equals(before, writeWithField(probe, ownerPath, field, successor));
+    }
+
+    /** Returns whether {@code field} lacks an effect only because the elements that it selects are equal, or their count is 0. */
+    private boolean isElementIndex(Field field, @Nullable Object expected, Supplier<Object> restore) {
+        if (!(expected instanceof Integer || expected instanceof Long)) {
+            return false;
         }
+        // With the field itself as the count, nothing else is changed.
+        return Stream.concat(Stream.of(field), listFields(restore.get().getClass()).stream())
+                .filter(count -> count.getType() == int.class || count.getType() == long.class || count.equals(field))
+                .anyMatch(count -> {
+                    try {
+                        Object uniform = restore.get();
+                        Object distinct = restore.get();
+                        if (!count.equals(field)) {
+                            count.setInt(uniform, 1);
+                            count.setInt(distinct, 1);
+                        }
+                        new DistinctElements(constants, this::listFields).overwriteContainers(distinct);
+                        return affectsOutput(distinct, List.of(), field, expected)
+                                && !affectsOutput(uniform, List.of(), field, expected);
+                    } catch (ReflectiveOperationException | RuntimeException _) {
+                        return false;
+                    }
+                });
     }
 
     private byte @Nullable [] writeWithField(Object probe, List<Field> ownerPath, Field field, @Nullable Object value) {

@@ -1,0 +1,95 @@
+package io.postrider.script.jvm;
+
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.RecordComponent;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Overwrites the arrays and lists of a disposable briefcase with distinct elements, so that an index into them has an effect. */
+final class DistinctElements {
+    private static final int MAX_DEPTH = 3;
+
+    private final Constants constants;
+    private final Function<Class<?>, List<Field>> listFields;
+
+    DistinctElements(Constants constants, Function<Class<?>, List<Field>> listFields) {
+        this.constants = constants;
+        this.listFields = listFields;
+    }
+
+    void overwriteContainers(Object owner) throws ReflectiveOperationException {
+        for (Field field : listFields.apply(owner.getClass())) {
+            Object value = field.get(owner);
+            if (value != null && (value.getClass().isArray() || value instanceof List)) {
+                varyValue(value, 0, 0);
+            }
+        }
+    }
+
+    /** Returns a value of the same class that depends on {@code seed}. Mutable objects other than constants change in place. */
+    private @Nullable Object varyValue(@Nullable Object value, int seed, int depth)
+            throws ReflectiveOperationException {
+        return switch (value) {
+            case null -> null;
+            case Boolean _ -> seed % 3 == 1;
+            case Byte _ -> (byte) seed;
+            case Short _ -> (short) seed;
+            case Character _ -> (char) seed;
+            case Integer _ -> seed;
+            case Long _ -> (long) seed;
+            case Float _ -> (float) seed;
+            case Double _ -> (double) seed;
+            case String _ -> "x".repeat(seed % 7);
+            case Instant _ -> Instant.ofEpochSecond(seed);
+            case Enum<?> constant -> {
+                Object[] choices = constant.getDeclaringClass().getEnumConstants();
+                yield choices[seed % choices.length];
+            }
+            default ->
+                depth < MAX_DEPTH && constants.findPath(value) == null ? varyObject(value, seed, depth + 1) : value;
+        };
+    }
+
+    @SuppressWarnings("unchecked")
+    private Object varyObject(Object object, int seed, int depth) throws ReflectiveOperationException {
+        if (object.getClass().isArray()) {
+            for (int index = 0; index < Array.getLength(object); index++) {
+                Array.set(object, index, varyValue(Array.get(object, index), seed + index + 1, depth));
+            }
+        } else if (object instanceof List<?> list && !Constants.isImmutable(list)) {
+            Object[] elements = list.toArray();
+            varyObject(elements, seed, depth);
+            var remaining = Arrays.asList(elements).iterator();
+            ((List<Object>) list).replaceAll(_ -> remaining.next());
+        } else if (object instanceof Record) {
+            return varyRecord(object, seed, depth);
+        } else {
+            for (Field field : listFields.apply(object.getClass())) {
+                if (!field.isSynthetic()) {
+                    field.set(object, varyValue(field.get(object), seed, depth));
+                }
+            }
+        }
+        return object;
+    }
+
+    private Object varyRecord(Object record, int seed, int depth) throws ReflectiveOperationException {
+        RecordComponent[] components = record.getClass().getRecordComponents();
+        @Nullable Object[] arguments = new Object[components.length];
+        for (int index = 0; index < components.length; index++) {
+            Field field = record.getClass().getDeclaredField(components[index].getName());
+            field.setAccessible(true);
+            arguments[index] = varyValue(field.get(record), seed, depth);
+        }
+        Constructor<?> constructor = record.getClass()
+                .getDeclaredConstructor(
+                        Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+        constructor.setAccessible(true);
+        return constructor.newInstance(arguments);
+    }
+}
