@@ -367,7 +367,8 @@ class JavaReloadTest {
     @Test
     @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
     void nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit() {
-        assertCountIsReportedLost(defineWindow(NESTED_STATE, "values[Objects.checkIndex(index, 4 + count)]", "count++"));
+        assertCountIsReportedLost(
+                defineWindow(NESTED_STATE, "values[Objects.checkIndex(index, 4 + count)]", "count++"));
     }
 
     private static void assertCountIsReportedLost(GroupDefinition definition) {

@@ -345,12 +345,21 @@ class FaultyGroupTest {
     @Test
     @ExpectedToFail(value = "K37", withExceptions = AssertionError.class)
     void slowHealthyGroupDoesNotWaitForLoopingGroupsOfTheSameCode() {
+        assertSlowHealthyGroupRunsWithin(10_000);
+    }
+
+    @Test
+    void slowHealthyGroupWaitsForTwoTimeSlicesPerLoop() {
+        assertSlowHealthyGroupRunsWithin(600 * 2 * 25);
+    }
+
+    private void assertSlowHealthyGroupRunsWithin(long maxWaitMs) {
         MailboxHistory healthy = startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, _ -> true)
                 .getLast();
         setMessageHandler(
                 "loop",
                 run -> run.setDurationMs(run.getInvocation().mailbox().equals("loop/599") ? 10 : LOOP_DURATION_MS));
-        scenario.scheduler.runFor(10_000);
+        scenario.scheduler.runFor(maxWaitMs);
         assertThat(healthy.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4);
     }
 

@@ -110,15 +110,21 @@ public final class LanePolicy {
         }
     }
 
-    /** In quarantine, a run also costs a process start, and code is paced only while none of its groups commits. */
+    /** In quarantine, a run may also cost a process start, and code is paced only while none of its groups commits. */
     private long chooseDelayMs(String codeHash, Lane lane) {
         if (lane.index == SUSPECT_LANE) {
             return 2 * lane.batch.runTimeMs;
         }
         boolean isRepeated = codeHash.equals(lastQuarantinedCodeHash);
         lastQuarantinedCodeHash = codeHash;
+        if (!isRepeated) {
+            return 0;
+        }
+        // A healthy group whose runs outlast a probe waits for each of these delays.
         long elapsedMs = leadership.getMonotonicMs() - lane.batchStartMs;
-        return isRepeated ? Math.min(MAX_FAULT_PAUSE_MS, QUARANTINE_PAUSE_FACTOR * elapsedMs) : 0;
+        return lane.batch.destructiveCodeHashes.isEmpty()
+                ? lane.batch.runTimeMs
+                : Math.min(MAX_FAULT_PAUSE_MS, QUARANTINE_PAUSE_FACTOR * elapsedMs);
     }
 
     private static boolean isCrowded(Lane lane) {
