@@ -17,7 +17,15 @@ Instrumenting all functions would change the text that a self-contained definiti
 
 **Cost.** Loading a module and `defineGroup` do more work, which was not measured. A tester (a model) found the first comparison of scopes quadratic in the number of closures; it now groups them once.
 
-**Still open.** A setting stays unnoticed if the script uses the result of its call, if the assignment is two or more calls deep, if handlers call the same function, or if a function of another module created the closure.
+**Settings by their use.** That rule missed a setter whose result the script uses, one that assigns two calls deep, and one that a handler may call too. `SettingAnalysis` now finds settings in the package's own text:
+a function that nothing in the file calls reads the variable, and reaches no function that writes it. Each use of a cache, counter or scratch variable does reach one. Calls are matched by name, so doubt means no refusal.
+Three scripts that used the result of configuring bignumber.js or moment, or passed date-fns's setter as a callback, had given wrong values and are now refused. Eleven new scripts that only call a package still work.
+One earlier script is now refused although its handler was right: it imports `moment/locale/de.js`, which handlers lack.
 
-**Test.** `HandlerModulesTest.unexportedSettingOfAPackageIsShippedOrRefused`. The expected failures are `settingWhoseCallReturnsAValueIsRefused` and `reorderedClosuresOfAModuleAreRefused`.
-The version with frames passed the latter, but reported scopes do not say which function has which. That case was first dropped from the test, which a tester (a model) noticed.
+**Closures.** Reordered closures of one factory look alike, and the scopes that a factory creates for other modules cannot be matched with their copies, because a bundle evaluates modules in another order.
+`LoadSnapshot` therefore compares both with the script's own values at the end of loading. Recording them at the end of each module was rejected, because a later module may configure them.
+
+**Still open.** A setting stays unnoticed if each reader also calls its setter, as with one function for both, and the script uses the result. So does one in the `this` of a bound function, or in a closure of a factory that is no top-level function.
+
+**Test.** In `HandlerModulesTest`: `unexportedSettingOfAPackageIsShippedOrRefused`, `settingWhoseCallReturnsAValueIsRefused`, `reorderedClosuresOfAModuleAreRefused` and `closureOfAnotherModulesFactoryIsCompared`.
+The expected failure is `settingWhoseReaderAlsoAssignsItIsRefused`.

@@ -1,7 +1,28 @@
-import { assertMatches, findProjectError, formatScript } from './support.js';
+import { assertEqual, assertMatches, compileGroup, findProjectError, formatScript, runProject, runTwice } from './support.js';
 
 const files = {
   'node_modules/limits/index.js': 'let max = 100; export const setMax = (value) => (max = value), getMax = () => max;',
   'main.js': formatScript(`import { getMax, setMax } from 'limits'; const max = setMax(50)`, 'getMax()'),
 };
 assertMatches(await findProjectError(files), /\[50,50]|would have another value/);
+
+const library = {
+  'node_modules/limits/index.js': `let max = 100, position = 0, lastText; const options = { max: 100 }, rules = [], lengths = new Map();
+    const store = (value) => (max = value), validate = (value) => store(Number(value)), peek = () => lastText[position];
+    export const setMax = (value) => validate(value), configure = (values) => Object.assign(options, values), addRule = (rule) => rules.push(rule);
+    export const read = () => max + options.max + rules.length;
+    export function parse(text) { lastText = text; for (position = 0; peek() !== undefined; ) position++; return position; }
+    export const measure = (text) => lengths.get(text) ?? lengths.set(text, parse(text)).get(text);`,
+};
+const imports = `import { addRule, configure, measure, parse, read, setMax } from 'limits'`;
+const createFiles = (/** @type {string} */ statement, expression = `read() + measure('a')`) => ({
+  ...library,
+  'main.js': formatScript(`${imports}; ${statement}`, expression),
+});
+for (const statement of ['setMax(50)', '[50].map(setMax)', 'const result = configure({ max: 50 })', 'const count = addRule(1)']) {
+  assertMatches(`${statement}: ${await findProjectError(createFiles(statement))}`, /would have another value/);
+}
+assertMatches(await findProjectError(createFiles('setMax(50)', 'message.body > 5 ? setMax(70) : read()')), /would have another value/);
+assertEqual(await runProject(createFiles(`const lengths = [parse('abc'), measure('abcd'), setMax(100)]`)), [201, 201]);
+const members = 'createBriefcase: () => [], onMessage(message, ctx) { setMax(50); ctx.briefcase.push(read()); }';
+assertEqual(runTwice(await compileGroup(`${imports}; setMax(50)`, members, library)), [150, 150]);

@@ -1,5 +1,8 @@
 package io.postrider.cli.definition;
 
+import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ExpressionStatementTree;
+import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import io.postrider.cli.module.Bundle;
 import io.postrider.cli.module.DiscardedCall;
@@ -44,6 +47,9 @@ final class BundlePrinter extends DefinitionPrinter {
 
     private final Set<String> usedNames = new HashSet<>(DefinitionChecker.GLOBAL_NAMES);
     private final Set<String> calleeTexts = new HashSet<>();
+    /** The callees of the statements directly in the body of a shipped function. */
+    private final Set<String> unconditionalCalleeTexts = new HashSet<>();
+
     private final Queue<Declaration> unprinted = new ArrayDeque<>();
     private ObjectIndex<LoadedModule.Root> shippedObjects;
 
@@ -132,6 +138,10 @@ final class BundlePrinter extends DefinitionPrinter {
                             root.name(),
                             " in " + module.getDisplayName(),
                             comparison.execute(root.value(), values.getMember(root.name()), true));
+                    checkValue(
+                            root.name(),
+                            " in " + module.getDisplayName(),
+                            loader.getSnapshot().findReplacedClosure(root));
                     if (!root.isExport()) {
                         hiddenState.addShippedValue(root.value());
                     }
@@ -157,6 +167,8 @@ final class BundlePrinter extends DefinitionPrinter {
         for (DiscardedCall call : loader.listDiscardedCalls()) {
             if (!calleeTexts.contains(call.text())) {
                 hiddenState.addCall(call);
+            } else if (unconditionalCalleeTexts.contains(call.text())) {
+                hiddenState.addHandlerCall(call);
             }
         }
         List<Path> files = bundle.listFiles();
@@ -193,6 +205,14 @@ final class BundlePrinter extends DefinitionPrinter {
         for (ParseTree call : code.source().scopes().calls) {
             calleeTexts.add(
                     code.source().getText(ParsedSource.listChildren(call).getFirst().location));
+        }
+        if (code.source().scopes().scopes.get(1).tree instanceof FunctionDeclarationTree function) {
+            for (ParseTree statement : ParsedSource.listChildren(function.functionBody)) {
+                if (statement instanceof ExpressionStatementTree wrapper
+                        && wrapper.expression instanceof CallExpressionTree call) {
+                    unconditionalCalleeTexts.add(code.source().getText(call.operand.location));
+                }
+            }
         }
         code.captures().forEach((reference, value) -> {
             String memberName = reference.findMemberName();

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the variables that no export leads to with their shipped copies: the closures of the user's modules, and the settings
  * of packages. A package also has caches and scratch variables, so a setting is a variable of a function that the script calls only
- * for its effect. See journal/k16-hidden-settings.md.
+ * for its effect, or one that {@code SettingAnalysis} finds. See journal/k16-hidden-settings.md.
  */
 final class HiddenStateCheck {
     private final Inspector inspector;
@@ -33,6 +33,7 @@ final class HiddenStateCheck {
     private final Value visitedObjects;
     private final Supplier<Value> createComparison;
     private final Map<Variable, Setting> settings = new HashMap<>();
+    private final Set<Path> filesSetByHandlers = new HashSet<>();
     private final Set<ScopedVariable> usedVariables = new HashSet<>();
 
     /** {@code expression} contains {@code $} for the variable. */
@@ -43,7 +44,9 @@ final class HiddenStateCheck {
     private record ScopedVariable(Path file, int scopeLine, String name) {}
 
     /** With {@code needsDefault}, a variable that starts without a value is taken for a lazy cache. */
-    private record Setting(String callText, boolean needsDefault) {}
+    private record Setting(String callText, boolean needsDefault) {
+        static final Setting ANALYZED = new Setting("the script", false);
+    }
 
     HiddenStateCheck(
             Inspector inspector, FunctionReader functions, ModuleLoader loader, Supplier<Value> createComparison) {
@@ -57,10 +60,20 @@ final class HiddenStateCheck {
     void addCall(DiscardedCall call) {
         // The methods of an instance that the script has created change that instance, and scratch variables.
         if (call.isImport() || Set.of("function", "namespace").contains(inspector.getType(call.root()))) {
-            Value callee = inspector.getValue(
-                    "findCallee", call.root(), String.join(".", call.memberNames()), call.isAssignment());
-            addSettings(callee, call.text(), true);
+            addSettings(findCallee(call), call.text(), true);
         }
+    }
+
+    /** Records a call that a shipped function always makes, so that handlers have the setting too. */
+    void addHandlerCall(DiscardedCall call) {
+        Value callee = findCallee(call);
+        if (functions.isPackageFunction(callee)) {
+            filesSetByHandlers.add(functions.getPath(callee));
+        }
+    }
+
+    private Value findCallee(DiscardedCall call) {
+        return inspector.getValue("findCallee", call.root(), String.join(".", call.memberNames()), call.isAssignment());
     }
 
     /** Records the variables that the functions below a shipped variable of the user's modules capture, also through helpers. */
@@ -93,9 +106,15 @@ final class HiddenStateCheck {
     Difference findDifference(Path file, Value bundle, int moduleIndex) {
         Map<Set<String>, List<LoadedScope>> scopesByNames = new LinkedHashMap<>();
         for (LoadedScope scope : loader.listLoadedScopes(file)) {
-            scopesByNames
-                    .computeIfAbsent(new LinkedHashSet<>(scope.getters().getMemberKeys()), _ -> new ArrayList<>())
-                    .add(scope);
+            Difference difference = scope.isForeign() ? findChangeSinceLoad(file, scope) : null;
+            if (difference != null) {
+                return difference;
+            }
+            if (!scope.isForeign()) {
+                scopesByNames
+                        .computeIfAbsent(new LinkedHashSet<>(scope.getters().getMemberKeys()), _ -> new ArrayList<>())
+                        .add(scope);
+            }
         }
         for (Map.Entry<Set<String>, List<LoadedScope>> entry : scopesByNames.entrySet()) {
             for (String name : entry.getKey()) {
@@ -111,12 +130,35 @@ final class HiddenStateCheck {
         return null;
     }
 
+    /** The copies of a foreign scope cannot be identified, because a bundle omits modules and evaluates them in another order. */
+    private @Nullable Difference findChangeSinceLoad(Path file, LoadedScope scope) {
+        for (String name : scope.getters().getMemberKeys()) {
+            if (scope.isPackage()
+                    ? !filesSetByHandlers.contains(file)
+                    : usedVariables.contains(new ScopedVariable(file, scope.line(), name))) {
+                Value expression = loader.getSnapshot().findChangedVariable(scope, name);
+                if (!expression.isNull()) {
+                    return new Difference(name, " in " + file, expression);
+                }
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Setting findSetting(Variable variable, LoadedScope scope) {
+        return scope.isPackage()
+                        && !filesSetByHandlers.contains(variable.file)
+                        && loader.isSetting(variable.file, scope, variable.name)
+                ? Setting.ANALYZED
+                : settings.get(variable);
+    }
+
     private @Nullable Difference compareInstances(
             Variable variable, List<LoadedScope> instances, Supplier<List<Value>> listCopies) {
-        Setting setting = settings.get(variable);
         List<Value> copies = null;
         for (int index = 0; index < instances.size(); index++) {
             LoadedScope scope = instances.get(index);
+            Setting setting = findSetting(variable, scope);
             if (scope.isPackage()
                     ? setting == null
                     : !usedVariables.contains(new ScopedVariable(variable.file, scope.line(), variable.name))) {

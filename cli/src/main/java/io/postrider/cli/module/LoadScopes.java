@@ -8,6 +8,7 @@ import com.google.javascript.jscomp.parsing.parser.trees.IdentifierExpressionTre
 import com.google.javascript.jscomp.parsing.parser.trees.LiteralExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParenExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ReturnStatementTree;
 import com.google.javascript.jscomp.parsing.parser.trees.VariableDeclarationTree;
 import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.Scope;
@@ -16,11 +17,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * Makes a module in the console report the captured variables of the scopes that it creates while it loads: its top level, and the
- * functions that this calls or passes to a call. Other functions keep their text, which a definition may ship.
+ * functions that this calls or passes to a call. Its factories also report while other modules load. Other functions keep their text,
+ * which a definition may ship.
  */
 final class LoadScopes {
     private static final int MAX_CALL_DEPTH = 3;
@@ -42,10 +45,30 @@ final class LoadScopes {
         LoadScopes scopes = new LoadScopes(file, editor);
         scopes.collectFunctions(scopes.source.tree(), 0);
         scopes.source.scopes().scopes.stream()
-                .filter(scope -> scopes.loadFunctions.contains(scope.tree))
+                .filter(scope -> scopes.loadFunctions.contains(scope.tree) || isFactory(file, scope))
                 .forEach(scopes::instrumentFunction);
         return editor.getText() + "\n;"
                 + scopes.formatReport(scopes.source.scopes().getTopLevel()) + ";var __isLoaded=true";
+    }
+
+    /** Returns whether {@code scope} is a top-level function whose result may hold a setting in its variables. */
+    private static boolean isFactory(ModuleFile file, Scope scope) {
+        if (!(scope.tree instanceof FunctionDeclarationTree function)
+                || !Objects.requireNonNull(scope.parent).isTopLevel()
+                || function.kind == FunctionDeclarationTree.Kind.MEMBER
+                || scope.variables.values().stream().noneMatch(variable -> variable.isCaptured)) {
+            return false;
+        }
+        boolean hasResult = !(function.functionBody instanceof BlockTree body)
+                || body.statements.stream().anyMatch(ReturnStatementTree.class::isInstance);
+        return hasResult
+                && scope.variables.values().stream()
+                        .anyMatch(variable ->
+                                file.getSettings().contains(variable) || (variable.isState && !file.isPackage()));
+    }
+
+    static int getLine(Scope scope) {
+        return scope.isTopLevel() ? 0 : scope.tree.location.start.line + 1;
     }
 
     private void collectFunctions(ParseTree body, int depth) {
@@ -101,9 +124,9 @@ final class LoadScopes {
                 .toList();
         return names.isEmpty()
                 ? ""
-                : "__isLoaded||__postriderTrack(" + path + ","
-                        + (scope.isTopLevel() ? 0 : scope.tree.location.start.line + 1) + ","
-                        + StateTracker.formatObject(names, name -> "()=>" + name) + ")";
+                : "__isLoaded&&!__postriderLoad.isLoading||__postriderTrack(" + path + ","
+                        + getLine(scope) + ","
+                        + StateTracker.formatObject(names, name -> "()=>" + name) + ",!!__isLoaded)";
     }
 
     private void instrumentFunction(Scope scope) {

@@ -11,11 +11,13 @@ import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import com.google.javascript.jscomp.parsing.parser.util.SourceRange;
 import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.Reference;
+import io.postrider.script.definition.Scope;
 import io.postrider.script.definition.SourceMap;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class ModuleFile {
     final List<Dependency> dependencies = new ArrayList<>();
 
     private @Nullable ParsedSource source;
+    private @Nullable Set<Scope.Variable> settings;
 
     enum Format {
         ES,
@@ -74,6 +77,13 @@ final class ModuleFile {
             source = ParsedSource.parse(text, new SourceMap(getDisplayName(), ""));
         }
         return source;
+    }
+
+    Set<Scope.Variable> getSettings() {
+        if (settings == null) {
+            settings = isParsed() ? SettingAnalysis.findSettings(getSource()) : Set.of();
+        }
+        return settings;
     }
 
     boolean isPackage() {

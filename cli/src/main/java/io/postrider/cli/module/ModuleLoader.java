@@ -46,29 +46,57 @@ public final class ModuleLoader {
     private final Set<String> scriptGlobals = new HashSet<>(List.of("import.meta"));
     private final Map<Path, List<LoadedScope>> scopesByPath = new HashMap<>();
     private @Nullable Value support;
+    private @Nullable LoadSnapshot snapshot;
 
-    /** A scope that {@link LoadScopes} has reported. {@code getters} has a function for each captured variable. {@code line} is 0 for the top level. */
-    public record LoadedScope(boolean isPackage, int line, Value getters) {}
+    /** A scope that {@link LoadScopes} has reported. {@code getters} has a function for each captured variable. {@code line} is 0 for the top level.
+     * A foreign scope was created while another module loaded. */
+    public record LoadedScope(boolean isPackage, int line, Value getters, boolean isForeign) {}
 
     /** Must precede the first import. {@code context} reads its files through a {@link ModuleFileSystem}. */
     public void attachContext(Context context) {
         support =
                 context.eval(Source.newBuilder("js", TextFiles.readResource("module/console-loader.js"), "<postrider>")
                         .buildLiteral());
+        snapshot = new LoadSnapshot(context);
         support.invokeMember(
                 "install",
                 (ProxyExecutable) arguments -> {
                     ModuleFile file = getFile(Path.of(arguments[0].asString()));
                     loadedModules.put(file.path, new LoadedModule(file, arguments[1], arguments[2]));
                     evaluationIndexes.putIfAbsent(file, evaluationIndexes.size());
+                    if (isScript(file, new HashSet<>())) {
+                        getSnapshot().endLoading();
+                    } else {
+                        getSnapshot().beginModule(file, arguments[1], arguments[2]);
+                    }
                     return commonJsModules.get(file.path);
                 },
                 (ProxyExecutable) arguments -> {
                     ModuleFile file = getFile(Path.of(arguments[0].asString()));
+                    LoadedScope scope = new LoadedScope(
+                            file.isPackage(), arguments[1].asInt(), arguments[2], arguments[3].asBoolean());
+                    if (scope.isForeign) {
+                        getSnapshot()
+                                .watchVariables(
+                                        scope.getters,
+                                        scope.getters.getMemberKeys().stream()
+                                                .filter(name -> !scope.isPackage || isSetting(file.path, scope, name))
+                                                .toList());
+                    }
                     return scopesByPath
                             .computeIfAbsent(file.path, _ -> new ArrayList<>())
-                            .add(new LoadedScope(file.isPackage(), arguments[1].asInt(), arguments[2]));
+                            .add(scope);
                 });
+    }
+
+    public LoadSnapshot getSnapshot() {
+        return Objects.requireNonNull(snapshot);
+    }
+
+    /** Returns whether {@link SettingAnalysis} has found the variable {@code name} of {@code scope}. */
+    public boolean isSetting(Path realPath, LoadedScope scope, String name) {
+        return getFile(realPath).getSettings().stream()
+                .anyMatch(variable -> variable.name.equals(name) && LoadScopes.getLine(variable.scope) == scope.line);
     }
 
     /** A module that uses one of {@code names} is never shipped whole. Libraries mention timers without needing them. */

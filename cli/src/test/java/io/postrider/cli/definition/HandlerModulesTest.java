@@ -56,15 +56,24 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
     void settingWhoseCallReturnsAValueIsRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("returned-setting", directory);
     }
 
     @Test
-    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
     void reorderedClosuresOfAModuleAreRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("reordered-closures", directory);
+    }
+
+    @Test
+    void closureOfAnotherModulesFactoryIsCompared(@TempDir Path directory) {
+        scriptPassesItsAssertions("foreign-closures", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+    void settingWhoseReaderAlsoAssignsItIsRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("accessor-setting", directory);
     }
 
     @Test

@@ -1,0 +1,190 @@
+package io.postrider.cli.module;
+
+import com.google.javascript.jscomp.parsing.parser.trees.ArgumentListTree;
+import com.google.javascript.jscomp.parsing.parser.trees.BinaryOperatorTree;
+import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
+import com.google.javascript.jscomp.parsing.parser.trees.IdentifierExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.MemberExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.MemberLookupExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
+import com.google.javascript.jscomp.parsing.parser.trees.PropertyNameAssignmentTree;
+import com.google.javascript.jscomp.parsing.parser.trees.VariableDeclarationTree;
+import io.postrider.script.definition.ParsedSource;
+import io.postrider.script.definition.Reference;
+import io.postrider.script.definition.Scope;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the settings of a package's file: variables that one function writes, and that an entry point reads without reaching a
+ * writer. Each use of a cache, counter or scratch variable reaches one. See journal/k16-hidden-settings.md.
+ */
+final class SettingAnalysis {
+    private static final Set<String> MUTATOR_NAMES =
+            Set.of("add", "clear", "delete", "push", "set", "splice", "unshift");
+    private static final Pattern ASSIGNMENT_OPERATOR = Pattern.compile("(?![=!<>]==?$).*=");
+
+    private final ParsedSource source;
+    private final Map<ParseTree, ParseTree> parents = new HashMap<>();
+    /** The functions directly inside each function or program. A nested function counts as a part of these. */
+    private final Map<Scope, List<Scope>> functionsByOwner = new HashMap<>();
+
+    private final Map<Scope, Map<Scope, Set<Scope>>> callersByOwner = new HashMap<>();
+    private final Set<Scope.Variable> settings = new HashSet<>();
+
+    private SettingAnalysis(ParsedSource source) {
+        this.source = source;
+    }
+
+    static Set<Scope.Variable> findSettings(ParsedSource source) {
+        SettingAnalysis analysis = new SettingAnalysis(source);
+        analysis.collectSettings();
+        return analysis.settings;
+    }
+
+    private void collectSettings() {
+        for (ParseTree tree : listDescendants(source.tree())) {
+            ParsedSource.listChildren(tree).forEach(child -> parents.put(child, tree));
+        }
+        for (Scope scope : source.scopes().scopes) {
+            if (scope.function == scope && scope.parent != null) {
+                functionsByOwner
+                        .computeIfAbsent(scope.parent.function, _ -> new ArrayList<>())
+                        .add(scope);
+            }
+        }
+        Map<Scope.Variable, Set<Scope>> users = new HashMap<>();
+        Map<Scope.Variable, Set<Scope>> writers = new HashMap<>();
+        for (Reference reference : source.scopes().references) {
+            Scope.Variable variable = reference.findVariable();
+            if (variable != null && variable.scope.function != reference.scope().function) {
+                Scope function = reference.scope().function;
+                while (Objects.requireNonNull(function.parent).function != variable.scope.function) {
+                    function = function.parent.function;
+                }
+                (isWrite(reference) ? writers : users)
+                        .computeIfAbsent(variable, _ -> new HashSet<>())
+                        .add(function);
+            }
+        }
+        writers.forEach((variable, functions) -> {
+            Map<Scope, Set<Scope>> callers = callersByOwner.computeIfAbsent(variable.scope.function, this::findCallers);
+            Set<Scope> readers = addCallers(users.getOrDefault(variable, Set.of()), callers);
+            readers.removeAll(addCallers(functions, callers));
+            if (readers.stream().anyMatch(reader -> !callers.containsKey(reader))) {
+                settings.add(variable);
+            }
+        });
+    }
+
+    /** Includes the changes of the variable's object and its members, unless they use an alias. */
+    private boolean isWrite(Reference reference) {
+        if (reference.isAssignment()) {
+            return true;
+        }
+        int start = reference.range().start.offset;
+        ParseTree tree = reference.parent();
+        String memberName = null;
+        while ((tree instanceof MemberExpressionTree || tree instanceof MemberLookupExpressionTree)
+                && tree.location.start.offset == start) {
+            memberName = tree instanceof MemberExpressionTree access ? access.memberName.toString() : "";
+            tree = Objects.requireNonNull(parents.get(tree));
+        }
+        boolean isFirstOperand = memberName != null && tree.location.start.offset == start;
+        return switch (tree) {
+            case BinaryOperatorTree operation ->
+                isFirstOperand
+                        && ASSIGNMENT_OPERATOR
+                                .matcher(operation.operator.toString())
+                                .matches();
+            case CallExpressionTree _ -> isFirstOperand && MUTATOR_NAMES.contains(memberName);
+            case ArgumentListTree list ->
+                list.arguments.getFirst().location.start.offset == start
+                        && parents.get(list) instanceof CallExpressionTree call
+                        && source.getText(call.operand.location).equals("Object.assign");
+            default -> false;
+        };
+    }
+
+    /** A function counts as a caller of all those whose name it contains, as a variable or as a member. */
+    private Map<Scope, Set<Scope>> findCallers(Scope owner) {
+        List<Scope> functions = functionsByOwner.getOrDefault(owner, List.of());
+        Map<String, List<Scope>> functionsByName = new HashMap<>();
+        for (Scope function : functions) {
+            for (String name : listNames(function.tree)) {
+                functionsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(function);
+            }
+        }
+        Map<Scope, Set<Scope>> callers = new HashMap<>();
+        for (Scope caller : functions) {
+            for (ParseTree tree : listDescendants(caller.tree)) {
+                for (Scope callee : functionsByName.getOrDefault(getName(tree), List.of())) {
+                    if (callee != caller) {
+                        callers.computeIfAbsent(callee, _ -> new HashSet<>()).add(caller);
+                    }
+                }
+            }
+        }
+        return callers;
+    }
+
+    /** Returns the name of {@code function} and those of the variables, members and objects that it is stored in. */
+    private Set<String> listNames(ParseTree function) {
+        Set<String> names = new HashSet<>();
+        if (function instanceof FunctionDeclarationTree declaration && declaration.name != null) {
+            names.add(declaration.name.toString());
+        }
+        for (ParseTree tree = parents.get(function);
+                tree != null && !(tree instanceof FunctionDeclarationTree);
+                tree = parents.get(tree)) {
+            names.add(
+                    switch (tree) {
+                        case VariableDeclarationTree declaration -> getName(declaration.lvalue);
+                        case BinaryOperatorTree operation -> getName(operation.left);
+                        default -> getName(tree);
+                    });
+        }
+        names.remove("");
+        return names;
+    }
+
+    private String getName(ParseTree tree) {
+        return switch (tree) {
+            case IdentifierExpressionTree identifier -> identifier.identifierToken.toString();
+            case MemberExpressionTree access -> access.memberName.toString();
+            case MemberLookupExpressionTree lookup ->
+                source.getText(lookup.memberExpression.location).replaceAll("['\"]", "");
+            case PropertyNameAssignmentTree property -> property.name.toString().replaceAll("['\"]", "");
+            default -> "";
+        };
+    }
+
+    private static Set<Scope> addCallers(Collection<Scope> functions, Map<Scope, Set<Scope>> callers) {
+        Set<Scope> result = new HashSet<>(functions);
+        ArrayDeque<Scope> pending = new ArrayDeque<>(functions);
+        for (Scope function = pending.poll(); function != null; function = pending.poll()) {
+            callers.getOrDefault(function, Collections.emptySet()).stream()
+                    .filter(result::add)
+                    .forEach(pending::add);
+        }
+        return result;
+    }
+
+    private static List<ParseTree> listDescendants(ParseTree root) {
+        List<ParseTree> trees = new ArrayList<>(List.of(root));
+        for (int index = 0; index < trees.size(); index++) {
+            trees.addAll(ParsedSource.listChildren(trees.get(index)));
+        }
+        return trees;
+    }
+}
