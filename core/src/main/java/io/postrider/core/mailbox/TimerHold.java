@@ -1,13 +1,31 @@
 package io.postrider.core.mailbox;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps the timers that are due from {@code limitMs} waiting until {@code releaseMs}, while senders deliver delayed messages.
  *
  * <p>Later delays merge into the second pair. They do not prolong the first, so timers expire under continual delays too.
+ *
+ * @param deferralTimes only in the hold of a move, which must not restart the timeout of deferred messages
  */
-public record TimerHold(long limitMs, long releaseMs, long nextLimitMs, long nextReleaseMs) {
+public record TimerHold(
+        long limitMs,
+        long releaseMs,
+        long nextLimitMs,
+        long nextReleaseMs,
+        @Nullable DeferralTimes deferralTimes) {
+    private TimerHold(long limitMs, long releaseMs, long nextLimitMs, long nextReleaseMs) {
+        this(limitMs, releaseMs, nextLimitMs, nextReleaseMs, null);
+    }
+
     public static TimerHold of(long limitMs, long releaseMs) {
         return new TimerHold(limitMs, releaseMs, Long.MAX_VALUE, releaseMs);
+    }
+
+    public TimerHold withDeferralTimes(DeferralTimes times) {
+        return new TimerHold(
+                limitMs, releaseMs, nextLimitMs, nextReleaseMs, times.equals(DeferralTimes.NONE) ? null : times);
     }
 
     /** Returns the time before which timers may expire at {@code nowMs}. */

@@ -92,6 +92,7 @@ public sealed interface Operation {
      * @param maxHubSourceCount a hub with up to this many sources awaits them itself, once for all callers, and lists none
      * @param maxIdleMinutes unused since format 3
      * @param awaitsClients false if an earlier query has shown that their messages are accepted
+     * @param minSentMs a lower bound for that time on the mailbox's clock, after which deferred messages are not awaited, or 0
      */
     @Tag(40)
     record AwaitForwarding(
@@ -100,7 +101,8 @@ public sealed interface Operation {
             int maxHubSourceCount,
             long maxIdleMinutes,
             long ageMs,
-            boolean awaitsClients)
+            boolean awaitsClients,
+            long minSentMs)
             implements Read {}
 
     /** Returns once the mailbox has recorded that a watchdog with {@code timeoutMs} lies downstream. */

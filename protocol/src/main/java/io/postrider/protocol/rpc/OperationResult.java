@@ -130,13 +130,15 @@ public sealed interface OperationResult
      * @param handledPositions for each of those, the last message that the answer covers; empty if that is unknown
      * @param deliveredPosition the last send that the answer covers, or null if the caller must ask again with a current age
      * @param uncertainty why the mailbox has stopped waiting for some messages
+     * @param clockMs the mailbox's clock at the answer
      */
     @Tag(40)
     record Forwarded(
             List<String> upstreamMailboxes,
             List<ChannelPosition> handledPositions,
             @Nullable ChannelPosition deliveredPosition,
-            Uncertainty uncertainty)
+            Uncertainty uncertainty,
+            long clockMs)
             implements OperationResult {}
 
     /** A message from one mailbox to another. */

@@ -11,6 +11,7 @@ import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.ArrayList;
@@ -407,18 +408,53 @@ class WatchdogLimitsTest {
 
     @Test
     void deferralOfAMessageEndsAfter10Seconds() {
-        checkDeferralEnds(() -> {});
+        checkDeferralEnds(() -> {}, "rig");
     }
 
     @Test
-    @ExpectedToFail(value = "N128", withExceptions = AssertionError.class)
     void movesDoNotExtendTheDeferralOfAMessage() {
         AtomicInteger moveCount = new AtomicInteger();
-        checkDeferralEnds(() -> scenario.moveMailbox("rig", scenario.getMachine(moveCount.incrementAndGet() % 2 * 2)));
+        checkDeferralEnds(
+                () -> scenario.moveMailbox("rig", scenario.getMachine(moveCount.incrementAndGet() % 2 * 2)), "rig");
     }
 
-    private void checkDeferralEnds(Runnable periodicAction) {
-        WatchdogOracle.Device device = startDevice("rig");
+    @Test
+    void movesDoNotExtendTheDeferralAtASharedRelay() {
+        AtomicInteger moveCount = new AtomicInteger();
+        checkDeferralEnds(
+                () -> scenario.moveMailbox("rig", scenario.getMachine(moveCount.incrementAndGet() % 2 * 2)),
+                "rig",
+                "near");
+    }
+
+    @Test
+    void roundOfOneGroupDoesNotStopTheTimerOfAnother() {
+        scenario.createMailbox("hub", scenario.getMachine(1), WatchdogOracle.PASSIVE_GROUP, "watchdog");
+        List<String> expirations = new ArrayList<>();
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                expirations.add(run.getInvocation().timerName());
+            } else if (run.getInvocation().message() == null) {
+                return;
+            } else if (run.getInvocation().definition().name().equals("watchdog")) {
+                run.emitEffect(new Effect.SetTimer("warning", 1000, false));
+                run.emitEffect(new Effect.SetTimer("alarm", 2000, false));
+            } else if (run.getInvocation().message().sender().equals("dead")) {
+                run.emitEffect(new Effect.SetTimer("report", 5000, false));
+            }
+        });
+        SendStream stream = scenario.openStream("hub");
+        scheduler.runFor(10_000);
+        scenario.sendMessages(stream, 1);
+        addDeadClient("hub");
+        scheduler.runFor(3000);
+        scenario.startTraffic(stream, 100_000);
+        scheduler.runFor(15_000);
+        assertThat(expirations).contains("report");
+    }
+
+    private void checkDeferralEnds(Runnable periodicAction, String... path) {
+        WatchdogOracle.Device device = startDevice(path);
         startDevice("relay", "rig");
         blockAppends("relay");
         device.isSending = false;

@@ -11,6 +11,7 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.history.SentMessage;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
@@ -153,6 +154,19 @@ class WatchdogTopologyTest {
                 .isGreaterThan(480);
         assertThat(scheduler.getNowMs() - lastRuns.get(Handler.TIMER).getStartMs())
                 .isLessThan(2000);
+    }
+
+    @Test
+    void firstMessageInACycleWithSlowLinksDoesNotWaitForItself() {
+        createMailboxes("a", "b", "c");
+        scenario.cluster.getNetwork().setLatencyNanos(20_000_000);
+        oracle.startDevice("a", "b", "c");
+        oracle.startDevice("b", "c", "a");
+        oracle.startDevice("c", "a", "b");
+        scheduler.runFor(30_000);
+        SentMessage message = scenario.openSender(null).getStream("a").sendMessage(20);
+        scheduler.runFor(6000);
+        assertThat(message.acceptance).isNotNull();
     }
 
     private void createMailboxes(String... names) {

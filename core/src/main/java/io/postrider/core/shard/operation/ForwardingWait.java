@@ -7,6 +7,7 @@ import io.postrider.core.shard.operation.HeldRequest.Item;
 import io.postrider.core.shard.outbox.RouteSender;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.shard.timer.UpstreamWatermarks;
 import io.postrider.protocol.model.Uncertainty;
@@ -28,6 +29,9 @@ final class ForwardingWait {
     private static final long UNCERTAINTY_MASK = (1L << TARGET_SHIFT) - (1L << UNCERTAINTY_SHIFT);
     private static final int SECONDS_MASK = 0xffff;
 
+    /** A wider range for the time of a query stems from a fault, and a later query has a better one. */
+    private static final int MAX_TIME_RANGE_MS = 1000;
+
     private static final int ACCEPTANCE = 1;
     private static final int HANDLING = 2;
     private static final int DELIVERY = 3;
@@ -48,8 +52,7 @@ final class ForwardingWait {
         }
         Route route = relay.outbox == null ? null : relay.outbox.findRoute(operation.destination());
         if (getStage(item) == 0) {
-            item.sentMs = leadership.clock.getNowMs() + relay.clockOffsetMs - Math.max(0, operation.ageMs());
-            startStage(item, relay, ACCEPTANCE, item.sentMs);
+            startWait(item, relay, route, operation);
         }
         restartStallTimeout(item, relay);
         if (getStage(item) == ACCEPTANCE && (!operation.awaitsClients() || awaitAcceptance(item, relay, operation))) {
@@ -82,7 +85,29 @@ final class ForwardingWait {
                 : null;
     }
 
-    private static OperationResult createAnswer(
+    /**
+     * The transit of a query makes its time later than the caller meant. In a cycle, that could include a deferred message that
+     * waits for the caller, so those are awaited only up to the lower bound.
+     */
+    private void startWait(Item item, Mailbox relay, @Nullable Route route, Operation.AwaitForwarding operation) {
+        long maxSentMs = getClockMs(relay) - Math.max(0, operation.ageMs());
+        long targetMs = maxSentMs;
+        item.sentMs = maxSentMs;
+        if (operation.minSentMs() < maxSentMs && operation.minSentMs() >= maxSentMs - MAX_TIME_RANGE_MS) {
+            item.sentMs = operation.minSentMs();
+            long deferredMs = scheduler.timers.gate.findFirstDeferredSendMs(relay, item.sentMs - relay.clockOffsetMs);
+            targetMs = Math.min(maxSentMs - relay.clockOffsetMs, deferredMs - 1) + relay.clockOffsetMs;
+            // The caller asks for half of the tolerance more than its timers need.
+            long requiredMs = maxSentMs - ShardClock.TOLERATED_DELAY_MS / 2;
+            if (targetMs < requiredMs
+                    || (route != null && route.findLastSequence(item.sentMs) < route.findLastSequence(requiredMs))) {
+                addUncertainty(item, Uncertainty.BUSY_CYCLE);
+            }
+        }
+        startStage(item, relay, ACCEPTANCE, targetMs);
+    }
+
+    private OperationResult createAnswer(
             Item item,
             Mailbox relay,
             Operation.AwaitForwarding operation,
@@ -94,7 +119,8 @@ final class ForwardingWait {
                 List.copyOf(sources.keySet()),
                 handled == null ? List.of() : List.copyOf(handled.values()),
                 delivered,
-                getUncertainty(item));
+                getUncertainty(item),
+                getClockMs(relay));
     }
 
     private boolean awaitAcceptance(Item item, Mailbox relay, Operation.AwaitForwarding operation) {
@@ -151,7 +177,11 @@ final class ForwardingWait {
     }
 
     private long getClockSeconds(Mailbox relay) {
-        return (leadership.clock.getNowMs() + relay.clockOffsetMs) / 1000;
+        return getClockMs(relay) / 1000;
+    }
+
+    private long getClockMs(Mailbox relay) {
+        return leadership.clock.getNowMs() + relay.clockOffsetMs;
     }
 
     private static boolean awaitDelivery(Item item, Route route) {

@@ -2,6 +2,7 @@ package io.postrider.core.shard.timer;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.DeferralTimes;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
@@ -51,7 +52,7 @@ public final class SilenceGate {
     private final SilenceOrdering ordering;
     /** Each mailbox's deferred messages, by channel id. */
     private final Long2ObjectOpenHashMap<Int2ObjectOpenHashMap<Deferral>> deferrals = new Long2ObjectOpenHashMap<>();
-    /** Since when each mailbox's messages have waited for the timers that were due then. */
+    /** Since when each mailbox's messages have waited for the timers that were due then, or 0. */
     private final Long2LongOpenHashMap deferralStartsMs = new Long2LongOpenHashMap();
 
     private static final class Deferral {
@@ -155,7 +156,7 @@ public final class SilenceGate {
     }
 
     /** Returns the earliest send time after {@code afterMs} of a deferred message, or {@link Long#MAX_VALUE}. */
-    long findFirstDeferredSendMs(Mailbox mailbox, long afterMs) {
+    public long findFirstDeferredSendMs(Mailbox mailbox, long afterMs) {
         long firstMs = Long.MAX_VALUE;
         if (deferrals.containsKey(mailbox.id)) {
             for (Deferral deferral : deferrals.get(mailbox.id).values()) {
@@ -164,6 +165,16 @@ public final class SilenceGate {
             }
         }
         return firstMs;
+    }
+
+    DeferralTimes getDeferralTimes(Mailbox mailbox) {
+        long startMs = getDeferralStartMs(mailbox);
+        return ordering.getDeferralTimes(mailbox, startMs == 0 ? 0 : startMs + mailbox.clockOffsetMs);
+    }
+
+    private long getDeferralStartMs(Mailbox mailbox) {
+        long inheritedMs = DeferralTimes.of(mailbox).timerStartMs();
+        return deferralStartsMs.getOrDefault(mailbox.id, inheritedMs == 0 ? 0 : inheritedMs - mailbox.clockOffsetMs);
     }
 
     void removeMailbox(Mailbox mailbox) {
@@ -215,7 +226,7 @@ public final class SilenceGate {
                 : silence.endMs();
         if (endMs > SilenceOrdering.UNORDERED && isRelayed && reachesTimeout(silence, mailbox.downstreamTimeoutMs)) {
             deferral.laterOffset = Math.min(deferral.laterOffset, mailbox.inbox.getPredictedOffset());
-            endMs = awaitsGroups(mailbox, deferral.laterOffset) ? SilenceOrdering.WAITING : endMs;
+            endMs = awaitsGroups(mailbox, deferral) ? SilenceOrdering.WAITING : endMs;
         }
         if (dueMs != Long.MAX_VALUE) {
             leadership.execute(() -> onDeferral.accept(mailbox));
@@ -245,11 +256,16 @@ public final class SilenceGate {
                 .mergeWith(isSuspended ? Uncertainty.STALLED_RELAY : Uncertainty.NONE);
     }
 
-    /** Returns whether one group of the relay could run a further message before another has sent for those below {@code endOffset}. */
-    private boolean awaitsGroups(Mailbox relay, long endOffset) {
+    /** Returns whether one group of the relay could run a further message before another has sent for those that precede {@code deferral}. */
+    private boolean awaitsGroups(Mailbox relay, Deferral deferral) {
+        // Each move raises laterOffset.
+        if (relay.moveHold != null
+                && relay.moveHold.nextReleaseMs() - relay.clockOffsetMs - deferral.silence.endMs() > MAX_DEFERRAL_MS) {
+            return false;
+        }
         long offset = RelayedSilences.findForwardedOffset(relay);
         return Arrays.stream(relay.groups).filter(group -> group.error == null).count() > 1
-                && offset < Math.min(endOffset, relay.inbox.getPredictedOffset())
+                && offset < Math.min(deferral.laterOffset, relay.inbox.getPredictedOffset())
                 && measureAgeMs(relay, offset) <= MAX_DEFERRAL_MS;
     }
 
@@ -292,7 +308,7 @@ public final class SilenceGate {
 
     /** Returns the earliest due time for whose tick the message must wait, or {@link Long#MAX_VALUE}. */
     private long findAwaitedDueMs(Mailbox mailbox, Silence silence) {
-        long startMs = deferralStartsMs.get(mailbox.id);
+        long startMs = getDeferralStartMs(mailbox);
         long dueMs = findWatchdogDueMs(mailbox, silence);
         boolean isAwaited = startMs != 0 || awaitsSenders.test(mailbox);
         if (dueMs == Long.MAX_VALUE && !isAwaited) {
@@ -303,7 +319,7 @@ public final class SilenceGate {
         if (dueMs == Long.MAX_VALUE) {
             if (startMs != 0
                     && Arrays.stream(mailbox.groups).allMatch(group -> TimerDriver.findDueMs(group) >= nowMs)) {
-                deferralStartsMs.remove(mailbox.id);
+                deferralStartsMs.put(mailbox.id, 0);
             }
         } else if (dueMs > startMs) {
             deferralStartsMs.put(mailbox.id, nowMs);

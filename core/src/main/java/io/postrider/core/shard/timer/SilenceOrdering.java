@@ -1,5 +1,6 @@
 package io.postrider.core.shard.timer;
 
+import io.postrider.core.mailbox.DeferralTimes;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.ShardClock;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -31,6 +32,9 @@ final class SilenceOrdering {
         long watermarkMs;
         /** Since when messages have waited without an advance of the watermark, or 0. */
         long waitStartMs;
+
+        /** The last time at which a message was in that wait. */
+        long waitEndMs;
 
         long lastEndMs;
         /** When the rounds so far would have ended at their mean interval. */
@@ -67,8 +71,26 @@ final class SilenceOrdering {
         if (state.watermarkMs > targetMs) {
             return Math.min(endMs, state.watermarkMs);
         }
-        state.waitStartMs = state.waitStartMs == 0 ? nowMs : state.waitStartMs;
+        DeferralTimes inherited = DeferralTimes.of(relay);
+        if (state.watermarkMs == 0 && endMs + relay.clockOffsetMs <= inherited.orderingEndMs()) {
+            state.waitStartMs = inherited.orderingStartMs() - relay.clockOffsetMs;
+        } else if (state.waitStartMs == 0) {
+            state.waitStartMs = nowMs;
+        }
+        state.waitEndMs = nowMs;
         return nowMs - state.waitStartMs > SilenceGate.MAX_DEFERRAL_MS ? UNORDERED : WAITING;
+    }
+
+    DeferralTimes getDeferralTimes(Mailbox relay, long timerStartMs) {
+        RelayState state = states.get(relay.id);
+        if (state == null) {
+            DeferralTimes inherited = DeferralTimes.of(relay);
+            return new DeferralTimes(timerStartMs, inherited.orderingStartMs(), inherited.orderingEndMs());
+        }
+        return state.waitStartMs == 0
+                ? new DeferralTimes(timerStartMs, 0, 0)
+                : new DeferralTimes(
+                        timerStartMs, state.waitStartMs + relay.clockOffsetMs, state.waitEndMs + relay.clockOffsetMs);
     }
 
     void removeMailbox(Mailbox mailbox) {

@@ -252,7 +252,8 @@ public final class TimerDriver {
                 Math.max(clock.getNowMs() + MOVE_HOLD_MS, clock.getHold().nextReleaseMs()) + mailbox.clockOffsetMs;
         TimerHold hold = getHold(mailbox);
         long limitMs = clock.getWatermarkMs() + mailbox.clockOffsetMs;
-        return hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs);
+        return (hold == null ? TimerHold.of(limitMs, releaseMs) : hold.addHold(limitMs, limitMs, releaseMs))
+                .withDeferralTimes(gate.getDeferralTimes(mailbox));
     }
 
     /** Returns whether a timer that was long overdue at the last move waits only for clients. Each move ends the queries to those. */

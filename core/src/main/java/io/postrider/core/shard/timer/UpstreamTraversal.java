@@ -68,6 +68,9 @@ final class UpstreamTraversal {
         final List<Link> outgoingLinks = new ArrayList<>(1);
         /** Fixed by the first query, so that a hub remains one. */
         int maxHubSourceCount = -1;
+        /** A lower bound for its clock minus that of this shard, or null before its first answer. */
+        @Nullable
+        Long clockOffsetMs;
 
         Node(String name) {
             this.name = name;
@@ -266,7 +269,10 @@ final class UpstreamTraversal {
                 node.maxHubSourceCount,
                 0,
                 leadership.clock.getNowMs() - round.getSentMs(),
-                link != null && link.deliveredPosition == null);
+                link != null && link.deliveredPosition == null,
+                node.clockOffsetMs != null && round.precedesDeferredMessage()
+                        ? round.getSentMs() + node.clockOffsetMs
+                        : 0);
         round.steps.add(leadership.callMailbox(node.name, 0, RequestId.NONE, operation, (_, result) -> {
             if (result instanceof Failure failure && failure.code().isRetryable()) {
                 round.steps.add(
@@ -274,6 +280,7 @@ final class UpstreamTraversal {
                 return;
             }
             if (result instanceof OperationResult.Forwarded answer) {
+                node.clockOffsetMs = answer.clockMs() - leadership.clock.getNowMs();
                 if (link != null && !tryRecordAnswer(link, answer)) {
                     sendQuery(node, link, stageSize);
                     return;

@@ -53,6 +53,7 @@ abstract class WatermarkSource {
     /** Returns the watermark. If that has not passed {@code dueMs}, the listener later gets {@code mailbox}. */
     final long requestWatermarkMs(Mailbox mailbox, long dueMs) {
         if (watermarksMs.get(mailbox.id) <= dueMs && needsNewRound(mailbox, dueMs)) {
+            boolean replacesRound = hasOpenRound(mailbox);
             cancelRound(mailbox);
             Round round = new Round(mailbox, dueMs);
             openRounds.put(mailbox.id, round);
@@ -65,6 +66,14 @@ abstract class WatermarkSource {
                 }));
             } else if (!round.tryStartRound()) {
                 round.publishWatermark();
+                if (replacesRound) {
+                    // Only the listener examines the other timers that awaited the cancelled round.
+                    leadership.execute(() -> {
+                        if (leadership.state.findMailbox(mailbox.id) == mailbox) {
+                            listener.accept(mailbox);
+                        }
+                    });
+                }
             }
         }
         return watermarksMs.get(mailbox.id);
