@@ -7,6 +7,5 @@ The manual listed four limits. Two are fixed.
 | After a failover, a move effect moved a new mailbox of the same name. | Only attach, detach and delete effects committed the id of their target. | A move does too. | `DeleteEffectTest.repeatedMoveEffectDoesNotMoveALaterMailboxOfTheName` | One lookup and one log entry for a move of another mailbox |
 | A client with a `timeoutMs` of one hour was cut off for 18 minutes. Its forced detach then removed a second group. | A mailbox keeps a result for 15 minutes. | A request that has had no answer for 12 minutes fails with `TIMEOUT` and the outcome `unknown`. | `AbandonedCallTest.callEndsBeforeTheMailboxForgetsItsResult` | Such a call does not outlast a longer outage. |
 
-A copy that the network or a stopped client process holds for over 15 minutes can still apply again.
-`AbandonedCallTest.copyThatOutlastsTheResultOfItsRequestDoesNotApplyAgain` is expected to fail; see the [attempt](n103-late-abandoned-call.md#attempt-tickets-for-the-repeat-of-another-client). The limits of 1,000 batches
-and 16,384 creations were not attempted.
+A copy that the network held for over 15 minutes could apply again. Its [ticket](n103-late-abandoned-call.md) now expires after 10
+(`AbandonedCallTest.copyThatOutlastsTheResultOfItsRequestDoesNotApplyAgain`). The limits of 1,000 batches and 16,384 creations were not attempted, and have no test.

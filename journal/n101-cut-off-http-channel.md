@@ -8,5 +8,9 @@
 - **Test:** `UnreachableDirectoryTest`.
 - **Cost:** A signature for each item that has a location, and about 30 more characters in a handle.
 - **Limit:** A device that passes no `location` still needs the former shard or the directory after a move.
-- **Still open:** Without `sessionId`, a subscription's open or delete takes a number from the directory, which orders it after abandoned requests.
-  `subscriptionOpensAtItsLocationWithoutASessionId` is expected to fail. The [tickets](n103-late-abandoned-call.md#attempt-tickets-for-the-repeat-of-another-client) that were tried give that order without the directory.
+
+## Remainder: a subscription's open or delete needed the directory
+
+Without `sessionId`, the node took a number from the directory, to order the request after abandoned ones. It now checks the connection when it gets the leader's
+[ticket](n103-late-abandoned-call.md), which gives the same order. Each such request leaves a result in the mailbox for 15 minutes.
+Test: `UnreachableDirectoryTest.subscriptionOpensAndEndsAtItsLocationWithoutASessionId`.

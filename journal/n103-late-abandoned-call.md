@@ -7,10 +7,18 @@
   supersedes each with an empty request of the same session.
 - **Test:** `AbandonedCallTest`.
 - **Cost:** One more round trip for the first change after such a call.
-- **Not built:** Reusing the abandoned session would fail with concurrent calls. A version that each change must first read would also cover
-  other clients, but would add a round trip to every change and make concurrent ones retry.
-- **Still open:** A repeat from another process, a creation, and a controller of a site or the cluster are not fenced.
-  `lateRequestCannotFollowTheCallsOfAnotherClient` is expected to fail.
+- **Not built:** Reusing the abandoned session would fail with concurrent calls.
+
+## The repeat of another client
+
+- **Fix:** A leader logs a client's change only with a ticket that it has issued, which holds a time. A ticket expires when a related change with a later one is logged, and the
+  leader then answers with a new ticket. A waiting caller sends its change again, and an abandoned request gets no further. The tickets are not replicated: they
+  also expire with the term, with a move, and after 10 minutes.
+- **Tests:** `lateRequestCannotFollowTheCallsOfAnotherClient`, and its variant with a ticket. `RandomRequestTest` now also sends its changes with tickets.
+- **Cost:** One more round trip for each change, which transmits its params twice. A caller whose round trip is longer than the gaps in other callers' related changes
+  repeats until there is a gap. Moves and each subscription therefore have their own order.
+- **Not built:** A version of the mailbox would make all but one of any concurrent changes retry. A deadline in the request would not cover a call that was cancelled or killed.
+- **Still open:** A late creation can follow another client's deletion of that name.
 
 ## Regression: the change after an expired call had no effect
 

@@ -55,6 +55,11 @@ public interface ClusterAccess {
 
         /** The mailbox answered {@code Pending}; {@code advanced} tells whether its progress value changed. */
         default void onPending(boolean advanced) {}
+
+        /** The leader has issued a ticket, with which {@code transmission} sends the change. It precedes all calls that start later. */
+        default void onTicket(Runnable transmission) {
+            transmission.run();
+        }
     }
 
     /** The sending end of a channel. The caller bounds its unacknowledged bytes. Cancelling it sends nothing. */

@@ -21,6 +21,8 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     private Batcher<?, ?>.@Nullable Entry attempt;
     private long resumeToken;
     private long progress;
+    private boolean isResumed;
+    private boolean hadTicket;
     private int notHereCount;
     private boolean dispatched;
 
@@ -77,7 +79,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     }
 
     boolean isResumed() {
-        return resumeToken != 0;
+        return isResumed;
     }
 
     DataRequest.Item toItem() {
@@ -100,12 +102,22 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
                 provisionalId = false;
                 mayHaveApplied = true;
                 resumeToken = pending.resumeToken();
+                isResumed = resumeToken != 0 && !hadTicket;
                 boolean advanced = pending.progress() != progress;
                 progress = pending.progress();
                 onLocated();
                 callback.onPending(advanced);
             }
 
+            case OperationResult.Ticket(long ticket) -> {
+                confirmLocation();
+                // No transmission without a ticket applies.
+                dispatched &= hadTicket;
+                mayHaveApplied &= hadTicket;
+                hadTicket = true;
+                resumeToken = ticket;
+                callback.onTicket(this::onLocated);
+            }
             default -> callback.onResult(getMailboxId(), result);
         }
     }

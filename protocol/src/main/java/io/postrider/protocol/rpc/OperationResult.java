@@ -18,6 +18,7 @@ public sealed interface OperationResult
         permits Failure,
                 OperationResult.Completed,
                 OperationResult.Pending,
+                OperationResult.Ticket,
                 OperationResult.NotHere,
                 OperationResult.ChannelState,
                 OperationResult.Claimed,
@@ -44,6 +45,10 @@ public sealed interface OperationResult
      */
     @Tag(2)
     record Pending(long resumeToken, long progress) implements OperationResult {}
+
+    /** This transmission of a change has not applied: send the item again at once, with {@code ticket} as its resume token. */
+    @Tag(190)
+    record Ticket(long ticket) implements OperationResult {}
 
     /** The shard does not host the mailbox. {@code wasLogged} means that this transmission may have applied before it left. */
     @Tag(3)

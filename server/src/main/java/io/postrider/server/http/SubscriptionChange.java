@@ -1,13 +1,13 @@
 package io.postrider.server.http;
 
 import io.postrider.protocol.calls.Call;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -46,42 +46,47 @@ record SubscriptionChange(
 
     private void chooseRequestId(long mailboxId) {
         if (!(operation instanceof Operation.Deduplicated)) {
-            executeIfConnected(mailboxId, RequestId.NONE);
+            gateway.runIfConnected(call, parameters, () -> executeChange(mailboxId, RequestId.NONE));
         } else if (clientRequest != null) {
-            executeIfConnected(
-                    mailboxId, createRequestId("client " + clientRequest.sessionId(), clientRequest.sequence()));
+            executeChange(mailboxId, createRequestId(clientRequest));
         } else {
-            // These requests share a session, in which the mailbox refuses a lower sequence after a higher one.
-            gateway.allocateGeneration(
-                    call,
-                    ShardIds.getDirectoryShard(mailbox),
-                    generation -> executeIfConnected(mailboxId, createRequestId("node", generation)));
+            executeChange(
+                    mailboxId,
+                    new RequestId(gateway.getRouter().getLoop().getRandom().nextLong(1, Long.MAX_VALUE), 1));
         }
     }
 
-    private RequestId createRequestId(String session, long sequence) {
-        String key = String.join("\0", parameters.principal().getName(), name, session);
+    private RequestId createRequestId(ClientRequest request) {
+        String key = String.join("\0", parameters.principal().getName(), name, "client " + request.sessionId());
         long hash = UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)).getMostSignificantBits();
-        return new RequestId(hash & Long.MAX_VALUE, sequence);
-    }
-
-    private void executeIfConnected(long mailboxId, RequestId requestId) {
-        gateway.runIfConnected(call, parameters, () -> executeChange(mailboxId, requestId));
+        return new RequestId(hash & Long.MAX_VALUE, request.sequence());
     }
 
     private void executeChange(long mailboxId, RequestId requestId) {
-        call.setStep(gateway.getRouter().execute(mailbox, mailboxId, requestId, operation, (_, result) -> {
-            if (!(result instanceof Failure failure)) {
-                checkResult(mailboxId, result);
-            } else if (failure.code() != ErrorCode.CANCELLED) {
-                call.finish(failure);
-            } else if (clientRequest == null) {
-                // A concurrent request has overtaken this one.
-                chooseRequestId(mailboxId);
-            } else {
-                refuseSequence();
-            }
-        }));
+        Cancellable[] change = {Cancellable.NONE};
+        change[0] = gateway.getRouter()
+                .execute(mailbox, mailboxId, requestId, operation, new ClusterAccess.OperationCallback() {
+                    @Override
+                    public void onResult(long answeringId, OperationResult result) {
+                        if (!(result instanceof Failure failure)) {
+                            checkResult(mailboxId, result);
+                        } else if (failure.code() == ErrorCode.CANCELLED) {
+                            refuseSequence();
+                        } else {
+                            call.finish(failure);
+                        }
+                    }
+
+                    // If the client is still connected, its later requests get later tickets.
+                    @Override
+                    public void onTicket(Runnable transmission) {
+                        gateway.runIfConnected(call, parameters, () -> {
+                            call.setStep(change[0]);
+                            transmission.run();
+                        });
+                    }
+                });
+        call.setStep(change[0]);
     }
 
     private void checkResult(long mailboxId, OperationResult result) {

@@ -25,13 +25,11 @@ import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Continues channels and subscriptions through a gateway that reaches no directory shard. */
 @ExtendWith(TestCluster.Resolver.class)
@@ -148,16 +146,22 @@ class UnreachableDirectoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N101", withExceptions = AssertionError.class)
-    void subscriptionOpensAtItsLocationWithoutASessionId() throws Exception {
+    void subscriptionOpensAndEndsAtItsLocationWithoutASessionId() throws Exception {
         cluster.client.createMailbox("cut/changed").join();
         Result opened = sendRequest("POST /v1/subscriptions?name=first&mailbox=cut/changed");
-        Parameters parameters = createParameters("?name=second&timeoutMs=3000&mailbox=cut/changed&mailboxId="
+        Parameters parameters = createParameters("?name=second&timeoutMs=10000&mailbox=cut/changed&mailboxId="
                 + opened.readField("/mailboxId").asText() + "&location="
                 + opened.readField("/location").asText());
         SubscriptionEndpoints endpoints = new SubscriptionEndpoints(gateway, new TokenSigner(cluster.file));
 
-        assertThat(endpoints.openSubscription(parameters)).succeedsWithin(1, TimeUnit.MINUTES);
+        endpoints.openSubscription(parameters).join();
+        assertThat(sendRequest("GET /v1/subscriptions/messages?name=second&mailbox=cut/changed")
+                        .status())
+                .isEqualTo(200);
+        endpoints.deleteSubscription(parameters).join();
+        assertThat(sendRequest("GET /v1/subscriptions/messages?name=second&mailbox=cut/changed")
+                        .status())
+                .isEqualTo(404);
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.Membership;
@@ -34,6 +35,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +74,12 @@ class RandomRequestTest {
             if (index % 100 == 0) {
                 createMailbox(fixture, "random/" + index);
             }
-            sendRequest(fixture, chooseElement(clients), generateRequest());
+            SimulatedClient client = chooseElement(clients);
+            Request request = generateRequest();
+            sendRequest(fixture, client, request);
+            if (request instanceof DataRequest.Execute execute) {
+                executeWithTickets(client, execute);
+            }
             fixture.runFor(2);
         }
         fixture.runFor(10_000);
@@ -133,6 +140,20 @@ class RandomRequestTest {
                 .results()
                 .getFirst()
                 .location();
+    }
+
+    /** A change reaches the log only with a ticket, which a single frame lacks. */
+    private void executeWithTickets(SimulatedClient client, DataRequest.Execute execute) {
+        for (DataRequest.OperationGroup group : execute.groups()) {
+            for (DataRequest.Item item : group.items()) {
+                if (group.operation() instanceof Operation.Deduplicated && item.mailboxId() == location.mailboxId()) {
+                    Cancellable call = client.router()
+                            .getOperations()
+                            .executeAt(mailbox, location, item.requestId(), group.operation(), (_, _) -> {});
+                    client.router().getLoop().schedule(100, TimeUnit.MILLISECONDS, call::cancel);
+                }
+            }
+        }
     }
 
     private Request generateRequest() {

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delivers the request of a call after that has timed out and later calls have returned. */
 class AbandonedCallTest {
@@ -30,13 +29,17 @@ class AbandonedCallTest {
 
     @Test
     void lateRequestCannotFollowTheLaterCallsOfItsClient() {
-        assertLateDeleteIsIgnored(scenario.operator);
+        assertLateDeleteIsIgnored(scenario.operator, true);
     }
 
     @Test
-    @ExpectedToFail(value = "N103", withExceptions = AssertionError.class)
     void lateRequestCannotFollowTheCallsOfAnotherClient() {
-        assertLateDeleteIsIgnored(scenario.cluster.addClient(Role.OPERATOR).operations());
+        assertLateDeleteIsIgnored(scenario.cluster.addClient(Role.OPERATOR).operations(), false);
+    }
+
+    @Test
+    void lateRequestWithATicketCannotFollowTheCallsOfAnotherClient() {
+        assertLateDeleteIsIgnored(scenario.cluster.addClient(Role.OPERATOR).operations(), true);
     }
 
     @Test
@@ -85,7 +88,6 @@ class AbandonedCallTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
     void copyThatOutlastsTheResultOfItsRequestDoesNotApplyAgain() {
         MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0));
         List<RequestFrame> frames = new ArrayList<>();
@@ -115,14 +117,17 @@ class AbandonedCallTest {
         scenario.cluster.await(response);
     }
 
-    private void assertLateDeleteIsIgnored(ClusterClient successor) {
+    private void assertLateDeleteIsIgnored(ClusterClient successor, boolean hasTicket) {
         scenario.createMailbox("rig", scenario.getMachine(0));
         ClusterClient client = scenario.operator.withOptions(CallOptions.DEFAULT.withTimeoutMs(300));
         Subscription subscription = scenario.cluster.await(client.openSubscription("rig", "pager"));
         List<RequestFrame> heldFrames = new ArrayList<>();
         SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> {
             RequestFrame request = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame) : null;
-            if (request == null || !(request.request() instanceof DataRequest.Execute)) {
+            if (request == null
+                    || !(request.request() instanceof DataRequest.Execute execute)
+                    || (hasTicket
+                            && execute.groups().getFirst().items().getFirst().resumeToken() == 0)) {
                 return true;
             }
             heldFrames.add(request);

@@ -119,13 +119,14 @@ class DeletionTest {
                 .isEqualTo(PostriderException.Outcome.UNKNOWN);
     }
 
-    /** Drops all frames to {@code client} from its next operation on, so that it can still resolve the name. */
+    /** Drops all frames to {@code client} from its next change with a ticket on, so that the change can still apply. */
     private static SimulatedNetwork.FrameFilter createAnswerFilter(SimulatedClient client) {
         AtomicBoolean isOperationSent = new AtomicBoolean();
         return (from, to, type, frame, _) -> {
             if (from.equals(client.endpoint())
                     && type == FrameType.REQUEST
-                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute) {
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
+                    && execute.groups().getFirst().items().getFirst().resumeToken() != 0) {
                 isOperationSent.set(true);
             }
             return !(isOperationSent.get() && to.equals(client.endpoint()));

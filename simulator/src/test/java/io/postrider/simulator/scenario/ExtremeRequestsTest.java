@@ -20,6 +20,8 @@ import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedNode;
 import io.postrider.simulator.history.MailboxHistory;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -120,8 +122,36 @@ class ExtremeRequestsTest {
             if (response instanceof DataResponse.Executed executed) {
                 executed.results().forEach(result -> resultTypes.add(result.getClass()));
                 claimOpenedChannel(client, requests, addressed, executed);
+                repeatWithTickets(client, requests, addressed, executed);
             }
         });
+    }
+
+    /** A change reaches the log only with a ticket. */
+    private void repeatWithTickets(
+            SimulatedClient client,
+            RandomRequests requests,
+            RandomRequests.AddressedRequest addressed,
+            DataResponse.Executed executed) {
+        Iterator<OperationResult> results = executed.results().iterator();
+        List<DataRequest.OperationGroup> groups = new ArrayList<>();
+        for (DataRequest.OperationGroup group : ((DataRequest.Execute) addressed.request()).groups()) {
+            List<DataRequest.Item> items = new ArrayList<>();
+            for (DataRequest.Item item : group.items()) {
+                if (results.next() instanceof OperationResult.Ticket(long ticket)) {
+                    items.add(new DataRequest.Item(item.mailboxId(), item.requestId(), ticket));
+                }
+            }
+            if (!items.isEmpty()) {
+                groups.add(new DataRequest.OperationGroup(group.operation(), items));
+            }
+        }
+        if (!groups.isEmpty()) {
+            sendRequest(
+                    client,
+                    requests,
+                    new RandomRequests.AddressedRequest(addressed.shardId(), new DataRequest.Execute(groups)));
+        }
     }
 
     /** A claim with a random sender and channel id is almost always refused before its hashes are read. */

@@ -131,6 +131,7 @@ final class HeldRequest {
                             || operation instanceof Operation.OpenChannel
                             || operation instanceof Operation.ClaimSequences
                             || result instanceof OperationResult.NotHere
+                            || result instanceof OperationResult.Ticket
                     ? 0
                     : MAX_HOLD_AFTER_RESULT_MS;
         }

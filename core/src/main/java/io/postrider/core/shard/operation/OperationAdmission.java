@@ -18,18 +18,23 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Checks the code, the heap and the controllers, and then logs each change or its refusal. The first copy of a request in
  * the log decides the result of all copies.
  */
 final class OperationAdmission {
+    private static final int RESERVATION_CHECK_INTERVAL_MS = 10;
+
     private final Leadership leadership;
+    private final ChangeTickets tickets;
     /** The retransmissions of each request in progress. They wait, so that slow controllers do not run again. */
     private final Map<DataRequest.Item, List<Runnable>> waitingCopies = new HashMap<>();
 
     OperationAdmission(Leadership leadership) {
         this.leadership = leadership;
+        tickets = new ChangeTickets(leadership);
     }
 
     /** Runs {@code onDone} when each item is finished or its result follows from the state, unless the term ends first. */
@@ -45,13 +50,22 @@ final class OperationAdmission {
                 return;
             }
         }
-        List<Item> newItems =
-                items.stream().filter(item -> !isLogged(item.request)).toList();
+        long ticketTime = tickets.allocateTime();
+        Map<Boolean, List<Item>> itemsByWait = items.stream()
+                .filter(item -> !isLogged(item.request) && checkTicket(item, ticketTime))
+                .collect(Collectors.partitioningBy(tickets::mustWait));
+        List<Item> newItems = itemsByWait.getOrDefault(false, List.of());
+        List<Item> postponedItems = itemsByWait.getOrDefault(true, List.of());
         List<Runnable> copies = new ArrayList<>();
         newItems.forEach(item -> waitingCopies.put(item.request, copies));
         checkItems(operation instanceof Operation.Move move ? excludeDisplacedShard(move) : operation, newItems, () -> {
             newItems.forEach(item -> waitingCopies.remove(item.request));
-            onDone.run();
+            if (postponedItems.isEmpty()) {
+                onDone.run();
+            } else {
+                leadership.schedule(
+                        RESERVATION_CHECK_INTERVAL_MS, () -> submitChange(operation, postponedItems, onDone));
+            }
             copies.forEach(Runnable::run);
         });
     }
@@ -70,6 +84,12 @@ final class OperationAdmission {
     private boolean isLogged(DataRequest.Item request) {
         Mailbox mailbox = leadership.state.findMailbox(request.mailboxId());
         return mailbox != null && mailbox.requests.find(request.requestId()) != null;
+    }
+
+    /** An absent mailbox gets no change. */
+    private boolean checkTicket(Item item, long ticketTime) {
+        Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
+        return mailbox == null || tickets.checkTicket(item, mailbox, ticketTime);
     }
 
     private void checkItems(Operation operation, List<Item> items, Runnable onDone) {
@@ -119,6 +139,13 @@ final class OperationAdmission {
     private void logVerdicts(Map<Item, Operation> verdicts, Runnable onDone) {
         Map<Operation, List<Item>> itemsByVerdict = new LinkedHashMap<>();
         Map<Item, Failure> unloggedRefusals = new LinkedHashMap<>();
+        // A later change may have overtaken the checks of the code and the controllers.
+        long ticketTime = tickets.allocateTime();
+        verdicts.keySet()
+                .removeIf(item -> leadership.state.findMailbox(item.request.mailboxId()) == null
+                        ? item.operation instanceof Operation.Deduplicated
+                        : !checkTicket(item, ticketTime));
+        verdicts.keySet().forEach(tickets::recordChange);
         verdicts.forEach((item, verdict) -> {
             if (verdict instanceof Operation.Refuse refusal && !(item.operation instanceof Operation.Deduplicated)) {
                 // A channel that a late copy opens has no messages.

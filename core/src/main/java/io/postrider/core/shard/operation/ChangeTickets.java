@@ -1,0 +1,146 @@
+package io.postrider.core.shard.operation;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.operation.HeldRequest.Item;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the changes of clients by their start, so that a delayed request of an abandoned call cannot follow a later call.
+ *
+ * <p>A change needs a ticket, which holds the time of its issue. It expires when a related change with a later ticket is logged, and with
+ * the term or the mailbox's epoch. Only a caller that is still waiting fetches another. See journal/n103-late-abandoned-call.md.
+ */
+final class ChangeTickets {
+    /** Below the time for which a mailbox keeps a result, so that no copy applies after that. */
+    private static final long LIFETIME_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+    private static final int TAG_BITS = 22;
+
+    /** The time wraps after 12 days. */
+    private static final long TIME_MASK = (1L << 40) - 1;
+
+    /** A ticket is also the item's resume token, and must exceed every offset. */
+    private static final long MARKER = 1L << 62;
+
+    /** Unrelated changes that share a slot may need a second ticket. */
+    private static final int SLOT_COUNT = 1024;
+
+    /** The longest time for which other changes wait for the repeat of one whose ticket has expired. */
+    private static final long RESERVATION_MICROS = TimeUnit.SECONDS.toMicros(2);
+
+    private record Reservation(RequestId requestId, int slot, long issuedMicros) {}
+
+    /** By mailbox id, oldest first. Without them, frequent changes or moves would starve a caller with a longer round trip. */
+    private final LinkedHashMap<Long, Reservation> reservations = new LinkedHashMap<>();
+
+    private final Leadership leadership;
+    private final long startNs;
+
+    /** The time of the latest logged ticket of each slot. */
+    private long[] loggedMicros = new long[0];
+
+    private long lastIssuedMicros;
+
+    ChangeTickets(Leadership leadership) {
+        this.leadership = leadership;
+        startNs = leadership.context.loop().getNanoTime();
+    }
+
+    /** Returns the time for all tickets of one request, which exceeds that of earlier ones. */
+    long allocateTime() {
+        lastIssuedMicros = Math.max(lastIssuedMicros + 1, getElapsedMicros());
+        return lastIssuedMicros;
+    }
+
+    /** Returns false after it has answered {@code item} with a new ticket of {@code timeMicros}. */
+    boolean checkTicket(Item item, Mailbox mailbox, long timeMicros) {
+        if (!needsTicket(item)) {
+            return true;
+        }
+        long issuedMicros = decodeTime(item);
+        if (item.request.resumeToken() == encodeTicket(mailbox, issuedMicros)
+                && getElapsedMicros() - issuedMicros < LIFETIME_MICROS
+                && (loggedMicros.length == 0 || loggedMicros[findSlot(item)] <= issuedMicros)) {
+            return true;
+        }
+        if (item.request.resumeToken() != 0 && findReservation(item) == null) {
+            reservations.put(
+                    item.request.mailboxId(), new Reservation(item.request.requestId(), findSlot(item), timeMicros));
+        }
+        item.finish(new OperationResult.Ticket(encodeTicket(mailbox, timeMicros)));
+        return false;
+    }
+
+    /** Returns whether {@code item}, which has passed {@link #checkTicket}, would expire the ticket of a reservation. */
+    boolean mustWait(Item item) {
+        Reservation reservation = findReservation(item);
+        if (reservation == null || reservation.requestId().equals(item.request.requestId())) {
+            return false;
+        }
+        return item.operation instanceof Operation.Move
+                || (needsTicket(item)
+                        && findSlot(item) == reservation.slot()
+                        && decodeTime(item) > reservation.issuedMicros());
+    }
+
+    private @Nullable Reservation findReservation(Item item) {
+        while (!reservations.isEmpty()
+                && getElapsedMicros() - reservations.firstEntry().getValue().issuedMicros() > RESERVATION_MICROS) {
+            reservations.pollFirstEntry();
+        }
+        return reservations.get(item.request.mailboxId());
+    }
+
+    /** Must follow a successful {@link #checkTicket}, in the task that proposes the change. */
+    void recordChange(Item item) {
+        if (needsTicket(item)) {
+            loggedMicros = loggedMicros.length == 0 ? new long[SLOT_COUNT] : loggedMicros;
+            int slot = findSlot(item);
+            loggedMicros[slot] = Math.max(loggedMicros[slot], decodeTime(item));
+            reservations.computeIfPresent(
+                    item.request.mailboxId(),
+                    (_, reservation) -> reservation.requestId().equals(item.request.requestId()) ? null : reservation);
+        }
+    }
+
+    /** A handler's effect, whose session id is negative, is never abandoned. */
+    private static boolean needsTicket(Item item) {
+        return item.operation instanceof Operation.Deduplicated
+                && item.request.requestId().sessionId() > 0;
+    }
+
+    /** A stream of changes to subscriptions, or of moves, must not starve a distant caller's other changes. */
+    private static int findSlot(Item item) {
+        int subject = switch (item.operation) {
+            case Operation.OpenSubscription open -> open.name().hashCode();
+            case Operation.DeleteSubscription delete -> delete.name().hashCode();
+            case Operation.Move _ -> -1;
+            default -> -2;
+        };
+        return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(item.request.mailboxId()) + subject)
+                & (SLOT_COUNT - 1);
+    }
+
+    private long encodeTicket(Mailbox mailbox, long timeMicros) {
+        long owner =
+                HashCommon.murmurHash3((leadership.term << Integer.SIZE) + leadership.state.shardId) + mailbox.epoch;
+        return MARKER
+                | ((timeMicros & TIME_MASK) << TAG_BITS)
+                | (HashCommon.murmurHash3(owner) >>> (Long.SIZE - TAG_BITS));
+    }
+
+    private long decodeTime(Item item) {
+        return lastIssuedMicros - ((lastIssuedMicros - (item.request.resumeToken() >>> TAG_BITS)) & TIME_MASK);
+    }
+
+    private long getElapsedMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(leadership.context.loop().getNanoTime() - startNs);
+    }
+}

@@ -1,0 +1,71 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** A change needs two round trips. Changes and moves that are more frequent than that must not starve it. */
+class DistantCallerTest {
+    private static final int DELAY_MS = 100;
+
+    private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
+    private final MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+    private int changeCount;
+
+    @Test
+    void changeAppliesAmongFrequentChangesOfAnotherClient() {
+        repeatChange();
+
+        assertDistantChangeApplies();
+
+        assertThat(changeCount).isGreaterThan(10);
+    }
+
+    @Test
+    void changeAppliesToAMailboxThatKeepsMoving() {
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                String machine = scenario.getMachine(++changeCount % 2).getName();
+                run.emitEffect(new Effect.MoveMailbox("rig", Target.ofMachine(machine)));
+            }
+        });
+        scenario.startTraffic(scenario.openSender(null).getStream("rig"), 70_000);
+        scenario.scheduler.runFor(1000);
+
+        assertDistantChangeApplies();
+
+        assertThat(mailbox.locations).hasSizeGreaterThan(10);
+    }
+
+    private void repeatChange() {
+        var _ = scenario.operator
+                .replaceGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", "version " + changeCount++ % 2))
+                .thenRun(this::repeatChange);
+    }
+
+    private void assertDistantChangeApplies() {
+        SimulatedClient client = scenario.cluster.addClient(Role.OPERATOR);
+        scenario.cluster.getNetwork().addFilter((source, _, _, _, delivery) -> {
+            boolean isDelayed = source.equals(client.endpoint());
+            if (isDelayed) {
+                client.router().getLoop().schedule(DELAY_MS, TimeUnit.MILLISECONDS, delivery);
+            }
+            return !isDelayed;
+        });
+
+        CompletableFuture<?> attach =
+                client.operations().attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "1"));
+        scenario.scheduler.runFor(10_000);
+
+        assertThat(attach).isCompleted();
+    }
+}
