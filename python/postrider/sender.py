@@ -146,6 +146,11 @@ class Sender:
             self._schedule_channel(channel)
             channel.add_body(text, self._stalled_seconds, self._blocked_seconds)
             self._blocked_seconds_at_send = self._blocked_seconds
+            # A signal handler of this thread may have called flush or close in between, which releases the lock.
+            if channel.bodies and (self._is_closed or self._channels.get(mailbox) is not channel):
+                message = f"the channel to {mailbox!r} was closed during the send"
+                self._report_error(PostriderError("CANCELLED", message, outcome="unknown"), [channel])
+            self._schedule_channel(channel)
         return True
 
     def _check_process(self) -> None:

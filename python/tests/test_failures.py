@@ -14,6 +14,7 @@ from typing import Any
 from unittest import mock
 
 import postrider
+from postrider.channel import Channel
 from postrider.connection import ConnectionPool
 from test_cluster import ClientTestCase, read_messages
 
@@ -123,6 +124,23 @@ threading.Thread.start = refuse_thread
         sender = self.client.open_sender("closing")
         with mock.patch.object(sender, "flush", flush_and_send):
             sender.close()
+
+    def test_signal_handler_that_flushes_or_closes_within_a_send_loses_nothing(self) -> None:
+        def run_handler_and_add(channel: Channel, *arguments: Any) -> None:
+            handler()
+            add_body(channel, *arguments)
+
+        add_body = Channel.add_body
+        with self.client.open_sender("signalled") as sender:
+            sender.send("python/failure/flush", 1)
+            with mock.patch.object(Channel, "add_body", run_handler_and_add):
+                handler = sender.flush
+                sender.send("python/failure/flush", 2)
+            sender.flush()
+            self.assertEqual(sender.get_last_sequence("python/failure/flush"), 2)
+            with mock.patch.object(Channel, "add_body", run_handler_and_add):
+                handler = sender.close
+                self.assertRaisesRegex(postrider.PostriderError, "closed", sender.send, "python/failure/flush", 3)
 
     def test_interrupted_flush_or_close_keeps_its_errors(self) -> None:
         def interrupt_main_thread(condition: threading.Condition, timeout: float | None = None) -> bool:
