@@ -149,7 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Returns null after dropping the reply of a read for lack of memory. */
     private @Nullable Reply tryCreateReply(Routes.Invocation request, Slice content) {
-        Object result = memory.parseBody(content, request.starter()).get();
+        Object result = memory.serveBody(content, request.starter());
         Reply reply = result instanceof Reply given ? given : Reply.ofJson(200, result);
         return lease.tryAdopt(reply) ? reply : null;
     }

@@ -19,17 +19,28 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Bounds the heap that HTTP requests take from the node: an eighth each for bodies and large replies, and a quarter for JSON trees. */
+/** Bounds the heap that HTTP requests take from the node: an eighth each for bodies and large replies, and a quarter each for JSON trees and running calls. */
 final class RequestMemory {
     private static final int TREE_BYTES_PER_BYTE = 4;
     private static final int TREE_BYTES_PER_VALUE = 120;
+    private static final int CALL_BYTES_PER_BYTE = 2;
+    private static final int CALL_BYTES_PER_VALUE = 48;
+    private static final int CALL_BYTES_PER_ITEM = 2048;
+    private static final int MAX_SMALL_CALL_BYTES = 64 << 10;
     private static final int MAX_UNCHECKED_BYTES = 1 << 20;
 
     private final int maxRequestBytes;
     private final int treeBudgetBytes;
     private final Semaphore bodyBudget;
     private final Semaphore treeBudget;
+    private final int largeCallBudgetBytes;
+    private final Semaphore largeCallBudget;
+
+    /** Separate, so that large sends to a stalled mailbox do not keep devices from answering the queries of timers. */
+    private final Semaphore smallCallBudget;
+
     private final ReplyPool smallReplies;
     private final ReplyPool largeReplies;
     private final ObjectMapper parser;
@@ -43,6 +54,9 @@ final class RequestMemory {
         largeReplies = new ReplyPool(heapBytes / 8);
         bodyBudget = new Semaphore(bodyBudgetBytes);
         treeBudget = new Semaphore(treeBudgetBytes, true);
+        largeCallBudgetBytes = treeBudgetBytes / 4 * 3;
+        largeCallBudget = new Semaphore(largeCallBudgetBytes);
+        smallCallBudget = new Semaphore(treeBudgetBytes / 4);
         StreamReadConstraints constraints =
                 StreamReadConstraints.builder().maxStringLength(maxRequestBytes).build();
         parser = new ObjectMapper(JsonFactory.builder()
@@ -65,7 +79,11 @@ final class RequestMemory {
     }
 
     void reserveBytes(int byteCount) {
-        if (!bodyBudget.tryAcquire(byteCount)) {
+        reserveBytes(bodyBudget, byteCount);
+    }
+
+    private static void reserveBytes(Semaphore budget, int byteCount) {
+        if (!budget.tryAcquire(byteCount)) {
             throw new PostriderException(ErrorCode.UNAVAILABLE, "the node's memory for HTTP requests is in use");
         }
     }
@@ -74,12 +92,37 @@ final class RequestMemory {
         bodyBudget.release(byteCount);
     }
 
-    /** Waits for memory, and passes the parsed body to {@code consumer}, which must not retain it. */
-    <T> T parseBody(Slice body, Function<JsonNode, T> consumer) {
+    /** Passes the parsed body to {@code starter}, and waits for the result. The heap of the started calls is reserved until then. */
+    Object serveBody(Slice body, Function<JsonNode, Supplier<?>> starter) {
         if (body.length() == 0) {
-            return consumer.apply(parser.missingNode());
+            return starter.apply(parser.missingNode()).get();
         }
-        long treeBytes = estimateTreeBytes(body);
+        long valueCount = countValues(body);
+        Runnable[] release = {() -> {}};
+        try {
+            return parseBody(body, valueCount, tree -> {
+                        release[0] = reserveCallBytes((long) body.length() * CALL_BYTES_PER_BYTE
+                                + valueCount * CALL_BYTES_PER_VALUE
+                                + (tree.isArray() ? (long) tree.size() * CALL_BYTES_PER_ITEM : 0));
+                        return starter.apply(tree);
+                    })
+                    .get();
+        } finally {
+            release[0].run();
+        }
+    }
+
+    /** Returns the release. A request that exceeds the budget runs without another large one. */
+    private Runnable reserveCallBytes(long byteCount) {
+        Semaphore budget = byteCount <= MAX_SMALL_CALL_BYTES ? smallCallBudget : largeCallBudget;
+        int permitCount = (int) Math.min(byteCount, largeCallBudgetBytes);
+        reserveBytes(budget, permitCount);
+        return () -> budget.release(permitCount);
+    }
+
+    /** Waits for memory, and passes the parsed body to {@code consumer}, which must not retain it. */
+    private <T> T parseBody(Slice body, long valueCount, Function<JsonNode, T> consumer) {
+        long treeBytes = valueCount * TREE_BYTES_PER_VALUE + (long) body.length() * TREE_BYTES_PER_BYTE;
         if (treeBytes > treeBudgetBytes) {
             throw new PostriderException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -141,7 +184,7 @@ final class RequestMemory {
         }
     }
 
-    private static long estimateTreeBytes(Slice body) {
+    private static long countValues(Slice body) {
         long valueCount = 0;
         boolean inString = false;
         int end = body.offset() + body.length();
@@ -159,7 +202,7 @@ final class RequestMemory {
                 valueCount++;
             }
         }
-        return valueCount * TREE_BYTES_PER_VALUE + (long) body.length() * TREE_BYTES_PER_BYTE;
+        return valueCount;
     }
 
     /** Skips groups of 8 bytes without a quote, backslash or zero byte. The result is below {@code end}. */
