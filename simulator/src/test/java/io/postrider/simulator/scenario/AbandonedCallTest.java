@@ -9,6 +9,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.FrameType;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delivers the request of a call after that has timed out and later calls have returned. */
 class AbandonedCallTest {
@@ -40,6 +42,33 @@ class AbandonedCallTest {
     @Test
     void lateRequestWithATicketCannotFollowTheCallsOfAnotherClient() {
         assertLateDeleteIsIgnored(scenario.cluster.addClient(Role.OPERATOR).operations(), true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N103", withExceptions = AssertionError.class)
+    void lateCreationCannotFollowADeletion() {
+        List<Runnable> deliveries = new ArrayList<>();
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, delivery) -> {
+            boolean isHeld = type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create;
+            if (isHeld) {
+                deliveries.add(delivery);
+            }
+            return !isHeld;
+        };
+        ClusterClient client = scenario.cluster.addClient(Role.OPERATOR).operations();
+        scenario.cluster.await(client.createMailbox("other"));
+        scenario.cluster.getNetwork().addFilter(filter);
+        scenario.assertFailure(
+                client.withOptions(CallOptions.DEFAULT.withTimeoutMs(300)).createMailbox("rig"), ErrorCode.TIMEOUT, "");
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.cluster.await(scenario.operator.createMailbox("rig"));
+        scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
+
+        deliveries.forEach(Runnable::run);
+        scenario.scheduler.runFor(1000);
+
+        assertThat(scenario.cluster.await(scenario.operator.describeMailbox("rig"))).isEmpty();
     }
 
     @Test
