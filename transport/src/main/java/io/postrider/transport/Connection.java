@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** One TCP connection. Subclasses run the two sides of the handshake, after which the connection is symmetric. */
 @SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports every failure.
-abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implements FrameDecoder.Listener {
+abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implements FrameDecoder.Listener, FrameAdmission.Input {
     static final int HANDSHAKE_TYPE = 0xff;
     static final int FRAGMENT_TYPE = 0xfe;
     static final long HANDSHAKE_TIMEOUT_SECONDS = 20;
@@ -44,6 +44,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     private final SendQueue queue = new SendQueue();
     private final LargeFrameQueue largeFrames = new LargeFrameQueue();
     private final List<Runnable> largeReleaseTasks = new ArrayList<>();
+    private final FrameAdmission admission;
+    private final FrameAdmission fragmentAdmission;
     private final FrameDecoder decoder = new FrameDecoder(this);
     private final FrameDecoder fragmentDecoder = new FrameDecoder(new FrameDecoder.Listener() {
         @Override
@@ -52,7 +54,18 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         }
 
         @Override
+        public void onPartialFrame(int byteCount) {
+            admitFrame(fragmentAdmission, byteCount);
+        }
+
+        @Override
+        public boolean isWaitingForMemory() {
+            return fragmentAdmission.isWaiting();
+        }
+
+        @Override
         public void onFrame(int typeCode, Slice content) {
+            fragmentAdmission.endFrame();
             deliverFrame(typeCode, content);
         }
     });
@@ -73,6 +86,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
 
     Connection(TransportLoop loop) {
         this.loop = loop;
+        admission = new FrameAdmission(loop, this);
+        fragmentAdmission = new FrameAdmission(loop, this);
         handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
         silence = new SilenceDetector(loop, this::sendEmptyFrame, this::close);
         transfers = new SlowTransferDetector(loop::getNanoTime);
@@ -215,7 +230,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         }
     }
 
-    final void close() {
+    @Override
+    public final void close() {
         if (closed) {
             return;
         }
@@ -225,6 +241,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         // The caller may be inside a flush or inside Peer.send, which must not call back.
         loop.execute(() -> {
             queue.discardFrames();
+            admission.endFrame();
+            fragmentAdmission.endFrame();
             releaseLargeResponses();
             loop.removeConnection(this);
             if (channel != null) {
@@ -240,7 +258,44 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
 
     @Override
+    public final void onPartialFrame(int byteCount) {
+        admitFrame(admission, byteCount);
+    }
+
+    @Override
+    public final boolean isWaitingForMemory() {
+        return admission.isWaiting();
+    }
+
+    @Override
+    public final void updatePause() {
+        Objects.requireNonNull(channel).config().setAutoRead(!admission.isWaiting() && !fragmentAdmission.isWaiting());
+    }
+
+    @Override
+    public final void reportProgress() {
+        recordRead();
+        sendEmptyFrame(SilenceDetector.PONG_TYPE);
+    }
+
+    private void recordRead() {
+        idleSweepCount = 0;
+        silence.recordRead();
+        admission.recordProgress();
+        fragmentAdmission.recordProgress();
+    }
+
+    /** Replication must not wait for clients, and a node has few connections to other nodes. */
+    private void admitFrame(FrameAdmission frameAdmission, int byteCount) {
+        FrameBudget budget = loop.getTransport().findFrameBudget(byteCount);
+        if (budget != null && !closed && authenticatedPeer != null && authenticatedPeer.getRole() != Role.NODE) {
+            frameAdmission.startFrame(budget, byteCount);
+        }
+    }
+
+    @Override
     public final void onFrame(int typeCode, Slice content) {
+        admission.endFrame();
         if (discardingInput) {
             return;
         }
@@ -282,8 +337,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implement
         if (discardingInput) {
             return;
         }
-        idleSweepCount = 0;
-        silence.recordRead();
+        recordRead();
         loop.getTransport().getStatistics().receivedBytes().add(input.readableBytes());
         try {
             decoder.decodeFrames(input);

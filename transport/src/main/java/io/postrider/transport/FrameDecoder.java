@@ -21,6 +21,14 @@ final class FrameDecoder {
     interface Listener {
         int getMaxFrameBytes();
 
+        /** Precedes the content of a frame of {@code byteCount} bytes that the input does not yet hold entirely. */
+        default void onPartialFrame(int byteCount) {}
+
+        /** While it is true, the decoder allocates only for the bytes that have arrived. */
+        default boolean isWaitingForMemory() {
+            return false;
+        }
+
         void onFrame(int typeCode, Slice content);
     }
 
@@ -32,7 +40,10 @@ final class FrameDecoder {
     void decodeFrames(ByteBuf input) {
         while (input.isReadable() || position == targetLength) {
             if (position == target.length && position < targetLength) {
-                target = Arrays.copyOf(target, (int) Math.min(targetLength, 8L * position));
+                long capacity = listener.isWaitingForMemory()
+                        ? (long) position + input.readableBytes()
+                        : Math.max(MAX_INITIAL_BYTES, 8L * position);
+                target = Arrays.copyOf(target, (int) Math.min(targetLength, capacity));
             }
             int byteCount = Math.min(input.readableBytes(), target.length - position);
             input.readBytes(target, position, byteCount);
@@ -40,7 +51,7 @@ final class FrameDecoder {
             if (position == targetLength) {
                 position = 0;
                 if (target == header) {
-                    startContent();
+                    startContent(input.readableBytes());
                 } else {
                     Slice content = Slice.of(target);
                     target = header;
@@ -55,12 +66,15 @@ final class FrameDecoder {
         return target != header;
     }
 
-    private void startContent() {
+    private void startContent(int availableBytes) {
         targetLength = LittleEndian.getInt(header, 0);
         if (targetLength < 0 || targetLength > listener.getMaxFrameBytes()) {
             throw new MalformedDataException("frame has " + Integer.toUnsignedString(targetLength)
                     + " bytes; the limit is " + listener.getMaxFrameBytes());
         }
-        target = new byte[Math.min(targetLength, MAX_INITIAL_BYTES)];
+        if (targetLength > availableBytes) {
+            listener.onPartialFrame(targetLength);
+        }
+        target = new byte[Math.min(targetLength, listener.isWaitingForMemory() ? availableBytes : MAX_INITIAL_BYTES)];
     }
 }

@@ -28,6 +28,11 @@ import org.slf4j.LoggerFactory;
 
 /** The event loops and connections of one client or node. Its threads are daemon threads. */
 public final class Transport implements AutoCloseable {
+    /** The limit on connections bounds the sum of these frames. */
+    private static final int MAX_UNBUDGETED_FRAME_BYTES = 8 << 10;
+
+    private static final int MAX_SMALL_FRAME_BYTES = 256 << 10;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
 
     final CpuPressure cpuPressure =
@@ -40,6 +45,8 @@ public final class Transport implements AutoCloseable {
     private final Statistics statistics =
             new Statistics(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
     volatile @Nullable LongConsumer responseListener;
+    private final FrameBudget smallFrameBudget = new FrameBudget(Runtime.getRuntime().maxMemory() / 32);
+    private final FrameBudget largeFrameBudget = new FrameBudget(Runtime.getRuntime().maxMemory() / 8);
     private @Nullable EventLoopGroup acceptor;
 
     /** Counters over all loops. */
@@ -119,6 +126,14 @@ public final class Transport implements AutoCloseable {
     /** {@code listener} gets the size of each large response that enters a send queue, and the negated size when it leaves. */
     public void setResponseListener(LongConsumer listener) {
         responseListener = listener;
+    }
+
+    /** Batches of small messages have their own budget, so that they do not wait for slow uploads. */
+    @Nullable
+    FrameBudget findFrameBudget(int byteCount) {
+        return byteCount <= MAX_UNBUDGETED_FRAME_BYTES
+                ? null
+                : byteCount <= MAX_SMALL_FRAME_BYTES ? smallFrameBudget : largeFrameBudget;
     }
 
     public TransportLoop getLoop(int index) {

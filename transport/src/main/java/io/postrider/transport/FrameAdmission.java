@@ -1,0 +1,80 @@
+package io.postrider.transport;
+
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Pauses the input of a client's connection until its {@link FrameBudget} has space for the frame that has begun. */
+final class FrameAdmission {
+    /** A client that sends nothing for this long loses its reservation, and its connection, to those that wait. */
+    private static final int MAX_SILENT_SECONDS = 6;
+
+    private final EventLoop loop;
+    private final Input input;
+    private FrameBudget.@Nullable Reservation reservation;
+    private Cancellable timer = Cancellable.NONE;
+    private boolean isWaiting;
+    private int silentSeconds;
+
+    interface Input {
+        /** Follows each change of {@link #isWaiting}. */
+        void updatePause();
+
+        /** Keeps both ends from taking the pause for a lost connection. */
+        void reportProgress();
+
+        void close();
+    }
+
+    FrameAdmission(EventLoop loop, Input input) {
+        this.loop = loop;
+        this.input = input;
+    }
+
+    boolean isWaiting() {
+        return isWaiting;
+    }
+
+    void startFrame(FrameBudget budget, int byteCount) {
+        FrameBudget.Reservation[] created = new FrameBudget.Reservation[1];
+        created[0] = budget.new Reservation(byteCount, () -> loop.execute(() -> {
+            if (reservation == created[0]) {
+                setWaiting(false);
+            }
+        }));
+        reservation = created[0];
+        setWaiting(!created[0].request());
+        checkProgress();
+    }
+
+    void recordProgress() {
+        silentSeconds = 0;
+    }
+
+    void endFrame() {
+        if (reservation != null) {
+            reservation.release();
+            reservation = null;
+            timer.cancel();
+            setWaiting(false);
+        }
+    }
+
+    private void setWaiting(boolean newValue) {
+        silentSeconds = 0;
+        if (isWaiting != newValue) {
+            isWaiting = newValue;
+            input.updatePause();
+        }
+    }
+
+    private void checkProgress() {
+        timer = loop.schedule(1, TimeUnit.SECONDS, this::checkProgress);
+        if (isWaiting) {
+            input.reportProgress();
+        } else if (++silentSeconds > MAX_SILENT_SECONDS && reservation != null && reservation.isContended()) {
+            input.close();
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.postrider.transport;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** Bounds the heap of the frames that clients have begun to send. Reservations are granted in order. Thread-safe. */
+final class FrameBudget {
+    private final long maxBytes;
+    private final LinkedHashSet<Reservation> waiters = new LinkedHashSet<>();
+    private long reservedBytes;
+
+    FrameBudget(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    final class Reservation {
+        private final int byteCount;
+        private final Runnable onGranted;
+
+        /** {@code onGranted} runs on any thread, and only after {@link #request} has returned false. */
+        Reservation(int byteCount, Runnable onGranted) {
+            this.byteCount = byteCount;
+            this.onGranted = onGranted;
+        }
+
+        /** Returns whether the bytes are reserved at once. */
+        boolean request() {
+            synchronized (FrameBudget.this) {
+                boolean isGranted = waiters.isEmpty() && tryReserve(byteCount);
+                if (!isGranted) {
+                    waiters.add(this);
+                }
+                return isGranted;
+            }
+        }
+
+        boolean isContended() {
+            synchronized (FrameBudget.this) {
+                return !waiters.isEmpty();
+            }
+        }
+
+        /** Returns the bytes, or ends the wait. Call it once, after {@link #request}. */
+        void release() {
+            List<Reservation> granted = new ArrayList<>(0);
+            synchronized (FrameBudget.this) {
+                reservedBytes -= waiters.remove(this) ? 0 : byteCount;
+                while (!waiters.isEmpty() && tryReserve(waiters.getFirst().byteCount)) {
+                    granted.add(waiters.removeFirst());
+                }
+            }
+            granted.forEach(reservation -> reservation.onGranted.run());
+        }
+    }
+
+    /** A frame above the budget is received alone. */
+    private boolean tryReserve(int byteCount) {
+        boolean hasSpace = reservedBytes == 0 || reservedBytes + byteCount <= maxBytes;
+        reservedBytes += hasSpace ? byteCount : 0;
+        return hasSpace;
+    }
+}
