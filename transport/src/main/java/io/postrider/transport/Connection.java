@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /** One TCP connection. Subclasses run the two sides of the handshake, after which the connection is symmetric. */
 @SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports every failure.
-abstract class Connection extends SimpleChannelInboundHandler<ByteBuf> implements FrameDecoder.Listener, FrameAdmission.Input {
+abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
+        implements FrameDecoder.Listener, FrameAdmission.Input {
     static final int HANDSHAKE_TYPE = 0xff;
     static final int FRAGMENT_TYPE = 0xfe;
     static final long HANDSHAKE_TIMEOUT_SECONDS = 20;

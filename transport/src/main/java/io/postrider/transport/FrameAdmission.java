@@ -38,11 +38,14 @@ final class FrameAdmission {
 
     void startFrame(FrameBudget budget, int byteCount) {
         FrameBudget.Reservation[] created = new FrameBudget.Reservation[1];
-        created[0] = budget.new Reservation(byteCount, () -> loop.execute(() -> {
-            if (reservation == created[0]) {
-                setWaiting(false);
-            }
-        }));
+        created[0] = budget
+        .new Reservation(
+                byteCount,
+                () -> loop.execute(() -> {
+                    if (reservation == created[0]) {
+                        setWaiting(false);
+                    }
+                }));
         reservation = created[0];
         setWaiting(!created[0].request());
         checkProgress();

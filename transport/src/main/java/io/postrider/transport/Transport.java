@@ -45,8 +45,10 @@ public final class Transport implements AutoCloseable {
     private final Statistics statistics =
             new Statistics(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
     volatile @Nullable LongConsumer responseListener;
-    private final FrameBudget smallFrameBudget = new FrameBudget(Runtime.getRuntime().maxMemory() / 32);
-    private final FrameBudget largeFrameBudget = new FrameBudget(Runtime.getRuntime().maxMemory() / 8);
+    private final FrameBudget smallFrameBudget =
+            new FrameBudget(Runtime.getRuntime().maxMemory() / 32);
+    private final FrameBudget largeFrameBudget =
+            new FrameBudget(Runtime.getRuntime().maxMemory() / 8);
     private @Nullable EventLoopGroup acceptor;
 
     /** Counters over all loops. */

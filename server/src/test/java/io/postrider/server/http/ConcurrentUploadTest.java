@@ -19,7 +19,8 @@ class ConcurrentUploadTest {
     void allClientsSaveALargeMessage() throws Exception {
         List<PostriderClient> clients = new ArrayList<>();
         try (TestCluster cluster = new TestCluster(List.of("-Xms64m", "-Xmx256m", "-XX:+ExitOnOutOfMemoryError"))) {
-            Target target = Target.ofMachine(cluster.local.listNodes().getFirst().machine());
+            Target target =
+                    Target.ofMachine(cluster.local.listNodes().getFirst().machine());
             for (int index = 0; index < CLIENT_COUNT; index++) {
                 cluster.client.createMailbox("rig/" + index, target).join();
                 clients.add(PostriderClient.connect(cluster.file));
@@ -34,7 +35,8 @@ class ConcurrentUploadTest {
 
             assertThat(CompletableFuture.allOf(sends)).succeedsWithin(3, TimeUnit.MINUTES);
             for (int index = 0; index < cluster.local.listNodes().size(); index++) {
-                assertThat(cluster.sendRequest(index, cluster.file.deriveToken(Role.DEVICE), "GET /v1/nodes", "").status())
+                assertThat(cluster.sendRequest(index, cluster.file.deriveToken(Role.DEVICE), "GET /v1/nodes", "")
+                                .status())
                         .isEqualTo(200);
             }
             clients.forEach(PostriderClient::close);

@@ -24,12 +24,14 @@ class DenseRequestTest {
             List<Callable<Integer>> sends = new ArrayList<>();
             for (int index = 0; index < DEVICE_COUNT; index++) {
                 cluster.client.createMailbox("rig/" + index).join();
-                String channel = cluster.sendRequest(0, token, "POST /v1/channels?sender=probe&mailbox=rig/" + index, "")
+                String channel = cluster.sendRequest(
+                                0, token, "POST /v1/channels?sender=probe&mailbox=rig/" + index, "")
                         .readField("/channel")
                         .asText();
                 String body = "{\"channel\":\"%s\",\"firstSequence\":1,\"bodies\":[%s1]}"
                         .formatted(channel, "1,".repeat(BODY_COUNT - 1));
-                sends.add(() -> cluster.sendRequest(0, token, "POST /v1/messages", body).status());
+                sends.add(() ->
+                        cluster.sendRequest(0, token, "POST /v1/messages", body).status());
             }
 
             assertThat(executor.invokeAll(sends))

@@ -13,6 +13,7 @@ import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.scenario.Transmissions;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,7 @@ class RecreatedMailboxTest {
     @ValueSource(booleans = {false, true})
     void callThatLostItsAnswerDoesNotApplyToTheSuccessor(boolean isMove) {
         fixture.cluster.getNetwork().addFilter((source, destination, type, frame, _) -> {
-            if (source == caller.endpoint() && isOperation(type, frame)) {
+            if (source == caller.endpoint() && Transmissions.hasTicket(type, frame)) {
                 transmissionCount++;
             }
             return destination != caller.endpoint() || transmissionCount == 0 || isRecreated;

@@ -9,6 +9,7 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.PostriderException.Outcome;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Target;
@@ -23,6 +24,7 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.scenario.Transmissions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -223,9 +225,7 @@ class RefusalRetryTest {
     private List<Runnable> holdFirstTransmission() {
         List<Runnable> heldRequests = new ArrayList<>();
         cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
-            if (type != FrameType.REQUEST
-                    || !heldRequests.isEmpty()
-                    || !isCreateOrExecute(RequestFrame.CODEC.decode(frame))) {
+            if (type != FrameType.REQUEST || !heldRequests.isEmpty() || !isCreateOrChange(frame)) {
                 return true;
             }
             heldRequests.add(delivery);
@@ -234,8 +234,9 @@ class RefusalRetryTest {
         return heldRequests;
     }
 
-    private static boolean isCreateOrExecute(RequestFrame frame) {
-        return frame.request() instanceof DataRequest.Execute || frame.request() instanceof DirectoryRequest.Create;
+    private static boolean isCreateOrChange(Slice frame) {
+        return Transmissions.hasTicket(FrameType.REQUEST, frame)
+                || RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create;
     }
 
     private void setSlowController(String refusedHooks) {
@@ -253,7 +254,7 @@ class RefusalRetryTest {
         cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
             if (type == FrameType.REQUEST && heldResponses.isEmpty()) {
                 RequestFrame request = RequestFrame.CODEC.decode(frame);
-                if (isCreateOrExecute(request)) {
+                if (isCreateOrChange(frame)) {
                     callIds.add(request.callId());
                 }
             } else if (type == FrameType.RESPONSE && heldResponses.size() < 2) {

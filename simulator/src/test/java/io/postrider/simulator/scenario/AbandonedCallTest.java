@@ -68,7 +68,8 @@ class AbandonedCallTest {
         deliveries.forEach(Runnable::run);
         scenario.scheduler.runFor(1000);
 
-        assertThat(scenario.cluster.await(scenario.operator.describeMailbox("rig"))).isEmpty();
+        assertThat(scenario.cluster.await(scenario.operator.describeMailbox("rig")))
+                .isEmpty();
     }
 
     @Test
@@ -154,9 +155,8 @@ class AbandonedCallTest {
         SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> {
             RequestFrame request = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame) : null;
             if (request == null
-                    || !(request.request() instanceof DataRequest.Execute execute)
-                    || (hasTicket
-                            && execute.groups().getFirst().items().getFirst().resumeToken() == 0)) {
+                    || !(request.request() instanceof DataRequest.Execute)
+                    || (hasTicket && !Transmissions.hasTicket(type, frame))) {
                 return true;
             }
             heldFrames.add(request);

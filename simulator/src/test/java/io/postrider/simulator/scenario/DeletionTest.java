@@ -123,10 +123,7 @@ class DeletionTest {
     private static SimulatedNetwork.FrameFilter createAnswerFilter(SimulatedClient client) {
         AtomicBoolean isOperationSent = new AtomicBoolean();
         return (from, to, type, frame, _) -> {
-            if (from.equals(client.endpoint())
-                    && type == FrameType.REQUEST
-                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
-                    && execute.groups().getFirst().items().getFirst().resumeToken() != 0) {
+            if (from.equals(client.endpoint()) && Transmissions.hasTicket(type, frame)) {
                 isOperationSent.set(true);
             }
             return !(isOperationSent.get() && to.equals(client.endpoint()));

@@ -93,8 +93,7 @@ class HeapLimitsTest {
         List<SimulatedMachine> followers = cluster.getMachines().subList(1, 3);
         List<Runnable> deliveries = new ArrayList<>();
         cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
-            if (type == FrameType.REQUEST
-                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute) {
+            if (Transmissions.hasTicket(type, frame)) {
                 if (deliveries.isEmpty()) {
                     followers.forEach(SimulatedMachine::pause);
                 }

@@ -1,0 +1,20 @@
+package io.postrider.simulator.scenario;
+
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+
+/** Classifies frames for network filters. */
+public final class Transmissions {
+    private Transmissions() {}
+
+    /** Returns whether {@code frame} can apply a client's change. Its first transmission only fetches the ticket. */
+    public static boolean hasTicket(FrameType type, Slice frame) {
+        return type == FrameType.REQUEST
+                && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
+                && execute.groups().getFirst().operation() instanceof Operation.Deduplicated
+                && execute.groups().getFirst().items().getFirst().resumeToken() != 0;
+    }
+}
