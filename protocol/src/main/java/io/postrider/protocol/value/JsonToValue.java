@@ -20,9 +20,43 @@ final class JsonToValue {
     private @Nullable KeyIdentity keyIdentity;
     private boolean hasReferences;
 
+    /** Set while the nodes of a {@code $graph} are created. */
+    private @Nullable List<Runnable> pendingFillers;
+
     byte[] encode(JsonNode json) {
-        Object value = convertNode(json, 1);
+        Object value = json.has("$graph") && JsonValues.hasTypeKey(json) ? convertGraph(json.get("$graph")) : convertNode(json, 1);
         return hasReferences ? new ValueWriter().writeGraph(value).toByteArray() : Values.encode(value);
+    }
+
+    /** Creates all nodes before it fills them, because a reference may precede its node. */
+    private Object convertGraph(JsonNode nodes) {
+        if (!nodes.isArray() || nodes.isEmpty()) {
+            throw new IllegalArgumentException("invalid $graph: expected an array of nodes; wrap a plain object with this key in $object");
+        }
+        hasReferences = true;
+        List<Runnable> fillers = new ArrayList<>();
+        pendingFillers = fillers;
+        for (JsonNode node : nodes) {
+            int index = containers.size();
+            Object value = node.isContainerNode() ? convertNode(node, 1) : null;
+            if (value instanceof byte[] || value instanceof TypedArray) {
+                containers.add(value);
+            }
+            if (containers.size() != index + 1) {
+                throw new IllegalArgumentException("invalid $graph: node " + index + " is neither a container nor binary");
+            }
+        }
+        pendingFillers = null;
+        fillers.forEach(Runnable::run);
+        return containers.getFirst();
+    }
+
+    private void fillContainer(Runnable filler) {
+        if (pendingFillers == null) {
+            filler.run();
+        } else {
+            pendingFillers.add(filler);
+        }
     }
 
     private @Nullable Object convertNode(JsonNode node, int depth) {
@@ -76,8 +110,8 @@ final class JsonToValue {
                 Map<@Nullable Object, @Nullable Object> entries =
                         getKeyIdentity().createMap();
                 ValueMap map = addContainer(new ValueMap(entries));
-                content.forEach(
-                        pair -> entries.put(convertNode(pair.get(0), depth + 1), convertNode(pair.get(1), depth + 1)));
+                fillContainer(() -> content.forEach(
+                        pair -> entries.put(convertNode(pair.get(0), depth + 1), convertNode(pair.get(1), depth + 1))));
                 yield map;
             }
             case "$object" -> convertProperties(content, addContainer(new LinkedHashMap<>()), depth);
@@ -116,12 +150,12 @@ final class JsonToValue {
     }
 
     private Object convertElements(JsonNode array, Collection<@Nullable Object> elements, int depth) {
-        array.forEach(element -> elements.add(convertNode(element, depth + 1)));
+        fillContainer(() -> array.forEach(element -> elements.add(convertNode(element, depth + 1))));
         return elements;
     }
 
     private Object convertProperties(JsonNode node, Map<String, @Nullable Object> object, int depth) {
-        node.forEachEntry((key, value) -> object.put(key, convertNode(value, depth + 1)));
+        fillContainer(() -> node.forEachEntry((key, value) -> object.put(key, convertNode(value, depth + 1))));
         return object;
     }
 

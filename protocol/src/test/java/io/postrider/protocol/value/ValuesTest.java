@@ -1,5 +1,6 @@
 package io.postrider.protocol.value;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -135,6 +136,21 @@ class ValuesTest {
         Slice value = parseHex(hex);
         assertThatThrownBy(() -> Values.decode(value)).hasMessageContaining("references expand");
         assertThat(JsonValues.toJson(value).get("$graph")).hasSize(31);
+        JsonNode graph = JsonValues.toJson(value);
+        assertThat(JsonValues.toJson(Slice.of(JsonValues.fromJson(graph)))).isEqualTo(graph);
+    }
+
+    @Test
+    void graphFormHasForwardReferencesToAllKindsOfNodes() {
+        byte[] value = JsonValues.parseJson("""
+                {"$graph": [[{"$ref": 1}, {"$ref": 2}, {"$ref": 3}], {"$map": [[1, {"$ref": 2}]]}, {"$bytes": "AQI="}, {"$set": [2]}]}""");
+
+        assertThat(JsonValues.toJson(Slice.of(value)))
+                .hasToString("[{\"$map\":[[1,{\"$bytes\":\"AQI=\"}]]},{\"$bytes\":\"AQI=\"},{\"$set\":[2]}]");
+        for (String nodes : List.of("[]", "[1]", "[[{\"$ref\": 1}]]", "[[], {\"$ref\": 0}]")) {
+            assertThatThrownBy(() -> JsonValues.parseJson("{\"$graph\": " + nodes + "}"))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
     }
 
     @Test
