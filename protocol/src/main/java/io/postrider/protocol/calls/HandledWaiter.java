@@ -1,5 +1,8 @@
 package io.postrider.protocol.calls;
 
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.client.BulkException;
+import java.util.LinkedHashSet;
 import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.SuspendedGroup;
@@ -43,6 +46,8 @@ final class HandledWaiter {
     private final WaitOptions options;
     private final Map<String, OperationResult.Handled> lastResults = new LinkedHashMap<>();
 
+    private final Set<String> visitedNames = new LinkedHashSet<>();
+
     /** The destinations from summaries of tombstones. They can form cycles that no message takes, so each is followed once, last. */
     private final Set<String> summaryPatterns = new HashSet<>();
 
@@ -85,8 +90,14 @@ final class HandledWaiter {
 
     private void runRound(List<SelectedMailbox> mailboxes, Consumer<Map<String, OperationResult.Handled>> onHandled) {
         Operation operation = new Operation.WaitUntilHandled(options.reportUndelivered());
-        new BulkRun<>(router, sessions, call, mailboxes, onHandled)
-                .startItems(item -> item.executeOperation(operation, result -> {
+        BulkRun<OperationResult.Handled> run = new BulkRun<>(router, sessions, call, mailboxes, results -> {
+            visitedNames.addAll(results.keySet());
+            call.setAbortHandler(failure -> addVisitedMailboxes(
+                    new BulkException(failure.code(), failure.message(), Map.of(), Map.of(), Map.of())));
+            onHandled.accept(results);
+        });
+        run.setExceptionMapper(this::addVisitedMailboxes);
+        run.startItems(item -> item.executeOperation(operation, result -> {
                     OperationResult.Handled handled = (OperationResult.Handled) result;
                     Failure failure = findFailure(item.getName(), handled);
                     if (failure == null) {
@@ -95,6 +106,18 @@ final class HandledWaiter {
                         item.fail(failure);
                     }
                 }));
+    }
+
+    /** What the mailboxes of the earlier rounds have caused is not known to be handled, so the wait has failed for them too. */
+    private BulkException addVisitedMailboxes(BulkException exception) {
+        Map<String, PostriderException> failed = new LinkedHashMap<>(exception.getFailed());
+        PostriderException incomplete = new PostriderException(
+                new Failure(exception.getCode(), "the wait for its effects has failed: " + exception.getMessage()), false);
+        visitedNames.stream()
+                .filter(name -> !exception.getPartialResults().containsKey(name) && !exception.getUnknown().containsKey(name))
+                .forEach(name -> failed.putIfAbsent(name, incomplete));
+        return new BulkException(
+                exception.getCode(), exception.getMessage(), exception.getPartialResults(), failed, exception.getUnknown());
     }
 
     private @Nullable Failure findFailure(String mailbox, OperationResult.Handled handled) {

@@ -1,5 +1,7 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.BulkException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -53,6 +55,27 @@ class IncompleteOperationTest {
         cluster.await(operator.resumeGroup(Selector.of("stage/1"), "check", false));
         scenario.finishAndCheck();
         assertThat(stages.getLast().events).hasSize(5);
+    }
+
+    @Test
+    void timedOutTransitiveWaitListsTheMailboxesOfEarlierRounds() {
+        scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        scenario.createMailbox("loop", scenario.getMachine(1), "check");
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                scenario.history.emitMessage(run, "loop", 20);
+            }
+        });
+        scenario.openStream("rig");
+
+        var wait = operator.withOptions(CallOptions.DEFAULT.withTimeoutMs(1000))
+                .waitUntilHandled(Selector.of("rig"), new WaitOptions(true, false));
+        cluster.waitUntil("the wait ends", wait::isDone);
+
+        assertThat(wait.exceptionNow()).isInstanceOfSatisfying(BulkException.class, exception -> {
+            assertThat(exception.getCode()).isEqualTo(ErrorCode.TIMEOUT);
+            assertThat(exception.getFailed()).containsOnlyKeys("rig", "loop");
+        });
     }
 
     @Test
