@@ -1,5 +1,6 @@
 package io.postrider.protocol.calls;
 
+import java.util.LinkedHashSet;
 import io.postrider.protocol.rpc.OperationResult.Handled;
 import java.util.Collection;
 import java.util.HashSet;
@@ -60,10 +61,24 @@ final class DeletionOrder {
         // ties.
         List<String> candidates =
                 buildDetachGraph(false).selectUpstream(buildDetachGraph(true).selectUpstream(detaching));
-        return routes.selectUpstream(candidates).stream()
+        return selectIndependent(routes.selectUpstream(candidates).stream()
                 .collect(Collectors.groupingBy(this::estimateDepth, TreeMap::new, Collectors.toList()))
                 .firstEntry()
-                .getValue();
+                .getValue());
+    }
+
+    /** Splits a cycle of onDetach handlers, so that its other members get the first one's messages, which may change their targets. */
+    private List<String> selectIndependent(List<String> candidates) {
+        Set<String> selected = new LinkedHashSet<>();
+        Set<String> targets = new HashSet<>();
+        for (String name : candidates) {
+            List<String> destinations = getState(name).detachDestinations();
+            if (!targets.contains(name) && destinations.stream().noneMatch(selected::contains)) {
+                selected.add(name);
+                targets.addAll(destinations);
+            }
+        }
+        return List.copyOf(selected);
     }
 
     /** Returns the mailboxes that have reached one of {@code names} by earlier effects, other than a send to itself. */

@@ -1,5 +1,7 @@
 package io.postrider.simulator.scenario;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -301,6 +303,27 @@ class StagedDeletionTest {
         assertDeletion(startDeletion("*"));
 
         assertThat(last.events).hasSize(2);
+    }
+
+    @Test
+    void bulkDeleteSucceedsIfDetachHandlersSendOnlyToPeersThatHaveNotLeft() {
+        List<String> names = List.of("first", "second");
+        Set<String> notifiedNames = new HashSet<>();
+        names.forEach(name -> createMailbox(name, names.indexOf(name), true));
+        cluster.getHandlers().setBehavior(run -> {
+            String name = run.getInvocation().mailbox();
+            if (run.getInvocation().message() != null) {
+                notifiedNames.add(name);
+            } else if (run.getInvocation().handler() == Handler.DETACH && !notifiedNames.contains(name)) {
+                scenario.history.emitMessage(run, names.get(1 - names.indexOf(name)), 20);
+            }
+        });
+
+        CompletableFuture<Void> deletion = startDeletion("*");
+        cluster.waitUntil("the deletion has ended", deletion::isDone);
+
+        assertThat(deletion).isCompleted();
+        assertThat(notifiedNames).hasSize(1);
     }
 
     @Test
