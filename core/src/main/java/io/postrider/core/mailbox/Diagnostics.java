@@ -78,10 +78,27 @@ public final class Diagnostics {
         restoreDeadLetter(new DeadLetter(++lastDeadLetterId, group, subject, record, error, inDoubt));
     }
 
+    /** The sends of a route fail together. They share one error text, so that they do not outgrow the outbox's limit as letters. */
     void restoreDeadLetter(DeadLetter letter) {
-        deadLetters.add(letter);
-        deadLetterBytes += measureDeadLetter(letter);
-        deadLetterBytesByGroup.mergeLong(letter.group(), measureDeadLetter(letter), Long::sum);
+        long byteCount = measureDeadLetter(letter);
+        DeadLetter previous = deadLetters.isEmpty() ? null : deadLetters.getLast();
+        HandlerError error = letter.error();
+        if (previous != null
+                && previous.subject().equals(letter.subject())
+                && previous.error().message().equals(error.message())) {
+            byteCount -= error.message().length();
+            deadLetters.add(new DeadLetter(
+                    letter.id(),
+                    letter.group(),
+                    previous.subject(),
+                    letter.record(),
+                    new HandlerError(error.offset(), previous.error().message(), error.stack()),
+                    letter.inDoubt()));
+        } else {
+            deadLetters.add(letter);
+        }
+        deadLetterBytes += byteCount;
+        deadLetterBytesByGroup.mergeLong(letter.group(), byteCount, Long::sum);
     }
 
     public void markSendsInDoubt() {
@@ -93,14 +110,11 @@ public final class Diagnostics {
     /** Removes {@code letters}, which must be among the dead letters. */
     public void removeDeadLetters(List<DeadLetter> letters) {
         Set<Long> ids = letters.stream().map(DeadLetter::id).collect(Collectors.toSet());
-        for (DeadLetter letter : letters) {
-            deadLetterBytes -= measureDeadLetter(letter);
-            deadLetterBytesByGroup.mergeLong(letter.group(), -measureDeadLetter(letter), Long::sum);
-            deadLetterBytesByGroup.remove(letter.group(), 0L);
-        }
-        deadLetters = deadLetters.stream()
-                .filter(letter -> !ids.contains(letter.id()))
-                .collect(Collectors.toCollection(ArrayList::new));
+        List<DeadLetter> previousLetters = deadLetters;
+        deadLetters = new ArrayList<>();
+        deadLetterBytes = 0;
+        deadLetterBytesByGroup.clear();
+        previousLetters.stream().filter(letter -> !ids.contains(letter.id())).forEach(this::restoreDeadLetter);
     }
 
     /** Adds a line, and drops the oldest others while the lines exceed {@code budgetBytes}. */

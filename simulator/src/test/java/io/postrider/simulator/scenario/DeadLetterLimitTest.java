@@ -1,5 +1,6 @@
 package io.postrider.simulator.scenario;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -22,12 +23,23 @@ class DeadLetterLimitTest {
     private final Scenario scenario =
             new Scenario(1, ClusterSpec.ofMachines(3).withQueueLimits(1 << 20, MAX_OUTBOX_BYTES, 60));
 
+    private int runCount;
+
+    @Test
+    void deadLettersExceedTheOutboxLimitByOneRunAtMost() {
+        checkLimit(() -> "missing");
+    }
+
     @Test
     @ExpectedToFail(value = "K49", withExceptions = AssertionError.class)
-    void deadLettersExceedTheOutboxLimitByOneRunAtMost() {
+    void deadLettersWithDistinctErrorsExceedTheOutboxLimitByOneRunAtMost() {
+        checkLimit(() -> "missing/" + runCount++);
+    }
+
+    private void checkLimit(Supplier<String> getDestination) {
         MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0));
         scenario.sendMessages(scenario.openStream("rig"), 1000);
-        scenario.cluster.getHandlers().setBehavior(run -> scenario.history.emitMessage(run, "missing", 20));
+        scenario.cluster.getHandlers().setBehavior(run -> scenario.history.emitMessage(run, getDestination.get(), 20));
         // The outbox reaches its limit before the first send fails.
         SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) ->
                 type != FrameType.REQUEST || !(RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest);
