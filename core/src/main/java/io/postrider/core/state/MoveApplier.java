@@ -173,6 +173,8 @@ final class MoveApplier {
         if (chunk.streamId() < header.streamId() || chunk.chunkIndex() != expectedIndex) {
             return expectedIndex;
         }
+        Reservation.Header nextHeader = new Reservation.Header(
+                header.id(), header.moveId(), header.sourceShardId(), chunk.streamId(), expectedIndex + 1);
         Mailbox mailbox = reservation.mailbox();
         if (chunk.chunkIndex() == 0) {
             mailbox.inbox.clear();
@@ -189,19 +191,13 @@ final class MoveApplier {
                 RecoveryApplier.skipLostIdentifiers(state, mailbox);
             }
             completeArrival(mailbox);
-            state.listener.onArrived(mailbox, header);
+            state.listener.onArrived(mailbox, nextHeader);
             return -1;
         }
         state.reservations.put(
                 mailbox.id,
                 new Reservation(
-                        new Reservation.Header(
-                                header.id(),
-                                header.moveId(),
-                                header.sourceShardId(),
-                                chunk.streamId(),
-                                expectedIndex + 1),
-                        mailbox));
+nextHeader,                        mailbox));
         return expectedIndex + 1;
     }
 

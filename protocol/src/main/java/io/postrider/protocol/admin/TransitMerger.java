@@ -23,7 +23,7 @@ final class TransitMerger {
         Map<Integer, Long> lastReservationIds = new HashMap<>();
         Set<Move> reservedMoves = new HashSet<>();
         Set<Move> departedMoves = new HashSet<>();
-        Set<Integer> completeSourceIds = new HashSet<>();
+        Map<Integer, Long> minListedStreamIds = new HashMap<>();
         for (ShardReport report : reports) {
             ShardReport.Transfers transfers = report.transfers();
             lastReservationIds.put(report.shardId(), transfers.lastReservationId());
@@ -31,9 +31,7 @@ final class TransitMerger {
             transfers
                     .departures()
                     .forEach(mailbox -> departedMoves.add(new Move(mailbox.otherShardId(), mailbox.reservationId())));
-            if (transfers.listsAllDepartures()) {
-                completeSourceIds.add(report.shardId());
-            }
+            minListedStreamIds.put(report.shardId(), transfers.listsAllDepartures() ? 0 : transfers.firstStreamId());
         }
         List<ShardReport> merged = new ArrayList<>();
         for (ShardReport report : reports) {
@@ -43,7 +41,7 @@ final class TransitMerger {
                             || reservedMoves.contains(new Move(mailbox.otherShardId(), mailbox.reservationId())))
                     .toList();
             List<MovedMailbox> duplicates = report.transfers().arrivals().stream()
-                    .filter(mailbox -> completeSourceIds.contains(mailbox.otherShardId())
+                    .filter(mailbox -> mailbox.streamId() >= minListedStreamIds.getOrDefault(mailbox.otherShardId(), Long.MAX_VALUE)
                             && !departedMoves.contains(new Move(report.shardId(), mailbox.reservationId())))
                     .toList();
             merged.add(correctReport(report, missing, duplicates));

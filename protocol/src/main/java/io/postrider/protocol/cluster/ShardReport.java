@@ -31,20 +31,23 @@ public record ShardReport(
      * Shows, together with another shard's report, which mailboxes are in neither or in both.
      *
      * @param listsAllDepartures false for a new leader, which does not know the recent departures of its predecessor
+     * @param firstStreamId the lowest stream id of this leader's copies. It lists their departures in any case.
      */
     public record Transfers(
             List<MovedMailbox> departures,
             List<MovedMailbox> arrivals,
             boolean listsAllDepartures,
+            long firstStreamId,
             long lastReservationId,
             List<Long> openReservationIds) {
-        public static final Transfers NONE = new Transfers(List.of(), List.of(), false, 0, List.of());
+        public static final Transfers NONE = new Transfers(List.of(), List.of(), false, 0, 0, List.of());
     }
 
-    /** A mailbox as it was at its recent departure for {@code otherShardId}, or its arrival from there. */
+    /** A mailbox as it was at its recent departure for {@code otherShardId}, or its arrival from there by the copy with {@code streamId}. */
     public record MovedMailbox(
             int otherShardId,
             long reservationId,
+            long streamId,
             long backlogBytes,
             int deadLetterCount,
             List<Problem> problems,

@@ -93,7 +93,6 @@ class HiddenProblemTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N100", withExceptions = AssertionError.class)
     void mailboxThatMovesEarlyInTheTermOfItsSourceIsCountedOnce() {
         scenario.getMachine(0).kill();
         scenario.scheduler.runFor(2000);

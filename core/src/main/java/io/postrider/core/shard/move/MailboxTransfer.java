@@ -68,8 +68,7 @@ final class MailboxTransfer {
         this.mailbox = mailbox;
         this.destinationShardId = destinationShardId;
         this.reservationId = reservationId;
-        // A forced recovery can repeat a term. The low bits count restarts.
-        streamId = ((long) leadership.state.recoveryCount << Integer.SIZE) + (leadership.term << Byte.SIZE);
+        streamId = leadership.getFirstStreamId();
         chunkBytes = leadership.context.settings().chunkBytes();
         lastProgressMs = leadership.getMonotonicMs();
     }

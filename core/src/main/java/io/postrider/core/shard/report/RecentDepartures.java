@@ -48,6 +48,7 @@ final class RecentDepartures {
                 List.copyOf(mailboxes.values()),
                 arrivals.stream().map(Arrival::mailbox).toList(),
                 leadership.getMonotonicMs() - termStartMs > RETENTION_MS,
+                leadership.getFirstStreamId(),
                 leadership.state.getLastReservationId(),
                 leadership.state.reservations.values().stream()
                         .map(reservation -> reservation.header().id())

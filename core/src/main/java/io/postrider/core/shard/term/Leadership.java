@@ -142,6 +142,12 @@ public final class Leadership {
                         (answeringId, result) -> complete.accept(() -> callback.onResult(answeringId, result))));
     }
 
+    /** Returns an id above those of all copies that earlier leaders have sent. Its low bits count the restarts of a copy. */
+    public long getFirstStreamId() {
+        // A forced recovery can repeat a term.
+        return ((long) state.recoveryCount << Integer.SIZE) + (term << Byte.SIZE);
+    }
+
     public List<GroupDefinition> defineGroups(List<GroupSpec> groups) {
         return groups.stream()
                 .map(group -> state.interner.define(group, null, context.getLimits()))
