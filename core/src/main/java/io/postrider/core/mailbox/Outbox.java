@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * so a handler can create a mailbox, send to it and delete it. A slow one continues in the background, so that those of other groups can start.
  */
 public final class Outbox {
-    public static final long FIRST_ROUTE_ID = 1;
     static final int PREFETCH_DEPTH = 6;
     static final int ROUTE_PREFETCH_DEPTH = 4;
     private static final int MAX_BACKGROUND_CONTROL_COUNT = 16;

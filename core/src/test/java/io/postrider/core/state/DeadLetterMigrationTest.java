@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Outbox;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -23,7 +22,7 @@ class DeadLetterMigrationTest {
         mailbox.possibleSpecHashes = hasPossibleHashes ? List.of(specHash) : List.of();
         shard.commit(mailbox.groups[0], 0, 0, new Effect.Send("job", new byte[1]));
         Failure failure = new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox 'job' does not exist");
-        shard.apply(new Command.FailSends(1, 1, "job", Outbox.FIRST_ROUTE_ID, 1, failure, false));
+        shard.apply(new Command.FailSends(1, 1, "job", 1, 1, failure, false));
 
         shard.formatVersion = 3;
         shard.execute(1, new Operation.ReplayDeadLetters(null, false));

@@ -105,7 +105,6 @@ class SenderNameTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K59", withExceptions = AssertionError.class)
     void discardedRunOpensNoChannel() {
         SimulatedMachine leader = scenario.getMachine(0);
         scenario.createMailbox("rig", leader, "check");

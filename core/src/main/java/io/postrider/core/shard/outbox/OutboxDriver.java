@@ -40,7 +40,6 @@ public final class OutboxDriver {
     private final Leadership leadership;
     private final ControlEffectRunner controlEffects;
     private final Long2ObjectOpenHashMap<ControlProgress> controlProgress = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectOpenHashMap<ChannelOpening> earlyOpenings = new Long2ObjectOpenHashMap<>();
     private final List<RouteSender> unconfirmedSenders = new ArrayList<>();
     private final DeferredTask confirmation;
 
@@ -69,24 +68,10 @@ public final class OutboxDriver {
 
     public void onMailboxRemoved(Mailbox mailbox) {
         mailbox.getRoutes().forEach(OutboxDriver::stopSender);
-        ChannelOpening opening = earlyOpenings.remove(mailbox.id);
-        if (opening != null) {
-            opening.cancel();
-        }
         ControlProgress progress = controlProgress.remove(mailbox.id);
         if (progress != null) {
             progress.backgroundTimer.cancel();
             progress.calls.forEach(started -> started.call().cancel());
-        }
-    }
-
-    /** Opens the channel of a mailbox's first send while the commit is replicated, which saves a log entry in series. */
-    public void onCommitProposed(Mailbox mailbox, Effect firstEffect) {
-        if (mailbox.outbox == null
-                && firstEffect instanceof Effect.Send send
-                && !earlyOpenings.containsKey(mailbox.id)) {
-            earlyOpenings.put(
-                    mailbox.id, new ChannelOpening(leadership, mailbox, send.mailbox(), Outbox.FIRST_ROUTE_ID));
         }
     }
 
@@ -257,19 +242,8 @@ public final class OutboxDriver {
     private void startSender(Mailbox mailbox, Route route, boolean inherited) {
         if (!route.entries.isEmpty()) {
             route.sender =
-                    new RouteSender(leadership, this, mailbox, route, inherited, takeEarlyOpening(mailbox, route));
+                    new RouteSender(leadership, this, mailbox, route, inherited);
         }
-    }
-
-    /** Returns null if a control effect precedes the send, because it can change which mailbox has the name. */
-    private @Nullable ChannelOpening takeEarlyOpening(Mailbox mailbox, Route route) {
-        ChannelOpening opening = earlyOpenings.remove(mailbox.id);
-        if (opening == null
-                || (opening.isFor(route) && mailbox.getOrCreateOutbox().isReleased(route.entries.getFirst()))) {
-            return opening;
-        }
-        opening.cancel();
-        return null;
     }
 
     private static void stopSender(Route route) {

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.outbox;
 
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.OutboxEntry;
@@ -56,8 +57,7 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
             OutboxDriver driver,
             Mailbox mailbox,
             Route route,
-            boolean inherited,
-            @Nullable ChannelOpening earlyOpening) {
+            boolean inherited) {
         this.leadership = leadership;
         this.driver = driver;
         this.mailbox = mailbox;
@@ -65,11 +65,6 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
         unsent = new ArrayDeque<>(route.entries);
         sentSequence = route.deliveredSequence;
         acknowledgedSequence = sentSequence;
-
-        if (earlyOpening != null) {
-            // A failure from before the commit is no reason for a dead letter.
-            awaitChannel(earlyOpening, _ -> openChannel());
-        }
         sendReleasedEntries();
         inheritedSequence = inherited ? sentSequence : 0;
     }
@@ -216,11 +211,31 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     private void openChannel() {
         long releasedCount = countReleasedEntries();
-        awaitChannel(new ChannelOpening(leadership, mailbox, route.destination, route.id), failure -> {
-            if (!retryIfTransient(failure, this::openChannel)) {
-                proposeFailure(releasedCount, failure);
+        Operation open = new Operation.OpenChannel(createIdentity());
+        opening = leadership.callMailbox(route.destination, 0, RequestId.NONE, open, (destinationId, result) -> {
+            if (result instanceof OperationResult.ChannelState opened) {
+                leadership.propose(new Command.BindRoute(
+                        mailbox.id,
+                        mailbox.epoch,
+                        route.destination,
+                        route.id,
+                        destinationId,
+                        opened.channelId(),
+                        opened.lastSequence() > 0));
+            } else if (!retryIfTransient((Failure) result, this::openChannel)) {
+                proposeFailure(releasedCount, (Failure) result);
             }
         });
+    }
+
+    private SenderIdentity createIdentity() {
+        // The key must differ from those of earlier mailboxes with this name.
+        long channelKey = mailbox.id * 0x9e3779b97f4a7c15L + route.id;
+        return new SenderIdentity(
+                SenderIdentity.Kind.OUTBOX,
+                mailbox.name,
+                channelKey,
+                leadership.context.node().site());
     }
 
     private boolean retryIfTransient(Failure failure, Runnable step) {
@@ -234,7 +249,7 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     /** After a forced recovery, the destination would take new sends for repeats of lost ones. */
     private void queryLastSequence() {
-        Operation query = new Operation.GetChannel(ChannelOpening.createIdentity(leadership, mailbox, route.id));
+        Operation query = new Operation.GetChannel(createIdentity());
         opening = leadership.callMailbox(route.destination, route.destinationId, RequestId.NONE, query, (_, result) -> {
             if (result instanceof OperationResult.ChannelState found && found.channelId() == route.channelId) {
                 leadership.propose(new Command.SkipLostSends(
@@ -247,24 +262,6 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
                                 "the channel to '" + route.destination
                                         + "' has not survived a forced recovery; it may have accepted this message",
                                 true));
-            }
-        });
-    }
-
-    private void awaitChannel(ChannelOpening call, Consumer<Failure> onFailure) {
-        opening = call;
-        call.awaitResult((destinationId, result) -> {
-            if (result instanceof OperationResult.ChannelState opened) {
-                leadership.propose(new Command.BindRoute(
-                        mailbox.id,
-                        mailbox.epoch,
-                        route.destination,
-                        route.id,
-                        destinationId,
-                        opened.channelId(),
-                        opened.lastSequence() > 0));
-            } else {
-                onFailure.accept((Failure) result);
             }
         });
     }

@@ -395,7 +395,6 @@ public final class HandlerScheduler {
         if (!effects.isEmpty()) {
             leadership.counters.stages.startWait(
                     Stage.COMMIT_BATCHING, leadership.context.loop().getNanoTime());
-            outboxes.onCommitProposed(group.mailbox, effects.getFirst());
         }
     }
 
