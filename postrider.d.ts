@@ -52,10 +52,11 @@ declare function defineGroup(name: string, definition: (GroupDefinition & ThisTy
  * The first group of a mailbox also gets the retained messages, including those that a subscriber has acknowledged.
  * Attaching the same group again changes nothing;
  * different code or params under an attached name throw GROUP_CONFLICT.
- * If retained messages were discarded after a subscriber acknowledged them, it returns their numbers by mailbox name.
+ * If retained messages were discarded after a subscriber acknowledged them, it throws MISSED_MESSAGES.
+ * With `force` it attaches the group without them, and returns their numbers by mailbox name.
  * @example attachGroup('rig/*', limits, { params: { maxCelsius: 85 } })
  */
-declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions): Record<string, number> | void;
+declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions & { force?: boolean }): Record<string, number> | void;
 
 /**
  * Replaces a group's code without missing a message. The old code first handles its backlog, unless it fails or `immediate` is set.

@@ -62,10 +62,9 @@ final class GroupFunctions {
     }
 
     private static Object attachGroup(Call call) {
+        Options options = call.getOptions(2, "params", "onError", "callTimeoutMs", "force");
         Map<String, Long> missedCounts = installGroups(
-                call,
-                call.getOptions(2, "params", "onError", "callTimeoutMs"),
-                (client, groups) -> client.attachGroup(call.getSelector(), groups));
+                call, options, (client, groups) -> client.attachGroup(call.getSelector(), groups, options.getFlag("force")));
         if (missedCounts.isEmpty()) {
             return call.getRuntime().getValues().getUndefined();
         }

@@ -34,6 +34,9 @@ final class TailSet {
     private final BlockingQueue<Poll> completedPolls = new LinkedBlockingQueue<>();
     private long nextScanAtNs;
 
+    /** The mailboxes that later scans find are new, so all their messages follow the start of the command. */
+    private boolean hasScanned;
+
     /** Consecutive messages of one mailbox. */
     record Batch(String mailbox, List<Message> messages) {}
 
@@ -95,19 +98,29 @@ final class TailSet {
         }
         List<String> newNames =
                 names.stream().filter(name -> !tails.containsKey(name)).toList();
-        newNames.forEach(name -> tails.put(name, client.openTail(name)));
+        newNames.forEach(name -> tails.put(name, client.openTail(name, hasScanned)));
         List<String> openedNames = new ArrayList<>();
         for (String name : newNames) {
             try {
                 startPoll(name);
                 openedNames.add(name);
+                reportMissedEvents(name);
             } catch (CompletionException exception) {
                 handleFailure(name, exception);
             }
         }
+        hasScanned = true;
         if (!openedNames.isEmpty()) {
             err.println("Waiting for messages to " + Output.escapeControlCharacters(openedNames.getFirst())
                     + (openedNames.size() == 1 ? "" : " and " + (openedNames.size() - 1) + " more"));
+        }
+    }
+
+    private void reportMissedEvents(String mailbox) {
+        long startOffset = Objects.requireNonNull(tails.get(mailbox)).join().getStartOffset();
+        if (hasScanned && startOffset > 0) {
+            err.println("The messages of " + Output.escapeControlCharacters(mailbox) + " before offset " + startOffset
+                    + " were handled before the tail found it, and are not printed");
         }
     }
 

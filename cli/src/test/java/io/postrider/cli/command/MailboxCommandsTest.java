@@ -193,7 +193,26 @@ class MailboxCommandsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K61", withExceptions = AssertionError.class)
+    void tailReportsTheMessagesThatANewMailboxHasAlreadyHandled() throws Exception {
+        cluster.runScript("createMailbox('rig/1');").requireSuccess();
+        StringWriter err = new StringWriter();
+        TailSet tails = new TailSet(cluster.getClient(), "rig/*", new PrintWriter(err));
+        try {
+            tails.openTails();
+            cluster.runScript("""
+                    createMailbox('rig/2', { groups: defineGroup('check', { onMessage() {} }) });
+                    sendMessage('rig/2', 1);
+                    waitUntilHandled('rig/2');
+                    """).requireSuccess();
+            tails.openTails();
+
+            assertThat(err.toString()).contains("The messages of rig/2 before offset 1");
+        } finally {
+            tails.deleteTails();
+        }
+    }
+
+    @Test
     void tailPrintsTheFirstMessageOfANewMailbox() throws Exception {
         cluster.runScript("createMailbox('rig/1');").requireSuccess();
         TailSet tails = new TailSet(cluster.getClient(), "rig/*", new PrintWriter(new StringWriter()));

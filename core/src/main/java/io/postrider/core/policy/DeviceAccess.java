@@ -32,8 +32,8 @@ public final class DeviceAccess {
                 new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())), returnsDigest);
             case Operation.CloseChannel(int channelId, String owner) ->
                 new Operation.CloseChannel(channelId, resolve.apply(owner));
-            case Operation.OpenSubscription(String name, boolean temporary, String owner, String reader) ->
-                new Operation.OpenSubscription(name, temporary, resolve.apply(owner), reader);
+            case Operation.OpenSubscription open ->
+                new Operation.OpenSubscription(open.name(), open.temporary(), resolve.apply(open.owner()), open.reader(), open.startsAtOldest());
             case Operation.Poll(String name, long fromOffset, int maxBytes, int longHoldMs, String owner) ->
                 new Operation.Poll(name, fromOffset, maxBytes, longHoldMs, resolve.apply(owner));
             case Operation.Acknowledge(String name, long offset, String owner) ->

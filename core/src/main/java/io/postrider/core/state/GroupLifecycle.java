@@ -48,6 +48,10 @@ final class GroupLifecycle {
     }
 
     OperationResult attach(Mailbox mailbox, List<GroupSpec> specs) {
+        return attach(mailbox, specs, false);
+    }
+
+    OperationResult attach(Mailbox mailbox, List<GroupSpec> specs, boolean force) {
         List<GroupDefinition> additions = new ArrayList<>();
         List<GroupDefinition> definitions = state.interner.defineAll(specs, state.limits);
         for (int index = 0; index < specs.size(); index++) {
@@ -70,6 +74,12 @@ final class GroupLifecycle {
         }
         long startOffset = mailbox.getGroupStartOffset();
         long missedCount = mailbox.released.discardedCount();
+        if (missedCount > 0 && !force && state.getFormatVersion() >= 3) {
+            return new Failure(
+                    ErrorCode.MISSED_MESSAGES,
+                    "the first group of mailbox '" + mailbox.name + "' would miss " + missedCount
+                            + " messages that subscribers have acknowledged; only force attaches it without them");
+        }
         if (mailbox.isRetaining()) {
             mailbox.missedMessageCount = missedCount;
             mailbox.released = ReleasedMessages.NONE;

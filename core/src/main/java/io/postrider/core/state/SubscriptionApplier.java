@@ -31,6 +31,9 @@ public final class SubscriptionApplier {
         if (subscription == null) {
             long endOffset = mailbox.inbox.getNextOffset();
             long cursor = open.temporary() || hasDurableSubscription(mailbox) ? endOffset : mailbox.getStartOffset();
+            if (open.temporary() && open.startsAtOldest()) {
+                cursor = mailbox.inbox.getFirstOffset();
+            }
             subscription = new Subscription(
                     open.name(),
                     cursor,

@@ -158,9 +158,14 @@ public class ClusterClient {
         return attachGroup(selector, List.of(group));
     }
 
-    /** Returns the mailboxes whose first group missed messages that subscribers had acknowledged, with the number of those. */
+    /** Fails with {@code MISSED_MESSAGES} where a first group would miss messages that subscribers have acknowledged. */
     public final CompletableFuture<Map<String, Long>> attachGroup(Selector selector, List<GroupSpec> groups) {
-        Operation operation = new Operation.AttachGroups(List.copyOf(groups));
+        return attachGroup(selector, groups, false);
+    }
+
+    /** With {@code force}, it also attaches a first group that misses messages, and returns their number by mailbox. */
+    public final CompletableFuture<Map<String, Long>> attachGroup(Selector selector, List<GroupSpec> groups, boolean force) {
+        Operation operation = new Operation.AttachGroups(List.copyOf(groups), force);
         return runner.runCall(
                 "attachGroup",
                 options,
@@ -394,10 +399,15 @@ public class ClusterClient {
 
     /** Follows the messages that {@code mailbox} accepts from now on, without consuming them. */
     public final CompletableFuture<Subscription> openTail(String mailbox) {
+        return openTail(mailbox, false);
+    }
+
+    /** With {@code startsAtOldest}, the tail also gets the earlier messages that the mailbox still has. */
+    public final CompletableFuture<Subscription> openTail(String mailbox, boolean startsAtOldest) {
         return runner.runCall("openTail", options, call -> {
             String name = "tail-"
                     + HexFormat.of().toHexDigits(router.getLoop().getRandom().nextLong());
-            openCursor(call, mailbox, new Operation.OpenSubscription(name, true));
+            openCursor(call, mailbox, new Operation.OpenSubscription(name, true, "", "", startsAtOldest));
         });
     }
 

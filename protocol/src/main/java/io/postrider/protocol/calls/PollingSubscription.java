@@ -46,6 +46,7 @@ final class PollingSubscription extends Subscription {
     private final String mailbox;
     private final String name;
     private final boolean temporary;
+    private final long startOffset;
     private final Function<MailboxLocation, CompletableFuture<Void>> deleter;
     private final Acknowledger acknowledger;
     private final ArrayDeque<Call<List<Message>>> polls = new ArrayDeque<>();
@@ -74,12 +75,18 @@ final class PollingSubscription extends Subscription {
         this.options = options;
         this.nextOffset = nextOffset;
         this.deleter = deleter;
+        startOffset = nextOffset;
         mailbox = source.name();
         location = source.location();
         name = opening.name();
         temporary = opening.temporary();
         acknowledger = new Acknowledger(
                 (offset, callback) -> executeOperation(new Operation.Acknowledge(opening.name(), offset), callback));
+    }
+
+    @Override
+    public long getStartOffset() {
+        return startOffset;
     }
 
     @Override

@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public abstract class Subscription {
 
+    /** Returns the offset at which this object began to read. */
+    public abstract long getStartOffset();
+
     /** Returns the next messages as soon as there are any, or an empty list after {@code timeoutMs}. */
     public abstract CompletableFuture<List<Message>> poll(long timeoutMs);
 

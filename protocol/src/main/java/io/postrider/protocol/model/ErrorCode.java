@@ -24,7 +24,8 @@ public enum ErrorCode {
     INTERNAL(false),
     MAILBOX_DELETING(true),
     DEAD_LETTERS(false),
-    UNREAD_MESSAGES(false);
+    UNREAD_MESSAGES(false),
+    MISSED_MESSAGES(false);
 
     private final boolean retryable;
 

@@ -117,9 +117,13 @@ public sealed interface Operation {
     @Tag(5)
     record Describe(boolean isDetailed) implements Read {}
 
-    /** Returns {@code Counted} if the groups miss retained messages that subscribers have acknowledged. */
+    /** If the groups would miss retained messages that were discarded, it fails, or with {@code force} returns {@code Counted}. */
     @Tag(6)
-    record AttachGroups(List<GroupSpec> groups) implements Deduplicated {}
+    record AttachGroups(List<GroupSpec> groups, boolean force) implements Deduplicated {
+        public AttachGroups(List<GroupSpec> groups) {
+            this(groups, false);
+        }
+    }
 
     @Tag(7)
     record ReplaceGroup(GroupSpec group, boolean immediate) implements Deduplicated {}
@@ -194,9 +198,14 @@ public sealed interface Operation {
      *
      * @param temporary for {@code tail}: starts at the end, takes no retained messages, and expires when idle for minutes
      * @param reader if not empty, the name of the device token that may use the subscription from now on
+     * @param startsAtOldest whether a temporary subscription starts at the oldest event that the mailbox still has
      */
     @Tag(15)
-    record OpenSubscription(String name, boolean temporary, String owner, String reader) implements Deduplicated {
+    record OpenSubscription(String name, boolean temporary, String owner, String reader, boolean startsAtOldest) implements Deduplicated {
+        public OpenSubscription(String name, boolean temporary, String owner, String reader) {
+            this(name, temporary, owner, reader, false);
+        }
+
         public OpenSubscription(String name, boolean temporary) {
             this(name, temporary, "", "");
         }

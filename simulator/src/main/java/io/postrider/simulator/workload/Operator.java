@@ -130,7 +130,7 @@ final class Operator {
         calls.trackCall(
                 "attachGroup " + spec.name(),
                 selector,
-                checkRefusals(client.attachGroup(Selector.of(selector), spec), List.of(spec)),
+                checkRefusals(client.attachGroup(Selector.of(selector), List.of(spec), true), List.of(spec)),
                 _ -> require(
                         mailbox == null || mailbox.isDeletionStarted() || mailbox.groups.size() > groupCount,
                         () -> "attachGroup returned, but " + mailbox + " got no group"),

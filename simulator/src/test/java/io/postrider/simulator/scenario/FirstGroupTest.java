@@ -1,5 +1,8 @@
 package io.postrider.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.postrider.core.handler.Effect;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -14,7 +17,7 @@ import io.postrider.simulator.history.SendStream;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A first group gets the messages that a subscriber has acknowledged, or the attach reports how many are gone. */
+/** A first group gets the messages that a subscriber has acknowledged, or the attach fails with the number that are gone. */
 class FirstGroupTest {
     private static final GroupSpec GROUP = HandlerRuntime.defineGroup("check", "version 1");
 
@@ -46,7 +49,10 @@ class FirstGroupTest {
         scenario.sendMessages(stream, 3);
         scenario.moveMailbox("rig", scenario.getMachine(1));
 
-        assertThat(cluster.await(scenario.operator.attachGroup(Selector.of("rig"), GROUP)))
+        assertThatThrownBy(() -> cluster.await(scenario.operator.attachGroup(Selector.of("rig"), GROUP)))
+                .hasMessageContaining("would miss 1000 messages");
+        assertThat(mailbox.state.groups).isEmpty();
+        assertThat(cluster.await(scenario.operator.attachGroup(Selector.of("rig"), List.of(GROUP), true)))
                 .isEqualTo(Map.of("rig", 1000L));
         scenario.moveMailbox("rig", scenario.getMachine(2));
         assertThat(cluster.await(scenario.operator.describeMailbox("rig"))
@@ -57,6 +63,25 @@ class FirstGroupTest {
         scenario.finishAndCheck();
         assertThat(mailbox.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(3);
         assertThat(scenario.countRefusals(DataResponse.Reason.BACKLOG_FULL)).isZero();
+    }
+
+    @Test
+    void attachEffectReportsTheMessagesBeyondTheLimitInADeadLetter() {
+        sendAndAcknowledge(50, 20);
+        MailboxHistory source = scenario.createMailbox("source", scenario.getMachine(1), "attach");
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.AttachGroups("rig", List.of(GROUP)));
+            }
+        });
+
+        scenario.openStream("source");
+        scenario.scheduler.runFor(5000);
+
+        assertThat(mailbox.state.groups).hasSize(1);
+        assertThat(source.state.getDeadLetters())
+                .singleElement()
+                .matches(letter -> letter.error().message().contains("missed 1000 messages"));
     }
 
     private void sendAndAcknowledge(int batchCount, int batchSize) {

@@ -20,24 +20,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shows the known issues of journal/lifecycle-limits.md. */
 class LifecycleLimitsTest {
-    private static final GroupSpec GROUP = HandlerRuntime.defineGroup("check", "version 1");
-
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withQueueLimits(20_000, 20_000, 1000));
     private final SimulatedCluster cluster = scenario.cluster;
     private final ClusterClient operator = scenario.operator;
-
-    @Test
-    @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
-    void firstGroupGetsAnyNumberOfAcknowledgedMessages() {
-        MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0));
-        var subscription = cluster.await(operator.openSubscription("rig", "reader"));
-        scenario.sendMessages(scenario.openStream("rig"), 150);
-        cluster.await(subscription.acknowledge(rig.events.size() - 1));
-        scenario.scheduler.runFor(1000);
-
-        assertThat(cluster.await(operator.attachGroup(Selector.of("rig"), GROUP)))
-                .isEmpty();
-    }
 
     @Test
     @ExpectedToFail(value = "K33", withExceptions = AssertionError.class)

@@ -70,13 +70,15 @@ final class ControlEffectRunner {
                         callback);
             case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
             case Effect.AttachGroups attach -> {
-                Operation operation = new Operation.AttachGroups(attach.groups());
+                Operation operation = new Operation.AttachGroups(attach.groups(), true);
+                ClusterAccess.OperationCallback onAttached = (targetId, result) -> onResult.onResult(
+                        targetId, result instanceof OperationResult.Counted(long count) ? describeMissedMessages(count) : result);
                 yield executeOnBoundTarget(
                         source,
                         control,
                         attach.mailbox(),
                         false,
-                        targetId -> executeUntilDecided(attach.mailbox(), targetId, requestId, operation, onResult),
+                        targetId -> executeUntilDecided(attach.mailbox(), targetId, requestId, operation, onAttached),
                         callback);
             }
             case Effect.DetachGroup detach -> {
@@ -92,6 +94,14 @@ final class ControlEffectRunner {
             case Effect.DeleteMailbox delete -> deleteMailbox(source, control, delete, requestId, callback);
             default -> throw new IllegalArgumentException("not a control effect: " + effect);
         };
+    }
+
+    /** A refusal would make the group miss even more, because a handler cannot repeat its effect with force. */
+    private static Failure describeMissedMessages(long count) {
+        return new Failure(
+                ErrorCode.MISSED_MESSAGES,
+                "the group is attached, but has missed " + count + " messages that subscribers had acknowledged",
+                true);
     }
 
     private Cancellable deleteMailbox(
