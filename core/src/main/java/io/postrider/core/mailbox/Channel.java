@@ -24,6 +24,9 @@ public final class Channel {
     /** Null if the channel was opened before format 3 and has had no claim since. */
     public @Nullable SequenceClaims claims;
 
+    /** The messages up to this sequence may have run in a history that a forced recovery has lost. */
+    public long lastRepeatSequence;
+
     /** Set when the channel is added. */
     @Nullable
     MailboxHotFields mailbox;
@@ -59,7 +62,8 @@ public final class Channel {
             @Nullable ClientId client,
             @Nullable SequenceClaims claims,
             long digestCount,
-            int digest) {}
+            int digest,
+            long lastRepeatSequence) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -81,6 +85,7 @@ public final class Channel {
         closed = image.closed();
         unselectedDigestCount = image.digestCount();
         unselectedDigest = image.digest();
+        lastRepeatSequence = image.lastRepeatSequence();
         claims = image.claims();
         if (claims != null && claims.getLastSequence() == 0) {
             claims = SequenceClaims.NONE;
@@ -139,7 +144,8 @@ public final class Channel {
                 client,
                 claims,
                 saved.messageCount(),
-                saved.digest());
+                saved.digest(),
+                lastRepeatSequence);
     }
 
     /** Returns the client if it may have undelivered messages. */

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import java.util.ArrayList;
 import io.postrider.protocol.model.SenderIdentity;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,6 +16,9 @@ public final class ChannelTable {
     private Channel[] channels = new Channel[2];
     private int size;
     private @Nullable Map<Key, Channel> senderIndex;
+
+    /** The channels of outboxes by the name of their mailbox. Only a forced recovery needs it. */
+    private @Nullable Map<String, List<Channel>> outboxIndex;
 
     /** All generations of a named sender share a key. */
     private record Key(int kind, String name, long generation) {
@@ -52,6 +56,28 @@ public final class ChannelTable {
         return index.get(Key.of(sender));
     }
 
+    /** Returns the number of messages on the channels after {@code afterId} that the mailbox of {@code outbox} has besides that one. */
+    public long countOtherMessages(SenderIdentity outbox, int afterId) {
+        if (outboxIndex == null) {
+            outboxIndex = new HashMap<>();
+            asList().forEach(this::indexOutbox);
+        }
+        return outboxIndex.getOrDefault(outbox.name(), List.of()).stream()
+                .filter(channel ->
+                        channel.id > afterId && channel.sender.identity().generation() != outbox.generation())
+                .mapToLong(Channel::getLastSequence)
+                .sum();
+    }
+
+    private void indexOutbox(Channel channel) {
+        SenderIdentity sender = channel.sender.identity();
+        if (outboxIndex != null && sender.kind() == SenderIdentity.Kind.OUTBOX) {
+            List<Channel> siblings = outboxIndex.computeIfAbsent(sender.name(), _ -> new ArrayList<>(1));
+            siblings.removeIf(sibling -> sibling.id == channel.id);
+            siblings.add(channel);
+        }
+    }
+
     /** Reads the objects at {@code depth} on the way to the first channel. The result has no meaning. */
     long prefetchState(int depth) {
         if (depth == 0 || size == 0) {
@@ -72,6 +98,7 @@ public final class ChannelTable {
             ids[index] = channel.id;
         }
         channels[index] = channel;
+        indexOutbox(channel);
         if (senderIndex != null) {
             senderIndex.put(Key.of(channel.sender.identity()), channel);
         }
@@ -84,6 +111,12 @@ public final class ChannelTable {
         }
         if (senderIndex != null) {
             senderIndex.remove(Key.of(channels[index].sender.identity()), channels[index]);
+        }
+        if (outboxIndex != null) {
+            outboxIndex.computeIfPresent(channels[index].sender.identity().name(), (_, siblings) -> {
+                siblings.removeIf(sibling -> sibling.id == id);
+                return siblings.isEmpty() ? null : siblings;
+            });
         }
         shiftTail(index + 1, index);
         channels[size] = null;

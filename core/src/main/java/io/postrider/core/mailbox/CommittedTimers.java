@@ -18,10 +18,10 @@ final class CommittedTimers {
         long generation;
         boolean queued;
         int senderMask;
-        boolean isInDoubt;
+        long doubtMs;
 
         Timer toTimer(String name) {
-            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, isInDoubt);
+            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, doubtMs);
         }
     }
 
@@ -48,7 +48,7 @@ final class CommittedTimers {
         entry.generation = timer.generation();
         entry.queued = timer.queued();
         entry.senderMask = timer.senderMask();
-        entry.isInDoubt = timer.isInDoubt();
+        entry.doubtMs = timer.doubtMs();
     }
 
     void removeTimer(String name) {

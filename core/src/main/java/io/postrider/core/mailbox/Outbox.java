@@ -75,8 +75,9 @@ public final class Outbox {
      *
      * @param lastKnownSequence the last effect that both histories have, which keeps {@code previousOffset}
      * @param lostOffset what the lost history added to the sequences after {@code lastKnownSequence}
-     * @param endOffset the end of the inbox at the recovery
+     * @param endOffset the end of the events that may have run in the lost history: those at the recovery, and those that their effects cause again
      * @param repeatedControls the completed control effects of the events before {@code endOffset}
+     * @param lostDurationMs an upper bound for the duration of the lost history
      */
     public record RequestOffsets(
             long lastKnownSequence,
@@ -84,7 +85,13 @@ public final class Outbox {
             long offset,
             long lostOffset,
             long endOffset,
-            RepeatCounts repeatedControls) {}
+            RepeatCounts repeatedControls,
+            long lostDurationMs) {
+        RequestOffsets withRepeats(long newEndOffset, RepeatCounts newRepeatedControls) {
+            return new RequestOffsets(
+                    lastKnownSequence, previousOffset, offset, lostOffset, newEndOffset, newRepeatedControls, lostDurationMs);
+        }
+    }
 
     Outbox(Mailbox mailbox, Counters counters, UnaryOperator<OutboxEntry> entryInterner) {
         this.mailbox = mailbox;
@@ -155,7 +162,8 @@ public final class Outbox {
     public Route getOrCreateRoute(String destination) {
         Route route = findRoute(destination);
         if (route == null) {
-            route = new Route(new Route.Image(destination, ++routeCount, 0, 0, 0, 0, 0, List.of(), 0, null));
+            route = new Route(new Route.Image(destination, 0, 0, 0, 0, 0, 0, List.of(), 0, null, null));
+            resetRoute(route);
             routes.put(destination, route);
         }
         return route;
@@ -220,28 +228,25 @@ public final class Outbox {
         return entry;
     }
 
-    /** Makes the route open a new channel for its remaining entries. */
-    public void resetRoute(Route route) {
-        resetRoute(route, ++routeCount);
-    }
-
-    /**
-     * Gives a route of a recovered mailbox a channel that no other history has. Another copy of the mailbox may return, and continue the old one.
-     * The ids of later routes must still match those of the lost history.
-     */
+    /** Gives a route of a recovered mailbox a channel that no other history has. Another copy of the mailbox may return, and continue the old one. */
     public void leaveLostChannel(Route route) {
-        if (requestOffsets != null) {
-            resetRoute(route, route.id + requestOffsets.offset());
+        if (route.id < getRequestOffset(Long.MAX_VALUE)) {
+            resetRoute(route);
+            route.firstUncertainSequence = 0;
         }
     }
 
-    private void resetRoute(Route route, long routeId) {
+    /** Makes the route open a new channel for its remaining entries. After a recovery, it must first count what the lost history has delivered. */
+    public void resetRoute(Route route) {
+        if (mailbox.formatVersion >= 3) {
+            route.recordKnownChannel();
+        }
         route.clearSilences();
-        route.id = routeId;
+        route.id = ++routeCount + getRequestOffset(Long.MAX_VALUE);
         route.destinationId = 0;
         route.channelId = 0;
         route.deliveredSequence = 0;
-        route.firstUncertainSequence = 0;
+        route.firstUncertainSequence = isRecovered() ? 1 : 0;
     }
 
     /** Returns the first control effect once the sends on which it depends are complete. */
@@ -287,12 +292,12 @@ public final class Outbox {
     /** Returns whether the first control effect is running, and delays one that does not depend on it. */
     public boolean canRunFirstControlInBackground() {
         OutboxEntry first = findReleasedControl();
-        // The effects that a forced recovery may repeat must complete in the order of their request ids.
+        // An effect that a forced recovery may repeat must be first until its target has been checked.
         return first != null
                 && backgroundControls.size() < MAX_BACKGROUND_CONTROL_COUNT
                 && (requestOffsets == null
                         || (getControlSequence() > requestOffsets.lastKnownSequence()
-                                && !isFirstControlRepeated(requestOffsets)))
+                                && (controlTargetId != 0 || !isFirstControlRepeated(requestOffsets))))
                 && getOrBuildOrder().findIndependentControl(control -> control != first && !isInBackground(control))
                         != null;
     }
@@ -359,6 +364,32 @@ public final class Outbox {
         return requestOffsets == null ? 0 : requestOffsets.endOffset();
     }
 
+    public boolean isRecovered() {
+        return requestOffsets != null;
+    }
+
+    /** Returns whether the event at {@code causeOffset} may have run in a history that a forced recovery has lost. */
+    public boolean isInDoubt(long causeOffset) {
+        return requestOffsets != null && causeOffset < requestOffsets.endOffset();
+    }
+
+    /** Returns whether the control effect with {@code sequence} was queued at the latest recovery, so that the lost history had its id too. */
+    public boolean precedesRecovery(long sequence) {
+        return requestOffsets != null && sequence <= requestOffsets.lastKnownSequence();
+    }
+
+    public long getLostDurationMs() {
+        return requestOffsets == null ? 0 : requestOffsets.lostDurationMs();
+    }
+
+    /** Puts all events that a recovered mailbox has now in doubt. */
+    public void extendDoubt() {
+        if (requestOffsets != null) {
+            requestOffsets =
+                    requestOffsets.withRepeats(mailbox.inbox.getNextOffset(), requestOffsets.repeatedControls());
+        }
+    }
+
     private boolean isFirstControlRepeated(RequestOffsets offsets) {
         return getControlSequence() > offsets.lastKnownSequence()
                 && controls.getFirst().causeOffset() < offsets.endOffset();
@@ -398,8 +429,9 @@ public final class Outbox {
     }
 
     /** The queued effects keep their identities, because the lost history may have delivered them. */
-    public void recordRecovery(int recoveryCount) {
+    public void recordRecovery(int recoveryCount, long lostDurationMs) {
         for (Route route : routes.values()) {
+            route.recordKnownChannel();
             if (route.firstUncertainSequence == 0) {
                 route.firstUncertainSequence = route.deliveredSequence + route.entries.size() + 1;
             }
@@ -412,7 +444,8 @@ public final class Outbox {
                         recoveryCount * REQUESTS_PER_RECOVERY),
                 getRequestOffset(Long.MAX_VALUE),
                 mailbox.inbox.getNextOffset(),
-                RepeatCounts.NONE);
+                RepeatCounts.NONE,
+                Math.max(lostDurationMs, getLostDurationMs()));
     }
 
     public void completeControl(RunningControl control) {
@@ -428,11 +461,7 @@ public final class Outbox {
     private void removeFirstControl() {
         RequestOffsets offsets = requestOffsets;
         if (offsets != null && isFirstControlRepeated(offsets)) {
-            requestOffsets = new RequestOffsets(
-                    offsets.lastKnownSequence(),
-                    offsets.previousOffset(),
-                    offsets.offset(),
-                    offsets.lostOffset(),
+            requestOffsets = offsets.withRepeats(
                     offsets.endOffset(),
                     offsets.repeatedControls().addEffect(controls.getFirst().group()));
         }

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -29,6 +30,9 @@ public final class Route {
 
     private @Nullable RepeatCounts matchedSends;
 
+    /** The latest channel that the route had before a reset or a recovery. Its messages and those of earlier ones are accounted for. */
+    private @Nullable ChannelKey knownChannel;
+
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 
@@ -46,7 +50,8 @@ public final class Route {
             long firstUncertainSequence,
             List<Silence> silences,
             long lostSendCount,
-            @Nullable RepeatCounts matchedSends) {}
+            @Nullable RepeatCounts matchedSends,
+            @Nullable ChannelKey knownChannel) {}
 
     Route(Image image) {
         destination = image.destination();
@@ -59,6 +64,18 @@ public final class Route {
         firstUncertainSequence = image.firstUncertainSequence();
         lostSendCount = image.lostSendCount();
         matchedSends = image.matchedSends();
+        knownChannel = image.knownChannel();
+    }
+
+    void recordKnownChannel() {
+        if (destinationId != 0 && firstUncertainSequence == 0) {
+            knownChannel = new ChannelKey(destinationId, channelId);
+        }
+    }
+
+    /** Returns the id after which the destination's channels from this mailbox may belong to a lost history. */
+    public int getKnownChannelId() {
+        return knownChannel != null && knownChannel.mailboxId() == destinationId ? knownChannel.channelId() : 0;
     }
 
     /** Returns whether the lost history may have delivered the next send that {@code group} emits again, and then counts it. */
@@ -112,6 +129,7 @@ public final class Route {
                         ? List.of()
                         : List.copyOf(silences.tailMap(deliveredSequence, false).values()),
                 lostSendCount,
-                matchedSends);
+                matchedSends,
+                knownChannel);
     }
 }

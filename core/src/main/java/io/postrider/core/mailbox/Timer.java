@@ -8,15 +8,15 @@ package io.postrider.core.mailbox;
  * @param generation only in entries of format 1: identifies the expiration
  * @param queued only in entries of format 1: whether the expiration is in the inbox
  * @param senderMask the {@link SenderMask} of the messages whose runs last set it
- * @param isInDoubt whether it may have expired in a history that a forced recovery has lost
+ * @param doubtMs if not 0, it may have expired in a history that a forced recovery has lost, which then lasted at most this much longer
  */
 public record Timer(
-        String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask, boolean isInDoubt) {
+        String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask, long doubtMs) {
     public Timer(String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask) {
-        this(name, dueMs, repeatMs, generation, queued, senderMask, false);
+        this(name, dueMs, repeatMs, generation, queued, senderMask, 0);
     }
 
-    public Timer markInDoubt() {
-        return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, true);
+    public Timer withDoubt(long newDoubtMs) {
+        return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, newDoubtMs);
     }
 }

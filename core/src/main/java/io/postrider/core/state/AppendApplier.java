@@ -100,11 +100,15 @@ final class AppendApplier {
             return false;
         }
         byte[] body = ((Effect.Send) route.entries.getLast().effect()).body();
+        boolean mayRepeat = outbox.isInDoubt(route.entries.getLast().causeOffset());
         while (!route.entries.isEmpty()) {
             outbox.completeSend(route);
         }
         destination.acceptMessage(state.timeMs, sequence, body, 0, body.length);
         destination.recordChannelChange(route.channelId);
+        if (mayRepeat) {
+            RecoveryApplier.extendDoubt(destination);
+        }
         recordLastMessage(destination);
         state.listener.onSendDelivered(source, route, destination, body.length);
         state.listener.onMessagesAccepted(destination, 1);
@@ -131,6 +135,7 @@ final class AppendApplier {
         Reason reason = acceptMessages(mailbox, array, position, startsAsPredicted);
         if (mailbox.getSelectedSequence() != previousSequence) {
             mailbox.recordChannelChange(channelId);
+            RecoveryApplier.checkRepeats(mailbox, channelId, previousSequence);
             recordLastMessage(mailbox);
             state.listener.onMessagesAccepted(mailbox, (int) (mailbox.getSelectedSequence() - previousSequence));
         }

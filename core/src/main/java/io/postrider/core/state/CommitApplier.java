@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.DetachFailure;
 import io.postrider.core.mailbox.Group;
@@ -87,10 +88,16 @@ final class CommitApplier {
     private void applyCommit(Group group, Command.Commit commit) {
         // A lifecycle handler runs before the event at the cursor.
         long causeOffset = Math.min(group.cursor, commit.nextOffset() - 1);
-        if (TimerApplier.mayRepeatExpiration(group, commit)) {
-            // The routes then treat these sends like those of a message that runs again.
-            causeOffset =
-                    Math.min(causeOffset, group.mailbox.getOrCreateOutbox().getRecoveryEndOffset() - 1);
+        long doubtMs = 0;
+        Outbox outbox = group.mailbox.readerOffsets.recoveryOffsets().isEmpty() ? null : group.mailbox.outbox;
+        if (outbox != null) {
+            doubtMs = outbox.isInDoubt(causeOffset)
+                    ? outbox.getLostDurationMs() + 1
+                    : TimerApplier.findExpirationDoubtMs(group, commit);
+            if (doubtMs > 0) {
+                // The routes then treat these sends like those of a message that runs again.
+                causeOffset = Math.min(causeOffset, outbox.getRecoveryEndOffset() - 1);
+            }
         }
         group.cursor = commit.nextOffset();
         group.releaseRunTimes();
@@ -101,6 +108,9 @@ final class CommitApplier {
         }
         for (int index = 0; index < commit.timers().size(); index++) {
             TimerApplier.applyChange(group, commit.timers().get(index));
+        }
+        if (doubtMs > 0) {
+            TimerApplier.propagateDoubt(state, group, commit.timers(), doubtMs);
         }
         if (commit.handler() == Handler.TIMER) {
             TimerApplier.completeFormat1Expiration(state, group);

@@ -187,10 +187,11 @@ final class MoveApplier {
         }
         if (chunk.last()) {
             state.reservations.remove(mailbox.id);
-            if (header.id() <= state.recovery.maxLostReservationId) {
+            boolean isReservationLost = header.id() <= state.recovery.maxLostReservationId;
+            if (isReservationLost) {
                 RecoveryApplier.skipLostIdentifiers(state, mailbox);
             }
-            completeArrival(mailbox);
+            completeArrival(mailbox, isReservationLost);
             state.listener.onArrived(mailbox, nextHeader);
             return -1;
         }
@@ -201,13 +202,18 @@ nextHeader,                        mailbox));
         return expectedIndex + 1;
     }
 
-    private void completeArrival(Mailbox mailbox) {
+    private void completeArrival(Mailbox mailbox, boolean isReservationLost) {
         mailbox.epoch++;
         // A mailbox that departed in format 1 has no clock of its own.
         mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
+        boolean isEffect = !mailbox.moves.isEmpty() && mailbox.moves.getFirst().requestId().sessionId() < 0;
+        boolean mayRepeat = isEffect || isReservationLost;
         completeSatisfiedMoves(mailbox);
         if (mailbox.needsEvent(Handler.ARRIVAL)) {
             mailbox.addOwnerEvent(Handler.ARRIVAL, state.timeMs);
+            if (mayRepeat) {
+                RecoveryApplier.extendDoubt(mailbox);
+            }
         }
         state.addMailbox(mailbox);
         new Format2Migration(state).migrateMailbox(mailbox);

@@ -53,6 +53,10 @@ final class OperationApplier {
         }
         if (mailbox.requests.find(requestId) == null && !mailbox.isBlockedByDetach(operation)) {
             mailbox.requests.put(requestId, null);
+            if (requestId.sessionId() < 0 && !(operation instanceof Operation.Move)) {
+                // A repeated effect makes onAttach or onDetach run again.
+                RecoveryApplier.extendDoubt(mailbox);
+            }
             OperationResult result = applyOperation(mailbox, operation, requestId);
             if (result != null) {
                 mailbox.requests.put(requestId, result);
@@ -85,6 +89,7 @@ final class OperationApplier {
             case Operation.Move move -> queueMove(mailbox, new PendingMove(requestId, move));
             case Operation.Delete delete -> deleteMailbox(mailbox, delete, requestId);
             case Operation.ReleaseRoute release -> outboxes.releaseRoute(mailbox, release);
+            case Operation.AnnounceRepeats repeats -> RecoveryApplier.recordRepeats(mailbox, repeats);
             case Operation.SetController controller -> {
                 mailbox.controller = state.interner.internController(controller.source());
                 yield OperationResult.COMPLETED;

@@ -78,7 +78,7 @@ final class OutboxApplier {
                         outbox,
                         skip.destination(),
                         skip.routeId(),
-                        route -> skipLostSends(mailbox, route, skip.lastSequence()));
+                        route -> skipLostSends(mailbox, route, skip.lastSequence(), skip.otherSendCount()));
             case Command.PromoteControl _ -> {
                 if (state.getFormatVersion() >= 3) {
                     outbox.runFirstControlInBackground();
@@ -118,7 +118,7 @@ final class OutboxApplier {
     }
 
     /** An event from before the recovery may have run in the lost history too, so its sends may repeat accepted ones. */
-    private void skipLostSends(Mailbox mailbox, Route route, long lastSequence) {
+    private void skipLostSends(Mailbox mailbox, Route route, long lastSequence, long otherSendCount) {
         Outbox outbox = mailbox.getOrCreateOutbox();
         long lastKnownSequence = Math.min(lastSequence, route.firstUncertainSequence - 1);
         while (route.deliveredSequence < lastKnownSequence
@@ -128,12 +128,13 @@ final class OutboxApplier {
         }
         if (route.firstUncertainSequence != 0 && route.deliveredSequence >= lastKnownSequence) {
             route.firstUncertainSequence = 0;
-            if (route.deliveredSequence < lastSequence) {
-                route.lostSendCount += lastSequence - route.deliveredSequence;
-                route.deliveredSequence = lastSequence;
+            long lostSendCount = Math.max(0, lastSequence - route.deliveredSequence) + otherSendCount;
+            if (lostSendCount > 0) {
+                route.lostSendCount += lostSendCount;
+                route.deliveredSequence = Math.max(route.deliveredSequence, lastSequence);
                 outbox.removeSends(
                                 route,
-                                entry -> entry.causeOffset() < outbox.getRecoveryEndOffset()
+                                entry -> outbox.isInDoubt(entry.causeOffset())
                                         && route.tryMatchLostSend(entry.group()))
                         .forEach(entry -> addDeadLetter(mailbox, entry, POSSIBLE_REPEAT));
             }
@@ -145,7 +146,7 @@ final class OutboxApplier {
     /** Makes a dead letter of a send that may repeat one which its route has already skipped, and returns whether it did. */
     boolean tryMatchLostSend(Group group, long causeOffset, Effect.Send send) {
         Outbox outbox = group.mailbox.outbox;
-        Route route = outbox == null || causeOffset >= outbox.getRecoveryEndOffset()
+        Route route = outbox == null || !outbox.isInDoubt(causeOffset)
                 ? null
                 : outbox.findRoute(send.mailbox());
         if (route == null || !route.tryMatchLostSend(group.getName())) {

@@ -1,5 +1,9 @@
 package io.postrider.core.state;
 
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.core.mailbox.Timer;
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.runtime.CounterFloors;
@@ -23,6 +27,7 @@ final class RecoveryApplier {
         state.recoveryCount = count;
         state.recovery.clockMs = state.clockMs;
         state.recovery.timeMs = state.timeMs;
+        state.recovery.lostDurationMs = command.maxLostDurationMs();
         state.recovery.suspendedCopies.values().forEach(copy -> skipLostIdentifiers(state, copy.mailbox()));
         for (long mailboxId : state.copyMailboxIds()) {
             skipLostIdentifiers(state, Objects.requireNonNull(state.findForUpdate(mailboxId)));
@@ -30,7 +35,6 @@ final class RecoveryApplier {
         // The command that ran an earlier release's recovery has ended, so nothing would resume the shard.
         if (count >= CounterFloors.MIN_COARSE_FLOOR) {
             state.recovery.isSuspended = true;
-            markDueTimers(state, command.maxLostDurationMs());
             discardReservations(state);
         }
     }
@@ -53,7 +57,10 @@ final class RecoveryApplier {
         if (state.getFormatVersion() >= 3) {
             // The lost history may include a recovery too, which skipped the same fixed gap.
             mailbox.lastChannelId += HashCommon.murmurHash3(state.recoveryCount) & CHANNEL_ID_MASK;
-            mailbox.getOrCreateOutbox().recordRecovery(state.recoveryCount);
+            mailbox.getOrCreateOutbox().recordRecovery(state.recoveryCount, state.recovery.lostDurationMs);
+            if (state.recoveryCount >= CounterFloors.MIN_COARSE_FLOOR) {
+                markRepeatableEvents(state, mailbox);
+            }
         }
     }
 
@@ -62,14 +69,44 @@ final class RecoveryApplier {
         state.recovery.unnamedMailboxIds.addAll(command.mailboxIds());
     }
 
-    private static void markDueTimers(ShardState state, long maxLostDurationMs) {
-        for (Mailbox mailbox : state.getMailboxes()) {
-            long maxDueMs = state.clockMs + mailbox.clockOffsetMs + maxLostDurationMs;
-            for (Group group : mailbox.groups) {
-                group.getTimers().stream()
-                        .filter(timer -> timer.dueMs() <= maxDueMs)
-                        .forEach(timer -> group.putTimer(timer.markInDoubt()));
+    private static void markRepeatableEvents(ShardState state, Mailbox mailbox) {
+        // The offset of a mailbox that no shard serves is its clock.
+        long nowMs = mailbox.clockOffsetMs + (state.findMailbox(mailbox.id) == mailbox ? state.clockMs : 0);
+        long lostEndMs = nowMs + state.recovery.lostDurationMs + 1;
+        for (Group group : mailbox.groups) {
+            for (Timer timer : group.getTimers()) {
+                group.putTimer(timer.withDoubt(Math.max(timer.doubtMs(), lostEndMs - timer.dueMs())));
             }
+        }
+        // A sender retransmits a message that the lost history accepted and did not acknowledge.
+        for (Channel channel : mailbox.channels.asList()) {
+            channel.lastRepeatSequence = Math.max(channel.lastRepeatSequence, channel.getLastSequence() + 1);
+            mailbox.recordChannelChange(channel.id);
+        }
+    }
+
+    /** Tells a recovered mailbox that the messages of a channel up to a sequence may have run in its lost history. */
+    static OperationResult recordRepeats(Mailbox mailbox, Operation.AnnounceRepeats repeats) {
+        Channel channel = mailbox.channels.findById(repeats.channelId());
+        if (channel != null && mailbox.outbox != null && mailbox.outbox.isRecovered()) {
+            channel.lastRepeatSequence = Math.max(channel.lastRepeatSequence, repeats.lastSequence());
+            mailbox.recordChannelChange(channel.id);
+        }
+        return OperationResult.COMPLETED;
+    }
+
+    /** Puts the events that a recovered mailbox has now, and its next lifecycle handler, in doubt. */
+    static void extendDoubt(Mailbox mailbox) {
+        if (mailbox.outbox != null) {
+            mailbox.outbox.extendDoubt();
+        }
+    }
+
+    /** Must follow the acceptance of the messages after {@code previousSequence}. */
+    static void checkRepeats(Mailbox mailbox, int channelId, long previousSequence) {
+        if (!mailbox.readerOffsets.recoveryOffsets().isEmpty()
+                && previousSequence < Objects.requireNonNull(mailbox.channels.findById(channelId)).lastRepeatSequence) {
+            extendDoubt(mailbox);
         }
     }
 

@@ -25,6 +25,9 @@ public final class RecoveryState {
     /** The wall clock at the latest recovery, or 0. */
     long timeMs;
 
+    /** An upper bound for the duration of the history that the latest recovery has lost. */
+    long lostDurationMs;
+
     /** The latest start on a copied directory that the mailboxes have accounted for. */
     public long copyTimeMs;
 
@@ -82,7 +85,8 @@ public final class RecoveryState {
                 List.copyOf(lostReservationsByFirstId.values()),
                 copyTimeMs,
                 clockMs,
-                timeMs);
+                timeMs,
+                lostDurationMs);
     }
 
     void restoreItem(SnapshotItem.Recovery item) {
@@ -90,6 +94,7 @@ public final class RecoveryState {
         copyTimeMs = item.copyTimeMs();
         clockMs = item.clockMs();
         timeMs = item.timeMs();
+        lostDurationMs = item.lostDurationMs();
         unnamedMailboxIds.addAll(item.unnamedMailboxIds());
         maxLostReservationId = item.maxLostReservationId();
         item.lostReservations().forEach(range -> addLostReservations(range.firstId(), range.lastId()));

@@ -53,7 +53,8 @@ sealed interface SnapshotItem {
             List<RecoveryState.IdRange> lostReservations,
             long copyTimeMs,
             long clockMs,
-            long timeMs)
+            long timeMs,
+            long lostDurationMs)
             implements SnapshotItem {}
 
     /** Marks the preceding mailbox as a suspended copy. */

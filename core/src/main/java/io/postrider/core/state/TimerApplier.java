@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import java.util.List;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
@@ -61,15 +62,25 @@ final class TimerApplier {
         }
     }
 
-    /** Returns whether {@code commit}, which has not applied yet, may repeat an expiration of a lost history. */
-    static boolean mayRepeatExpiration(Group group, Command.Commit commit) {
-        if (group.mailbox.readerOffsets.recoveryOffsets().isEmpty()) {
-            return false;
+    /** Marks the timers among {@code changes} that are due within {@code doubtMs}, so that a lost history may have run them too. */
+    static void propagateDoubt(ShardState state, Group group, List<TimerChange> changes, long doubtMs) {
+        long nowMs = state.clockMs + group.mailbox.clockOffsetMs;
+        for (TimerChange change : changes) {
+            Timer timer = group.findTimer(change.name());
+            if (timer != null) {
+                group.putTimer(timer.withDoubt(Math.max(0, doubtMs - Math.max(1, timer.dueMs() - nowMs))));
+            }
         }
+    }
+
+    /** Returns the largest {@link Timer#doubtMs} of the expirations in {@code commit}, which has not applied yet. */
+    static long findExpirationDoubtMs(Group group, Command.Commit commit) {
+        long doubtMs = 0;
         long minDueMs = Long.MAX_VALUE;
         for (TimerChange change : commit.timers()) {
             Timer timer = group.findTimer(change.name());
-            if (timer != null && timer.isInDoubt()) {
+            if (timer != null && timer.doubtMs() > 0) {
+                doubtMs = Math.max(doubtMs, timer.doubtMs());
                 minDueMs = Math.min(minDueMs, timer.dueMs());
             }
         }
@@ -78,10 +89,10 @@ final class TimerApplier {
         for (long offset = group.cursor; minDueMs != Long.MAX_VALUE && offset < endOffset; offset++) {
             Event event = group.mailbox.inbox.readEvent(offset);
             if (event.kind() == Handler.TIMER && event.sequence() >= minDueMs) {
-                return true;
+                return doubtMs;
             }
         }
-        return false;
+        return 0;
     }
 
     /** Completes the first expiration of the tick at the cursor without a run, and returns the timer's name. */

@@ -85,6 +85,14 @@ public sealed interface Operation {
     @Tag(187)
     record CheckUnapplied(RequestId requestId) implements Read {}
 
+    /** Nodes only. Returns {@code Counted}: the messages that the mailbox of {@code outbox} has sent on its other channels after {@code afterChannelId}. */
+    @Tag(154)
+    record CountOtherSends(SenderIdentity outbox, int afterChannelId) implements Read {}
+
+    /** Nodes only. Says that a history which a forced recovery has lost may have had the channel's messages up to {@code lastSequence}. */
+    @Tag(155)
+    record AnnounceRepeats(int channelId, long lastSequence) implements Operation {}
+
     /**
      * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent {@code ageMs} before the first attempt, and
      * {@code destination} has accepted the resulting sends. With an empty {@code destination} it only lists the sources.

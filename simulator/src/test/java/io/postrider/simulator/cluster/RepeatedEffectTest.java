@@ -1,5 +1,11 @@
 package io.postrider.simulator.cluster;
 
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -41,13 +47,10 @@ class RepeatedEffectTest extends RecoveryTestBase {
         fixture.runFor(60_000);
 
         assertDeliveredCount(1 + newMessageCount);
-        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME))))
-                .singleElement()
-                .matches(letter -> letter.inDoubt());
+        assertOneLetterInDoubt(NAME);
     }
 
     @Test
-    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
     void sendOfAMessageThatARepeatedRunSendsAgainIsNotRepeated() {
         setTimer(6000);
         fixture.cluster.getHandlers().setBehavior(run -> {
@@ -62,10 +65,103 @@ class RepeatedEffectTest extends RecoveryTestBase {
         fixture.runFor(60_000);
 
         assertDeliveredCount(1);
+        assertOneLetterInDoubt(NAME);
     }
 
     @Test
-    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
+    void sendOfATimerThatARepeatedRunSetsAgainIsNotRepeated() {
+        setTimer(6000);
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                run.emitEffect(run.getInvocation().timerName().equals("once") ? new Effect.SetTimer("next", 100, false) : SEND);
+            }
+        });
+
+        loseChanges(() -> fixture.runFor(8000), sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1);
+        assertOneLetterInDoubt(NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void relayRepeatsNoSendAndForwardsNewMessages(boolean sharesShard) {
+        String relayName = "relay";
+        int relayShardId = sharesShard ? sourceShardId : destinationShardId;
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of(OTHER_NAME), getTarget(DIRECTORY_SHARD_ID)));
+        createMailbox(relayName, relayShardId);
+        setTimer(6000);
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null || run.getInvocation().handler() == Handler.TIMER) {
+                run.emitEffect(
+                        run.getInvocation().mailbox().equals(NAME)
+                                ? new Effect.Send(relayName, Values.encode("input"))
+                                : SEND);
+            }
+        });
+
+        loseChanges(
+                () -> {
+                    fixture.runFor(8000);
+                    sendMessages(2);
+                },
+                IntStream.of(sourceShardId, relayShardId).distinct().toArray());
+        fixture.runFor(60_000);
+        assertDeliveredCount(3);
+        sendMessages(4);
+        fixture.runFor(5000);
+
+        assertDeliveredCount(7);
+        assertOneLetterInDoubt(relayName);
+    }
+
+    @Test
+    void sendIsNotRepeatedIfTheLostHistoryOpenedItsRoutesInAnotherOrder() {
+        fixture.await(fixture.getOperator().createMailbox("unrelated", getTarget(destinationShardId)));
+        setTimer(6000);
+        setMessageHandler(run -> run.emitEffect(new Effect.Send("unrelated", Values.encode("output"))));
+        loseChanges(
+                () -> {
+                    sendMessages(1);
+                    fixture.runFor(500);
+                    emitAtExpiration(SEND);
+                    fixture.runFor(8000);
+                },
+                sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1);
+        assertOneLetterInDoubt(NAME);
+    }
+
+    @Test
+    void controlEffectWhoseResultWasLostIsInDoubt() {
+        AtomicBoolean dropsRequests = new AtomicBoolean(true);
+        fixture.cluster.getNetwork().addFilter((_, _, type, frame, _) -> !(dropsRequests.get()
+                && type == FrameType.REQUEST
+                && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
+                && execute.groups().getFirst().operation() instanceof Operation.AttachGroups));
+        setMessageHandler(run -> run.emitEffect(new Effect.AttachGroups(
+                OTHER_NAME,
+                List.of(HandlerRuntime.defineGroup(
+                        "added-" + run.getInvocation().message().offset(), "version 1")))));
+        sendMessages(1);
+
+        loseChanges(
+                () -> {
+                    dropsRequests.set(false);
+                    sendMessages(1);
+                    fixture.await(fixture.getOperator().waitUntilHandled(Selector.of(NAME)));
+                },
+                sourceShardId);
+        fixture.runFor(5000);
+
+        assertThat(fixture.describeMailbox(OTHER_NAME).groups()).hasSize(2);
+        assertOneLetterInDoubt(NAME);
+    }
+
+    @Test
     void sendIsNotRepeatedAfterASecondRecovery() {
         setMessageHandler(run -> run.emitEffect(SEND));
         sendMessages(1);
@@ -100,9 +196,7 @@ class RepeatedEffectTest extends RecoveryTestBase {
         resumeGroup("check");
 
         assertThat(fixture.describeMailbox(OTHER_NAME).groups()).isEmpty();
-        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME))))
-                .singleElement()
-                .matches(letter -> letter.inDoubt());
+        assertOneLetterInDoubt(NAME);
     }
 
     @Test
@@ -153,6 +247,20 @@ class RepeatedEffectTest extends RecoveryTestBase {
                 run.emitEffect(SEND);
             }
         });
+    }
+
+    private void emitAtExpiration(Effect effect) {
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                run.emitEffect(effect);
+            }
+        });
+    }
+
+    private void assertOneLetterInDoubt(String mailbox) {
+        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(mailbox))))
+                .singleElement()
+                .matches(letter -> letter.inDoubt());
     }
 
     private void suspendGroups() {

@@ -140,6 +140,8 @@ public final class OperationEvaluator {
                                 "the handler ran again after a forced recovery; '" + mailbox.name
                                         + "' may have applied this effect before",
                                 true);
+            case Operation.CountOtherSends count ->
+                new OperationResult.Counted(mailbox.channels.countOtherMessages(count.outbox(), count.afterChannelId()));
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
             case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);

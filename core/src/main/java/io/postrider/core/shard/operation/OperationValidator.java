@@ -103,6 +103,8 @@ final class OperationValidator {
                     Operation.AwaitDetaches _,
                     Operation.AdvanceWatermark _,
                     Operation.CheckUnapplied _,
+                    Operation.CountOtherSends _,
+                    Operation.AnnounceRepeats _,
                     Operation.ReleaseRoute _ -> Role.NODE;
             default -> Role.OPERATOR;
         };

@@ -29,6 +29,10 @@ final class ControlEffectRunner {
 
     private static final int RETRY_DELAY_MS = 1000;
 
+    /** A target keeps only the result of a session's last request, which a lost history has then made. */
+    private static final Failure LOST_RESULT = new Failure(
+            ErrorCode.CANCELLED, "a forced recovery has lost the result of this effect, which may have applied", true);
+
     private final Leadership leadership;
 
     ControlEffectRunner(Leadership leadership) {
@@ -54,6 +58,17 @@ final class ControlEffectRunner {
 
     /** Reports null on success. */
     Cancellable runEffect(Mailbox source, RunningControl control, Consumer<@Nullable Failure> callback) {
+        boolean precedesRecovery = source.getOrCreateOutbox().precedesRecovery(control.sequence());
+        return startCall(
+                source,
+                control,
+                failure -> callback.accept(
+                        precedesRecovery && failure != null && failure.code() == ErrorCode.CANCELLED
+                                ? LOST_RESULT
+                                : failure));
+    }
+
+    private Cancellable startCall(Mailbox source, RunningControl control, Consumer<@Nullable Failure> callback) {
         RequestId requestId = getFirstAttemptId(source.getOrCreateOutbox().getRequestId(control.sequence()));
         Effect effect = control.entry().effect();
         ClusterAccess cluster = leadership.context.cluster();

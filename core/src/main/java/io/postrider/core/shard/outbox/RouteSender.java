@@ -43,6 +43,9 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     private long sentSequence;
     private long acknowledgedSequence;
 
+    /** The destination knows which sends up to this sequence may repeat those of a lost history. */
+    private long announcedSequence;
+
     /** A time that is not after the first transmission of the unacknowledged sends. */
     private long unacknowledgedSinceMs;
 
@@ -75,6 +78,7 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
                 && !stopped
                 && opening == null
                 && unsent.isEmpty()
+                && !mustAnnounce(entry)
                 && mailbox.getOrCreateOutbox().isReleased(entry)) {
             // Passing through the queue would cost a cache miss and a write barrier.
             sendEntry(channel, entry);
@@ -135,6 +139,9 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     @Override
     public void onFailed(Failure failure, boolean inDoubt) {
         proposeConfirmation();
+        if (opening != null) {
+            opening.cancel();
+        }
         long inDoubtSequence = inDoubt ? sentSequence : inheritedSequence;
         Failure doubt = new Failure(failure.code(), failure.message() + "; it may have accepted this message", true);
         boolean mayPrecedeRecovery = inheritedSequence > acknowledgedSequence
@@ -175,6 +182,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
                 openChannel();
             } else if (route.firstUncertainSequence != 0) {
                 queryLastSequence();
+            } else if (mustAnnounce(unsent.getFirst())) {
+                announceRepeats();
             } else {
                 if (channel == null) {
                     channel = leadership
@@ -249,21 +258,65 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     /** After a forced recovery, the destination would take new sends for repeats of lost ones. */
     private void queryLastSequence() {
-        Operation query = new Operation.GetChannel(createIdentity());
-        opening = leadership.callMailbox(route.destination, route.destinationId, RequestId.NONE, query, (_, result) -> {
+        SenderIdentity identity = createIdentity();
+        callDestination(new Operation.GetChannel(identity), result -> {
             if (result instanceof OperationResult.ChannelState found && found.channelId() == route.channelId) {
-                leadership.propose(new Command.SkipLostSends(
-                        mailbox.id, mailbox.epoch, route.destination, route.id, found.lastSequence()));
-            } else if (!(result instanceof Failure failure && retryIfTransient(failure, this::queryLastSequence))) {
-                proposeFailure(
-                        Math.min(route.firstUncertainSequence - 1, sentSequence + countReleasedEntries()),
-                        new Failure(
-                                ErrorCode.SENDER_EXPIRED,
-                                "the channel to '" + route.destination
-                                        + "' has not survived a forced recovery; it may have accepted this message",
-                                true));
+                countOtherSends(identity, found.lastSequence());
+            } else {
+                onQueryFailed(result);
             }
         });
+    }
+
+    /** The lost history may have used channels that this one does not know. */
+    private void countOtherSends(SenderIdentity identity, long lastSequence) {
+        callDestination(new Operation.CountOtherSends(identity, route.getKnownChannelId()), result -> {
+            if (result instanceof OperationResult.Counted(long count)) {
+                leadership.propose(new Command.SkipLostSends(
+                        mailbox.id, mailbox.epoch, route.destination, route.id, lastSequence, count));
+            } else {
+                onQueryFailed(result);
+            }
+        });
+    }
+
+    private void onQueryFailed(OperationResult result) {
+        if (!(result instanceof Failure failure && retryIfTransient(failure, this::queryLastSequence))) {
+            proposeFailure(
+                    Math.min(route.firstUncertainSequence - 1, sentSequence + countReleasedEntries()),
+                    new Failure(
+                            ErrorCode.SENDER_EXPIRED,
+                            "the channel to '" + route.destination
+                                    + "' has not survived a forced recovery; it may have accepted this message",
+                            true));
+        }
+    }
+
+    private boolean mustAnnounce(OutboxEntry nextEntry) {
+        return mailbox.getOrCreateOutbox().isInDoubt(nextEntry.causeOffset()) && announcedSequence <= sentSequence;
+    }
+
+    /** The destination may have lost these messages too, after it had sent their results. */
+    private void announceRepeats() {
+        long sequence = sentSequence;
+        for (OutboxEntry entry : unsent) {
+            sequence++;
+            if (mailbox.getOrCreateOutbox().isInDoubt(entry.causeOffset())) {
+                announcedSequence = sequence;
+            }
+        }
+        callDestination(new Operation.AnnounceRepeats(route.channelId, announcedSequence), result -> {
+            // After any other failure, the sends fail too.
+            if (!(result instanceof Failure failure && retryIfTransient(failure, this::announceRepeats))) {
+                opening = null;
+                sendReleasedEntries();
+            }
+        });
+    }
+
+    private void callDestination(Operation operation, Consumer<OperationResult> callback) {
+        opening = leadership.callMailbox(
+                route.destination, route.destinationId, RequestId.NONE, operation, (_, result) -> callback.accept(result));
     }
 
     private void proposeFailure(long sequence, Failure failure) {
