@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.MessageHash;
 import io.postrider.protocol.model.SenderIdentity;
@@ -27,6 +28,9 @@ public abstract class MailboxHotFields extends MailboxExecution {
 
     /** Whether a group has yet to commit an attach, replace or detach handler. */
     private boolean hasPendingStop;
+
+    /** Whether a group has Java code, which can act outside its context. */
+    private boolean hasJavaGroup;
 
     /** When the last message was accepted, or 0. */
     public long lastMessageAtMs;
@@ -154,11 +158,17 @@ public abstract class MailboxHotFields extends MailboxExecution {
         return hasPendingStop;
     }
 
-    /** Must follow each change of a group's stop offset. */
+    public final boolean hasJavaGroup() {
+        return hasJavaGroup;
+    }
+
+    /** Must follow each change of a group's stop offset, which a change of its code includes. */
     final void updatePendingStop() {
         hasPendingStop = false;
+        hasJavaGroup = false;
         for (Group group : groups) {
             hasPendingStop |= group.getStopOffset() != Group.NEVER;
+            hasJavaGroup |= group.definition.code().language() != GroupCode.Language.JAVASCRIPT;
         }
     }
 

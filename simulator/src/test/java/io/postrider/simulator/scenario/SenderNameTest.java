@@ -1,5 +1,9 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.GroupCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.cluster.ShardIds;
@@ -80,10 +84,11 @@ class SenderNameTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K59", withExceptions = AssertionError.class)
-    void handlerDoesNotRunForASendThatIsFenced() {
+    void javaHandlerDoesNotRunForASendThatIsFenced() {
         SimulatedMachine leader = scenario.getMachine(0);
-        scenario.createMailbox("rig", leader, "check");
+        scenario.createMailbox("rig", leader);
+        GroupCode code = new GroupCode(GroupCode.Language.JAVA_SOURCE, new byte[] {'1'}, "Check", Handler.ALL_MASK);
+        scenario.cluster.await(scenario.operator.attachGroup(Selector.of("rig"), new GroupSpec("check", code, null, null, 0)));
         SendStream stream = scenario.openSender("probe").getStream("rig");
         scenario.sendMessages(stream, 1);
         scenario.waitUntilHandled("rig");

@@ -140,6 +140,8 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
         return !isSuspended(mailbox)
                 && mailbox.hasGroups()
                 && !mailbox.hasPendingStop()
+                // Its run for a message that is never saved could leave a trace.
+                && !mailbox.hasJavaGroup()
                 && mailbox.selectChannel(LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID))
                 && mailbox.mayUseSelectedChannel(append.device())
                 && mailbox.getPredictedSequence() + 1
