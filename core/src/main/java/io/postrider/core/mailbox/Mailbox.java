@@ -288,7 +288,7 @@ public final class Mailbox extends MailboxLeaderFields {
 
     public Outbox getOrCreateOutbox() {
         if (outbox == null) {
-            outbox = new Outbox(this, new Outbox.Counters(0, 0, 0, 0, 0, null, List.of()), UnaryOperator.identity());
+            outbox = new Outbox(this, Outbox.Counters.EMPTY, UnaryOperator.identity());
         }
         return outbox;
     }

@@ -31,6 +31,9 @@ public final class Outbox {
 
     final NavigableMap<String, Route> routes = new TreeMap<>();
 
+    /** Whether the forced deletion of its own mailbox has let later effects pass, to wait for a detach. */
+    public boolean isDeletionRequeued;
+
     /** The id of the mailbox on which the first control effect acts, or 0 until it is committed. */
     private long controlTargetId;
 
@@ -68,7 +71,10 @@ public final class Outbox {
             long completedControlCount,
             long controlTargetId,
             @Nullable RequestOffsets requestOffsets,
-            List<RunningControl> backgroundControls) {}
+            List<RunningControl> backgroundControls,
+            boolean isDeletionRequeued) {
+        static final Counters EMPTY = new Counters(0, 0, 0, 0, 0, null, List.of(), false);
+    }
 
     /**
      * Separates the request ids of control effects from those of a history that a forced recovery has lost.
@@ -102,6 +108,7 @@ public final class Outbox {
         completedControlCount = counters.completedControlCount();
         controlTargetId = counters.controlTargetId();
         requestOffsets = counters.requestOffsets();
+        isDeletionRequeued = counters.isDeletionRequeued();
         backgroundControls = List.copyOf(counters.backgroundControls().stream()
                 .map(control -> new RunningControl(
                         entryInterner.apply(control.entry()), control.sequence(), control.targetId()))
@@ -117,7 +124,8 @@ public final class Outbox {
                 completedControlCount,
                 controlTargetId,
                 requestOffsets,
-                backgroundControls);
+                backgroundControls,
+                isDeletionRequeued);
     }
 
     Collection<OutboxEntry> getControls() {
@@ -455,6 +463,7 @@ public final class Outbox {
             backgroundControls = ImmutableLists.remove(backgroundControls, control);
         }
         orderExpirySendCount = sendCount;
+        isDeletionRequeued &= !control.entry().isDeletionOf(mailbox.name);
         removeEntry(control.entry());
     }
 

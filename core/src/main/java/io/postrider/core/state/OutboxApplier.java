@@ -57,7 +57,7 @@ final class OutboxApplier {
                 });
             case Command.FailSends fail ->
                 updateRoute(outbox, fail.destination(), fail.routeId(), route -> {
-                    while (route.deliveredSequence < fail.sequence()) {
+                    while (route.deliveredSequence < fail.sequence() && !route.entries.isEmpty()) {
                         addDeadLetter(mailbox, outbox.completeSend(route), fail.failure());
                     }
                     outbox.resetRoute(route);
@@ -93,6 +93,7 @@ final class OutboxApplier {
                     outbox.completeControl(control);
                     outbox.removeControls(later -> isRedundant(mailbox, later));
                     outbox.add(entry.causeOffset(), entry.group(), entry.effect());
+                    outbox.isDeletionRequeued = true;
                 });
             case Command.CompleteControl complete ->
                 updateControl(outbox, complete.sequence(), control -> completeControl(mailbox, control, complete));

@@ -184,7 +184,6 @@ class DetachEffectTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N107", withExceptions = AssertionError.class)
     void ownDeletionInterruptsADetachWhoseOutputIsStuck() {
         scenario.cluster
                 .getNetwork()

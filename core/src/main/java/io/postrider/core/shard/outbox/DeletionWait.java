@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * outbox, which may in turn wait for the source of the effect, so the wait ends with a failure if the target makes no progress.
  */
 final class DeletionWait implements ClusterAccess.OperationCallback {
-    private static final int STALL_TIMEOUT_MS = 30_000;
+    static final int STALL_TIMEOUT_MS = 30_000;
 
     /** Applies while the source is being deleted too, as when two mailboxes delete each other. */
     private static final int MUTUAL_STALL_TIMEOUT_MS = 3000;

@@ -32,6 +32,8 @@ public final class OutboxDriver {
     /** After this long, a control effect lets those of other groups pass, which costs a log entry. */
     private static final int BACKGROUND_DELAY_MS = 1000;
 
+    private static final int STALL_CHECK_INTERVAL_MS = 1000;
+
     private static final int MIN_PROBED_ROUTE_COUNT = 16;
 
     /** With this many probes for each new route, most routes lead to mailboxes that exist. */
@@ -48,6 +50,7 @@ public final class OutboxDriver {
         final IdentityHashMap<OutboxEntry, List<RouteSender>> sendersByControl = new IdentityHashMap<>(2);
         final List<ControlCall> calls = new ArrayList<>(1);
         Cancellable backgroundTimer = Cancellable.NONE;
+        Cancellable stallTimer = Cancellable.NONE;
         boolean isLastCallSlow;
         boolean isPromotionProposed;
     }
@@ -71,6 +74,7 @@ public final class OutboxDriver {
         ControlProgress progress = controlProgress.remove(mailbox.id);
         if (progress != null) {
             progress.backgroundTimer.cancel();
+            progress.stallTimer.cancel();
             progress.calls.forEach(started -> started.call().cancel());
         }
     }
@@ -124,8 +128,12 @@ public final class OutboxDriver {
                 restartBackgroundTimer(mailbox, progress);
             }
         }
+        if (outbox.isDeletionRequeued && progress.stallTimer == Cancellable.NONE) {
+            failStalledSends(mailbox, progress);
+        }
         if (!outbox.hasControls()) {
             progress.backgroundTimer.cancel();
+            progress.stallTimer.cancel();
             controlProgress.remove(mailbox.id);
         } else if (!progress.isPromotionProposed
                 && (outbox.findPromotableControl() != null
@@ -137,6 +145,19 @@ public final class OutboxDriver {
                     onMailboxChanged(mailbox);
                 }
             });
+        }
+    }
+
+    /** Gives a mailbox's own forced deletion the timeout with which that of another mailbox waits for a detach. */
+    private void failStalledSends(Mailbox mailbox, ControlProgress progress) {
+        progress.stallTimer = Cancellable.NONE;
+        if (mailbox.getOrCreateOutbox().isDeletionRequeued) {
+            progress.stallTimer = leadership.schedule(STALL_CHECK_INTERVAL_MS, () -> failStalledSends(mailbox, progress));
+            for (Route route : mailbox.getRoutes()) {
+                if (route.sender instanceof RouteSender sender) {
+                    sender.failIfStalled(DeletionWait.STALL_TIMEOUT_MS);
+                }
+            }
         }
     }
 

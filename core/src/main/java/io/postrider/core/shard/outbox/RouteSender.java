@@ -52,6 +52,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     private boolean confirmationRequested;
     private boolean blocked;
     private long firstRefusalMs = NEVER;
+    private long checkedSequence = -1;
+    private long lastProgressMs;
     private int openRetryCount;
     private boolean stopped;
 
@@ -101,6 +103,24 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     public void onStalled(Failure reason) {
         firstRefusalMs =
                 reason.code() == ErrorCode.BACKLOG_FULL ? Math.min(firstRefusalMs, leadership.getMonotonicMs()) : NEVER;
+    }
+
+    /** Turns the sends into dead letters if periodic calls have seen none delivered for {@code timeoutMs}. */
+    void failIfStalled(int timeoutMs) {
+        long lastSequence = sentSequence + countReleasedEntries();
+        if (acknowledgedSequence != checkedSequence || lastSequence == acknowledgedSequence) {
+            checkedSequence = acknowledgedSequence;
+            lastProgressMs = leadership.getMonotonicMs();
+        } else if (!stopped && leadership.getMonotonicMs() - lastProgressMs > timeoutMs) {
+            proposeConfirmation();
+            cancel();
+            proposeFailure(
+                    lastSequence,
+                    new Failure(
+                            ErrorCode.TIMEOUT,
+                            "'" + route.destination + "' has acknowledged nothing for " + timeoutMs + " ms, and a forced delete no longer waits for it",
+                            true));
+        }
     }
 
     void unblock() {
