@@ -153,6 +153,33 @@ class GroupLifecycleTest {
     }
 
     @Test
+    @ExpectedToFail(value = "N5", withExceptions = AssertionError.class)
+    void migrationCancelsTheFailedDetachOfACallAfterAnUnrelatedEffect() {
+        createShard(2);
+        Group group = attachGroup();
+        shard.execute(1, new RequestId(-7, 1), new Operation.AttachGroups(List.of(ShardFixture.createGroup("other"))));
+        shard.execute(1, DETACH_ID, DETACH);
+        failStep(group);
+        shard.formatVersion = 3;
+
+        shard.execute(1, new Operation.ResumeGroup("check", false));
+
+        assertThat(group.isDetaching()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N1", withExceptions = AssertionError.class)
+    void migrationDropsKeptEventsThatASlowSubscriptionStillHolds() {
+        createShard(2);
+        shard.execute(1, new Operation.OpenSubscription("slow", false, "device", ""));
+        cancelDetachAfterAcknowledgement();
+        detachByForce();
+        shard.formatVersion = 3;
+
+        assertThat(attachGroup().cursor).isEqualTo(6);
+    }
+
+    @Test
     void letterThatArisesDuringADeletionOfFormat2CanBeReplayed() {
         createShard(2);
         Group group = attachGroup();
@@ -237,6 +264,10 @@ class GroupLifecycleTest {
 
     private void cancelDetachAfterAcknowledgement(int formatVersion) {
         createShard(formatVersion);
+        cancelDetachAfterAcknowledgement();
+    }
+
+    private void cancelDetachAfterAcknowledgement() {
         Group group = attachGroup();
         shard.execute(1, new Operation.OpenSubscription("reader", false, "device", ""));
         shard.append(1, 1, 1);

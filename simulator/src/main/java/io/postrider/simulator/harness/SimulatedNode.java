@@ -145,7 +145,7 @@ public final class SimulatedNode {
                 new ProcessInfo(1, label, ""),
                 List.copyOf(cluster.getSeeds()),
                 cluster.failureDomain,
-                new RequestValidator(spec.limits(), false),
+                new RequestValidator(spec.limits(), true),
                 spec.settings(),
                 machine::getLoad);
         runtime = new NodeRuntime(config, loops, new ServiceFactory() {
