@@ -5,5 +5,5 @@ Earlier checks by models found these. No code was tried, because each of their t
 | Id | The test asserts | Why that is not done |
 |---|---|---|
 | K41 | Closed senders leave the heap after the idle limit. | A named sender's last sequence is promised until the mailbox is deleted, and `ChannelApplierTest.expiredChannelKeepsItsNumberingExceptInLogsOfFormat1` checks it. Without it, a device that resumes after 7 days sends everything again. Keeping it elsewhere needs a table on disk, which is a new feature. A heap shortage refuses new names. |
-| K59 | No handler runs for a send that fails. | Only commits are promised to happen once, and the run of an unsaved message cannot commit. Its one trace is what a Java handler does outside `ctx`, which any repeated run also does. |
-| K59 | A discarded run opens no channel. | The channel is empty and expires. The manual says that `allowSender` can see it. |
+
+K59 [is fixed](k59-run-for-unsaved-send.md).

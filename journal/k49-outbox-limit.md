@@ -13,7 +13,10 @@ A ring stops only if every backlog has twice its limit. It admits an outside mes
 one message each. A ring of n mailboxes therefore drains if the backlog limit holds more than about 2n of its messages. Below that it can still stop.
 
 Dead letters also once reached 1.5 times the limit. A letter is larger than its effect by its error message, so an outbox at its limit grows when all its small sends fail.
-The group is paused by then, and the sends cannot be dropped, so that excess remains.
-`DeadLetterLimitTest.deadLettersExceedTheOutboxLimitByOneRunAtMost` reaches 41,580 bytes with a limit of 32,768, and is expected to fail.
+The group is paused by then, and the sends cannot be dropped. Consecutive letters now share an equal error text, which is how the sends of a route fail
+(`DeadLetterLimitTest.deadLettersExceedTheOutboxLimitByOneRunAtMost`, which had reached 41,580 bytes with a limit of 32,768). A letter still holds its mailbox's name, which the effect does not.
+
+If each send fails with its own text, the excess remains (`deadLettersWithDistinctErrorsExceedTheOutboxLimitByOneRunAtMost`, an expected failure). Charging each effect for its possible letter was rejected:
+runs with many small sends that fit the limit in 0.5.0 would fail.
 
 Counting an outbox's excess toward its mailbox's backlog was rejected: a mailbox that sends much to itself in one run could then accept nothing.

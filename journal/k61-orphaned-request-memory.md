@@ -9,5 +9,7 @@
 | Test | `ProcessPoolTest.workerStartDeletesOrphanedRequestMemory` |
 | Cost | One directory listing per worker start |
 
-Two other parts of this bug remain, each with a test that is expected to fail. `tail` misses a new mailbox's messages until its next scan: a fix needs
-the directory to know of every glob that is followed. A transitive wait can cover unrelated mailboxes after tombstones are merged: an exact answer needs all of them.
+`tail` also missed a new mailbox's messages until its next scan. It now starts at the oldest message that such a mailbox retains, and reports the offset if a group has already consumed some
+(`MailboxCommandsTest.tailPrintsTheFirstMessageOfANewMailbox`, `tailReportsTheMessagesThatANewMailboxHasAlreadyHandled`). Printing those too needs the directory to know of every glob that is followed.
+
+A transitive wait can still cover unrelated mailboxes after tombstones are merged: an exact answer needs all of them. Its test is expected to fail.

@@ -12,6 +12,9 @@
 The preview is an ordinary task of the scheduler, so lanes, timeouts and heap limits apply. A worker of its own would have needed all of them again.
 One that fails reports no target, and counts as no attempt.
 
-No order exists if two `onDetach` handlers send to each other: each must handle the other's message before its own `onDetach`. A handler that chooses its target
+Two mailboxes whose `onDetach` send to each other were deleted together, and refused each other's message. One now goes first, so the call succeeds if the other's handler
+skips a peer that has left (`bulkDeleteSucceedsIfDetachHandlersSendOnlyToPeersThatHaveNotLeft`). Refusing such a cycle before the first stage was rejected, because the preview cannot tell this case from the next.
+
+No order exists if two `onDetach` handlers always send to each other: each must handle the other's message before its own `onDetach`. A handler that chooses its target
 by chance or by the clock can also differ from its preview. The call then throws `DEAD_LETTERS`, and the message stays as a dead letter.
 `StagedDeletionTest.bulkDeleteSucceedsIfTwoDetachHandlersSendToEachOther` shows the first case, and is expected to fail.

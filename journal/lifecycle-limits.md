@@ -4,20 +4,12 @@ The manual listed these. They stay, for the reasons below. The tests are expecte
 
 | Id | Limit | Why it stays |
 |---|---|---|
-| K5 | A first group misses acknowledged messages above 1 MiB, and the attach reports their number. | Nothing tells a mailbox that a group will come. Keeping all would fill each mailbox that has only subscribers, and then refuse its senders. Any finite bound has this effect. |
 | K33 | A cycle stops when all its backlogs and outboxes are full. | Mailboxes handle messages in order, so a cycle that doubles a message of 150 kB ten times holds 150 MB at once. Limits of 48 MiB cannot hold that, and a message must not be dropped. A cycle that only forwards [is fixed](k49-outbox-limit.md). |
 | K67 | A rerun of a script throws at a second detach, or at the attach of replaced code. | The cluster cannot tell a rerun from a wrong group name or outdated code, for which success would be a wrong answer. |
 | K27 | A repeated create of a mailbox of format 1 can be judged wrongly (`GroupLifecycleTest`). | Format 1 stored no creation, so two mailboxes with different creations can have the same state. |
 
-K66 is fixed by [a preview of `onDetach`](k66-detach-order.md). The dead letter of a stalled delete effect now has `inDoubt`, because its deletion continues
+K5 now [fails the attach](k5-first-group.md). K66 is fixed by [a preview of `onDetach`](k66-detach-order.md). The dead letter of a stalled delete effect now has `inDoubt`, because its deletion continues
 (`DeleteEffectTest.stalledDeletionBecomesADeadLetter`). The effect cannot wait forever, because two mailboxes may delete each other.
-
-## Options for K5
-
-| Option | Result |
-|---|---|
-| Keep acknowledged messages up to the backlog limit | Tried. The expected-failure test passed, but only because its 150 messages fit. `FirstGroupTest` still lost all 1,000, and a sender got `BACKLOG_FULL` for messages that were acknowledged. With the default limit, each mailbox that has only subscribers would keep 1 GiB on three disks, and copy it in each move. |
-| Refuse the attach | The messages are gone either way, and the attach already returns their number. The mailbox could never get a group without a new option, and the documented attach of 0.5.0 would fail. |
 
 ## Tests that contradict the manual
 

@@ -13,5 +13,5 @@
 the last 4 s, and `TransitMerger` subtracts those whose departure the source does not list. Backlog bytes no longer include departures and reservations. The tests are
 `movingMailboxIsCountedOnce`, `backlogOfMovingMailboxIsReported` and `lagOfMovingMailboxIsReported`.
 
-A leader does not know the released departures of its predecessor, so a mailbox that moves in the first 8 s of its source's term can still count twice in one result.
-`HiddenProblemTest.mailboxThatMovesEarlyInTheTermOfItsSourceIsCountedOnce` shows it, and is expected to fail.
+**Third fix.** A leader does not know the released departures of its predecessor, so nothing was subtracted in the first 8 s of its term. An arrival now has the stream id of its copy, which
+shows whether that leader made it (`mailboxThatMovesEarlyInTheTermOfItsSourceIsCountedOnce`).

@@ -19,10 +19,9 @@ The deletion's own 30 s first included that wait, so a slow deletion after a lon
 
 A mailbox's own deletion delays all its later effects, including those of `onDetach`, so waiting in place would deadlock. It moves to the end of the outbox every 100 ms instead (`RequeueControl`).
 A tester (a model) found that 1,000 such deletions then took 100 ms each, so that command also drops the repeats of the deletion and of the detach (`repeatedOwnDeletionsDoNotDelayEachOther`).
-It waits for an output to a full mailbox without a timeout, as it does for an earlier one.
+It then waited for an output to a full or unreachable mailbox without a timeout, where 0.5.0 had deleted the mailbox at once. Once it has been requeued, the sends that a destination has not acknowledged for 30 s
+now become dead letters, which the deletion discards (`ownDeletionInterruptsADetachWhoseOutputIsStuck`). The outbox records the requeuing, because sends that precede the deletion must still be awaited without a limit.
 If its group is suspended, the dead letter would be deleted with the mailbox, so there is none. A detach that began on 0.5.0 has no record, and is not awaited.
-`ownDeletionInterruptsADetachWhoseOutputIsStuck` shows the missing timeout, and is expected to fail. It requires more than `docs/guarantees.md`, which states that exception.
-No test covers the missing report for a suspended group.
 
 `suspensionMakesTheEffectADeadLetterAndKeepsTheDetach` required a dead letter without any delete. No document promises that, and it needs the wait of the failed attempt.
 `suspensionKeepsTheDetachAndFailsATransitiveWait` and `forcedDeleteOfASuspendedGroupMakesTheDetachADeadLetter` replace it.

@@ -29,16 +29,34 @@ The n-th control effect that a group emits again cannot have had a number below 
 
 **Rejected.** Dead letters for all control effects of the old backlog need no query, but such a letter cannot be replayed, and most of those effects never ran.
 
-**Open.** A tester (a model) showed that a repeated run can cause a new event, such as a second timer or a message to a relay, whose sends are then delivered twice
-(`sendOfAMessageThatARepeatedRunSendsAgainIsNotRepeated`, an expected failure). A fix must carry the doubt along with messages and timers, and was not attempted.
+**Fourth fix: events that a repeated run causes.** A tester (a model) showed that the send of a second timer, of a relay or of a message to the own mailbox arrived twice,
+which 0.5.0 had dropped along with the new sends. The doubt now follows the causes:
 
-**Regression.** Since a recovered route changes to a channel of its own (see [K2](k2-stale-copy-as-second-owner.md)), a second recovery whose survivor lacks that change does not see what the lost history sent
-there, and repeats it (`sendIsNotRepeatedAfterASecondRecovery`, an expected failure). A tester (a model) showed that. The change stays, because without it sends were lost. A fix must also read the channel with the previous offset.
+| Cause | How the doubt passes |
+|---|---|
+| A timer | It is marked if it is due within the rest of the lost history's duration, so a repeating timer leaves the doubt. |
+| A send | The route announces the sequences first (`AnnounceRepeats`). A recovered destination then extends its doubt over them. |
+| A retransmission | The first batch on each channel that the survivor has is in doubt, because the lost history may have run it without acknowledging it. |
+| An attach, detach or move effect | Its recovered target extends its doubt. |
 
-**Limits.** The others rest on evidence at the destination, and have no test. A create or delete is repeated if the name was deleted or created again in between, because the evidence went with
-the mailbox. A send is repeated if the lost history opened its route under another id, which needs groups that first send to different destinations in another order.
+We first planned to doubt every message that a recovered mailbox gets from another. That needs no announcement, but the unused count of a route lasts, so an alarm
+behind a relay would have become a dead letter days later. Doubting all sends up to the count fails `sendsOfNewMessagesReachAnIntactDestination`.
+
+**Regression: a second recovery.** Since a recovered route changes to a channel of its own (see [K2](k2-stale-copy-as-second-owner.md)), a second survivor did not see what the lost history had sent
+there. A tester (a model) showed that. A route now counts the messages on all later channels of its mailbox (`CountOtherSends`), so it no longer has to guess their ids.
+That also covers a history that opened its routes in another order.
+
+**"A later request of the session superseded".** The script `recover_drops_outputs.py` once stopped at this dead letter. The survivor still had a control effect queued that the
+lost history had completed, and followed by another. The target keeps only the last result, so the letter is right, but it denied that the effect had applied. It is now in doubt, and names the recovery
+(`controlEffectWhoseResultWasLostIsInDoubt`).
+
+**Deleted names.** The evidence of a control effect went with its target, so a repeated delete removed a later mailbox of that name, and a repeated create revived a deleted one.
+A tombstone now keeps the last effects of four outboxes, and the directory checks those and its log of creations (`CheckRepeat`).
+
+**Limits.** That evidence ends with the tombstone, or after 16,384 creations. Two histories of a handler that decides by chance or by the clock can have different effects, of which only the number is compared.
 
 **Test.** `RepeatedEffectTest`, and in `LostHistoryTest` `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`
 and `controlEffectOfANewMessageApplies`.
 
-**Cost.** One read and one command for each route, and an empty outbox for each recovered mailbox. With several groups, more sends are in doubt than were delivered.
+**Cost.** Two reads and one command for each route of a recovered mailbox, also for later routes, and an empty outbox for each. With several groups, more sends are in doubt than were delivered.
+A commit with one event in doubt puts all its sends in doubt. Each batch of such sends to another shard waits for one more log entry, which in a ring of recovered mailboxes lasts until the ring is idle.

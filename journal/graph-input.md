@@ -1,0 +1,12 @@
+# `send` refused the `$graph` that `tail --bodies` printed
+
+| | |
+|---|---|
+| Found by | A tester (a model) |
+| Symptom | A heavily shared body could not be copied from `tail` to `send`. |
+| Cause | Only the JSON writer knew this form. |
+| Fix | The reader accepts it as a whole value. The limit on the nesting depth still applies. |
+| Test | `ValuesTest.graphFormHasForwardReferencesToAllKindsOfNodes`, and the round trip in the test before it |
+| Cost | None |
+
+`$unreadable` has no content, so `send` still refuses it.
