@@ -44,4 +44,5 @@ hid any gain.
 
 A mailbox's first output needed five entries in series: the message, the commit, opening the channel, binding the route, and
 the send. The channel now opens while the commit is replicated. The send cannot also overlap the binding: after a failover and
-a deletion of the destination, a new mailbox of that name would get the message a second time. This change (`95e65ab`) was not timed by itself.
+a deletion of the destination, a new mailbox of that name would get the message a second time. This change (`95e65ab`) was not timed by itself,
+and was [undone](k59-run-for-unsaved-send.md).

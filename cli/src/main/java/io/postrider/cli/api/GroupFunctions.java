@@ -64,7 +64,9 @@ final class GroupFunctions {
     private static Object attachGroup(Call call) {
         Options options = call.getOptions(2, "params", "onError", "callTimeoutMs", "force");
         Map<String, Long> missedCounts = installGroups(
-                call, options, (client, groups) -> client.attachGroup(call.getSelector(), groups, options.getFlag("force")));
+                call,
+                options,
+                (client, groups) -> client.attachGroup(call.getSelector(), groups, options.getFlag("force")));
         if (missedCounts.isEmpty()) {
             return call.getRuntime().getValues().getUndefined();
         }

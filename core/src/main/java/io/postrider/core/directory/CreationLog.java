@@ -45,6 +45,11 @@ final class CreationLog {
         return outcomes.get(token);
     }
 
+    /** Returns whether the effect with {@code token}, or a later one of its session, is among the latest. */
+    boolean hasTokenFrom(long token) {
+        return outcomes.keySet().longStream().anyMatch(other -> (other - token) >>> Integer.SIZE == 0);
+    }
+
     /** A known {@code token} keeps its age. */
     void putOutcome(long token, List<Omission> outcome) {
         List<Omission> previous = outcomes.put(token, outcome);

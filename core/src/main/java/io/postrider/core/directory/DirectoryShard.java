@@ -7,6 +7,7 @@ import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.log.StateSampler;
 import io.postrider.core.name.Glob;
+import io.postrider.core.state.Failures;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
@@ -103,6 +104,9 @@ public final class DirectoryShard implements ShardService {
                 getLog().confirmLeadership(() -> responder.accept(new DirectoryResponse.Tombstones(
                         state.getTombstones().listMatches(list.patterns()),
                         state.getTombstones().evicted.listDestinations(list.patterns()))));
+            case DirectoryRequest.CheckRepeat check ->
+                getLog().confirmLeadership(() -> responder.accept(
+                        state.mayHaveApplied(check) ? Failures.describeRepeat(check.name()) : Response.DONE));
             case DirectoryRequest.Create create -> createMailboxes(create, responder);
             case DirectoryRequest.AllocateGeneration _ -> allocateGeneration(responder);
             case DirectoryRequest.ReleaseLostName release -> {

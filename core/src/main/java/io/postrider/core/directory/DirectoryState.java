@@ -200,7 +200,7 @@ final class DirectoryState {
             Failure refusal = refusals[index];
             RequestId requestId = mailbox.requestId();
             boolean isEffect = !requestId.equals(RequestId.NONE);
-            long effectToken = HashCommon.murmurHash3(requestId.sessionId()) + requestId.sequence();
+            long effectToken = computeToken(requestId);
             List<DirectoryCommand.Omission> omissions = isEffect ? creations.findOutcome(effectToken) : null;
             if (omissions == null) {
                 omissions = reserveName(mailbox, refusal, createdByShard);
@@ -237,6 +237,24 @@ final class DirectoryState {
                 .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
                 .add(new NamedId(mailbox.name(), mailboxId));
         return List.of();
+    }
+
+    private static long computeToken(RequestId effectId) {
+        return HashCommon.murmurHash3(effectId.sessionId()) + effectId.sequence();
+    }
+
+    /** A repeated creation is harmless while the name exists, and any other effect while it does not. */
+    boolean mayHaveApplied(DirectoryRequest.CheckRepeat check) {
+        if (check.isCreation() == (names.getLocation(check.name()) != null)) {
+            return false;
+        }
+        RequestId requestId = check.requestId();
+        return check.isCreation()
+                ? !tombstones.listMatches(List.of(check.name())).isEmpty()
+                        && creations.hasTokenFrom(computeToken(requestId))
+                : tombstones.listEffectIds(check.name()).stream()
+                        .anyMatch(
+                                id -> id.sessionId() == requestId.sessionId() && id.sequence() >= requestId.sequence());
     }
 
     /** Returns null unless the request with {@code token} has been applied recently. */

@@ -1,14 +1,17 @@
 package io.postrider.core.directory;
 
 import io.postrider.core.name.Glob;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest.Tombstone;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tombstones of the mailboxes that were deleted last, and a summary of all earlier ones. */
 final class TombstoneTable {
@@ -32,7 +35,12 @@ final class TombstoneTable {
     /** Also keeps the destinations of earlier mailboxes of that name. */
     void addTombstone(Tombstone tombstone) {
         if (tombstone.destinations().isEmpty()) {
-            emptyTombstonesByName.putLast(tombstone.name(), tombstone);
+            emptyTombstonesByName.putLast(
+                    tombstone.name(),
+                    new Tombstone(
+                            tombstone.name(),
+                            List.of(),
+                            mergeEffectIds(tombstone, emptyTombstonesByName.get(tombstone.name()))));
             if (emptyTombstonesByName.size() > MAX_EMPTY_COUNT) {
                 emptyTombstonesByName.pollFirstEntry();
             }
@@ -54,7 +62,26 @@ final class TombstoneTable {
             destinationCount -= oldest.destinations().size();
             evicted.addTombstone(oldest);
         }
-        tombstonesByName.put(tombstone.name(), new Tombstone(tombstone.name(), List.copyOf(destinations)));
+        tombstonesByName.put(
+                tombstone.name(),
+                new Tombstone(tombstone.name(), List.copyOf(destinations), mergeEffectIds(tombstone, previous)));
+    }
+
+    private static List<RequestId> mergeEffectIds(Tombstone tombstone, @Nullable Tombstone previous) {
+        Set<Long> sessionIds = new HashSet<>();
+        return previous == null
+                ? List.copyOf(tombstone.effectIds())
+                : Stream.concat(tombstone.effectIds().stream(), previous.effectIds().stream())
+                        .filter(id -> sessionIds.add(id.sessionId()))
+                        .limit(Tombstone.MAX_EFFECT_COUNT)
+                        .toList();
+    }
+
+    List<RequestId> listEffectIds(String name) {
+        return Stream.of(tombstonesByName, emptyTombstonesByName)
+                .flatMap(table -> Stream.ofNullable(table.get(name)))
+                .flatMap(tombstone -> tombstone.effectIds().stream())
+                .toList();
     }
 
     List<Tombstone> listMatches(List<String> patterns) {

@@ -1,7 +1,7 @@
 package io.postrider.core.mailbox;
 
-import java.util.ArrayList;
 import io.postrider.protocol.model.SenderIdentity;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

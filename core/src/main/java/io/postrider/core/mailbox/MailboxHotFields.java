@@ -1,7 +1,7 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.MessageHash;
 import io.postrider.protocol.model.SenderIdentity;
 import java.util.Objects;

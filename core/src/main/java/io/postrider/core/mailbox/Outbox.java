@@ -95,7 +95,13 @@ public final class Outbox {
             long lostDurationMs) {
         RequestOffsets withRepeats(long newEndOffset, RepeatCounts newRepeatedControls) {
             return new RequestOffsets(
-                    lastKnownSequence, previousOffset, offset, lostOffset, newEndOffset, newRepeatedControls, lostDurationMs);
+                    lastKnownSequence,
+                    previousOffset,
+                    offset,
+                    lostOffset,
+                    newEndOffset,
+                    newRepeatedControls,
+                    lostDurationMs);
         }
     }
 

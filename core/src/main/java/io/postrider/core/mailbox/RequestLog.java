@@ -8,6 +8,7 @@ import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,16 @@ public final class RequestLog {
     /** Returns whether a handler's effect has addressed the mailbox within the retention period. */
     public boolean hasEffectEntry() {
         return getEntries().stream().anyMatch(entry -> entry.requestId().sessionId() < 0);
+    }
+
+    /** Returns the last effect of each of the {@code maxCount} outboxes that have addressed the mailbox last. */
+    public List<RequestId> listEffectIds(int maxCount) {
+        return getEntries().stream()
+                .filter(entry -> entry.requestId().sessionId() < 0)
+                .sorted(Comparator.comparingInt(Entry::ageMinutes))
+                .limit(maxCount)
+                .map(Entry::requestId)
+                .toList();
     }
 
     void restore(Entry entry) {

@@ -33,7 +33,12 @@ public final class DeviceAccess {
             case Operation.CloseChannel(int channelId, String owner) ->
                 new Operation.CloseChannel(channelId, resolve.apply(owner));
             case Operation.OpenSubscription open ->
-                new Operation.OpenSubscription(open.name(), open.temporary(), resolve.apply(open.owner()), open.reader(), open.startsAtOldest());
+                new Operation.OpenSubscription(
+                        open.name(),
+                        open.temporary(),
+                        resolve.apply(open.owner()),
+                        open.reader(),
+                        open.startsAtOldest());
             case Operation.Poll(String name, long fromOffset, int maxBytes, int longHoldMs, String owner) ->
                 new Operation.Poll(name, fromOffset, maxBytes, longHoldMs, resolve.apply(owner));
             case Operation.Acknowledge(String name, long offset, String owner) ->

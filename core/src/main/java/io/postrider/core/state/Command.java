@@ -134,7 +134,8 @@ public sealed interface Command {
 
     /** Skips the sequences up to {@code lastSequence}, which the route's channel accepted before a forced recovery. {@code otherSendCount} counts the sends on channels of lost histories. */
     @Tag(114)
-    record SkipLostSends(long mailboxId, long epoch, String destination, long routeId, long lastSequence, long otherSendCount)
+    record SkipLostSends(
+            long mailboxId, long epoch, String destination, long routeId, long lastSequence, long otherSendCount)
             implements OutboxCommand {}
 
     /** Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock. */

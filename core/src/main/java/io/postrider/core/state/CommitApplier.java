@@ -1,10 +1,10 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.DetachFailure;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.model.BriefcaseChange;

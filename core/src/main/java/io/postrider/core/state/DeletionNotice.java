@@ -1,7 +1,9 @@
 package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.DirectoryRequest.Tombstone;
 import java.util.Comparator;
 import java.util.List;
 
@@ -9,9 +11,10 @@ import java.util.List;
  * What others must learn about a deleted mailbox. The shard keeps it until the name is free.
  *
  * @param sources the outboxes that have a channel to the mailbox
- * @param destinations the content of the mailbox's tombstone
+ * @param destinations with {@code effectIds}, the content of the mailbox's tombstone
  */
-public record DeletionNotice(long mailboxId, List<Source> sources, List<String> destinations) {
+public record DeletionNotice(
+        long mailboxId, List<Source> sources, List<String> destinations, List<RequestId> effectIds) {
     /** The deleted mailbox accepted the sends of {@code mailbox} up to {@code lastSequence}. */
     public record Source(String mailbox, int channelId, long lastSequence) {}
 
@@ -24,6 +27,7 @@ public record DeletionNotice(long mailboxId, List<Source> sources, List<String> 
                                 new Source(channel.sender.identity().name(), channel.id, channel.getLastSequence()))
                         .sorted(Comparator.comparingInt(Source::channelId))
                         .toList(),
-                mailbox.getRoutes().stream().map(route -> route.destination).toList());
+                mailbox.getRoutes().stream().map(route -> route.destination).toList(),
+                mailbox.formatVersion >= 3 ? mailbox.requests.listEffectIds(Tombstone.MAX_EFFECT_COUNT) : List.of());
     }
 }

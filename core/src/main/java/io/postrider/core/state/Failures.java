@@ -13,6 +13,13 @@ import java.util.Objects;
 public final class Failures {
     private Failures() {}
 
+    public static Failure describeRepeat(String target) {
+        return new Failure(
+                ErrorCode.CANCELLED,
+                "the handler ran again after a forced recovery; '" + target + "' may have applied this effect before",
+                true);
+    }
+
     /** Returns the error of the run at the cursor of {@code group}. */
     static HandlerError createError(Group group, String message, String stack) {
         return new HandlerError(group.mailbox.readerOffsets.toReaderOffset(group.cursor), message, stack);

@@ -195,10 +195,7 @@ final class MoveApplier {
             state.listener.onArrived(mailbox, nextHeader);
             return -1;
         }
-        state.reservations.put(
-                mailbox.id,
-                new Reservation(
-nextHeader,                        mailbox));
+        state.reservations.put(mailbox.id, new Reservation(nextHeader, mailbox));
         return expectedIndex + 1;
     }
 
@@ -206,7 +203,8 @@ nextHeader,                        mailbox));
         mailbox.epoch++;
         // A mailbox that departed in format 1 has no clock of its own.
         mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
-        boolean isEffect = !mailbox.moves.isEmpty() && mailbox.moves.getFirst().requestId().sessionId() < 0;
+        boolean isEffect =
+                !mailbox.moves.isEmpty() && mailbox.moves.getFirst().requestId().sessionId() < 0;
         boolean mayRepeat = isEffect || isReservationLost;
         completeSatisfiedMoves(mailbox);
         if (mailbox.needsEvent(Handler.ARRIVAL)) {

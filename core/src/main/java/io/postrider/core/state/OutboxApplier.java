@@ -135,8 +135,7 @@ final class OutboxApplier {
                 route.deliveredSequence = Math.max(route.deliveredSequence, lastSequence);
                 outbox.removeSends(
                                 route,
-                                entry -> outbox.isInDoubt(entry.causeOffset())
-                                        && route.tryMatchLostSend(entry.group()))
+                                entry -> outbox.isInDoubt(entry.causeOffset()) && route.tryMatchLostSend(entry.group()))
                         .forEach(entry -> addDeadLetter(mailbox, entry, POSSIBLE_REPEAT));
             }
             outbox.leaveLostChannel(route);
@@ -147,9 +146,7 @@ final class OutboxApplier {
     /** Makes a dead letter of a send that may repeat one which its route has already skipped, and returns whether it did. */
     boolean tryMatchLostSend(Group group, long causeOffset, Effect.Send send) {
         Outbox outbox = group.mailbox.outbox;
-        Route route = outbox == null || !outbox.isInDoubt(causeOffset)
-                ? null
-                : outbox.findRoute(send.mailbox());
+        Route route = outbox == null || !outbox.isInDoubt(causeOffset) ? null : outbox.findRoute(send.mailbox());
         if (route == null || !route.tryMatchLostSend(group.getName())) {
             return false;
         }

@@ -1,11 +1,11 @@
 package io.postrider.core.state;
 
-import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.rpc.Operation;
-import io.postrider.core.mailbox.Timer;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Timer;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.CounterFloors;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.postrider.core.state;
 
-import java.util.List;
 import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
@@ -10,6 +9,7 @@ import io.postrider.core.mailbox.TimerChange;
 import io.postrider.protocol.model.Handler;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 
 /**

@@ -41,7 +41,8 @@ final class TransitMerger {
                             || reservedMoves.contains(new Move(mailbox.otherShardId(), mailbox.reservationId())))
                     .toList();
             List<MovedMailbox> duplicates = report.transfers().arrivals().stream()
-                    .filter(mailbox -> mailbox.streamId() >= minListedStreamIds.getOrDefault(mailbox.otherShardId(), Long.MAX_VALUE)
+                    .filter(mailbox -> mailbox.streamId()
+                                    >= minListedStreamIds.getOrDefault(mailbox.otherShardId(), Long.MAX_VALUE)
                             && !departedMoves.contains(new Move(report.shardId(), mailbox.reservationId())))
                     .toList();
             merged.add(correctReport(report, missing, duplicates));

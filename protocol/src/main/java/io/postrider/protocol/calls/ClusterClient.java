@@ -164,7 +164,8 @@ public class ClusterClient {
     }
 
     /** With {@code force}, it also attaches a first group that misses messages, and returns their number by mailbox. */
-    public final CompletableFuture<Map<String, Long>> attachGroup(Selector selector, List<GroupSpec> groups, boolean force) {
+    public final CompletableFuture<Map<String, Long>> attachGroup(
+            Selector selector, List<GroupSpec> groups, boolean force) {
         Operation operation = new Operation.AttachGroups(List.copyOf(groups), force);
         return runner.runCall(
                 "attachGroup",

@@ -1,10 +1,10 @@
 package io.postrider.protocol.calls;
 
-import java.util.LinkedHashSet;
 import io.postrider.protocol.rpc.OperationResult.Handled;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

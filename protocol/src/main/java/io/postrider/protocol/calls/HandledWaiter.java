@@ -1,9 +1,8 @@
 package io.postrider.protocol.calls;
 
-import io.postrider.protocol.client.PostriderException;
-import io.postrider.protocol.client.BulkException;
-import java.util.LinkedHashSet;
 import io.postrider.protocol.access.Router;
+import io.postrider.protocol.client.BulkException;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.SuspendedGroup;
 import io.postrider.protocol.client.WaitOptions;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,26 +98,32 @@ final class HandledWaiter {
         });
         run.setExceptionMapper(this::addVisitedMailboxes);
         run.startItems(item -> item.executeOperation(operation, result -> {
-                    OperationResult.Handled handled = (OperationResult.Handled) result;
-                    Failure failure = findFailure(item.getName(), handled);
-                    if (failure == null) {
-                        item.succeed(handled);
-                    } else {
-                        item.fail(failure);
-                    }
-                }));
+            OperationResult.Handled handled = (OperationResult.Handled) result;
+            Failure failure = findFailure(item.getName(), handled);
+            if (failure == null) {
+                item.succeed(handled);
+            } else {
+                item.fail(failure);
+            }
+        }));
     }
 
     /** What the mailboxes of the earlier rounds have caused is not known to be handled, so the wait has failed for them too. */
     private BulkException addVisitedMailboxes(BulkException exception) {
         Map<String, PostriderException> failed = new LinkedHashMap<>(exception.getFailed());
         PostriderException incomplete = new PostriderException(
-                new Failure(exception.getCode(), "the wait for its effects has failed: " + exception.getMessage()), false);
+                new Failure(exception.getCode(), "the wait for its effects has failed: " + exception.getMessage()),
+                false);
         visitedNames.stream()
-                .filter(name -> !exception.getPartialResults().containsKey(name) && !exception.getUnknown().containsKey(name))
+                .filter(name -> !exception.getPartialResults().containsKey(name)
+                        && !exception.getUnknown().containsKey(name))
                 .forEach(name -> failed.putIfAbsent(name, incomplete));
         return new BulkException(
-                exception.getCode(), exception.getMessage(), exception.getPartialResults(), failed, exception.getUnknown());
+                exception.getCode(),
+                exception.getMessage(),
+                exception.getPartialResults(),
+                failed,
+                exception.getUnknown());
     }
 
     private @Nullable Failure findFailure(String mailbox, OperationResult.Handled handled) {

@@ -68,7 +68,8 @@ public interface CodeMapper {
 
     default DataRequest.OperationGroup mapOperation(DataRequest.OperationGroup group) {
         Operation operation = switch (group.operation()) {
-            case Operation.AttachGroups attach -> new Operation.AttachGroups(mapGroups(attach.groups()), attach.force());
+            case Operation.AttachGroups attach ->
+                new Operation.AttachGroups(mapGroups(attach.groups()), attach.force());
             case Operation.ReplaceGroup replace ->
                 new Operation.ReplaceGroup(mapGroup(replace.group()), replace.immediate());
             case Operation.VerifyCreation verify ->

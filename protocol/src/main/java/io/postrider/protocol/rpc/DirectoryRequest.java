@@ -17,7 +17,7 @@ public sealed interface DirectoryRequest extends Request {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
             case ListNames _, ListTombstones _, Create _, ReleaseLostName _, FindLostNames _, ResumeDirectory _ ->
                 Role.OPERATOR;
-            case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _ -> Role.NODE;
+            case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _, CheckRepeat _ -> Role.NODE;
         };
     }
 
@@ -54,6 +54,10 @@ public sealed interface DirectoryRequest extends Request {
     /** Answered with the retained {@code Tombstones} whose names match one of the names or globs in {@code patterns}. */
     @Tag(49)
     record ListTombstones(List<String> patterns) implements DirectoryRequest {}
+
+    /** Nodes only. Fails with {@code CANCELLED} if the effect {@code requestId}, or a later one of its session, may have acted on a deleted mailbox of this name. */
+    @Tag(154)
+    record CheckRepeat(String name, RequestId requestId, boolean isCreation) implements DirectoryRequest {}
 
     /** Nodes only. Raises epochs like {@link UpdateLocations}, and is then answered with {@code ReconciledLocations}. */
     @Tag(46)
@@ -96,6 +100,17 @@ public sealed interface DirectoryRequest extends Request {
 
     record NamedLocation(String name, MailboxLocation location) {}
 
-    /** The mailboxes that the effects of the deleted mailbox {@code name} addressed, so that a transitive wait can reach them. */
-    record Tombstone(String name, List<String> destinations) {}
+    /**
+     * What remains of the deleted mailbox {@code name}.
+     *
+     * @param destinations the mailboxes that its effects addressed, so that a transitive wait can reach them
+     * @param effectIds the latest control effects on it, at most one of each outbox
+     */
+    record Tombstone(String name, List<String> destinations, List<RequestId> effectIds) {
+        public static final int MAX_EFFECT_COUNT = 4;
+
+        public Tombstone(String name, List<String> destinations) {
+            this(name, destinations, List.of());
+        }
+    }
 }

@@ -209,7 +209,8 @@ public sealed interface Operation {
      * @param startsAtOldest whether a temporary subscription starts at the oldest event that the mailbox still has
      */
     @Tag(15)
-    record OpenSubscription(String name, boolean temporary, String owner, String reader, boolean startsAtOldest) implements Deduplicated {
+    record OpenSubscription(String name, boolean temporary, String owner, String reader, boolean startsAtOldest)
+            implements Deduplicated {
         public OpenSubscription(String name, boolean temporary, String owner, String reader) {
             this(name, temporary, owner, reader, false);
         }

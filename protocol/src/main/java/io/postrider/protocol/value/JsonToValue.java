@@ -24,14 +24,17 @@ final class JsonToValue {
     private @Nullable List<Runnable> pendingFillers;
 
     byte[] encode(JsonNode json) {
-        Object value = json.has("$graph") && JsonValues.hasTypeKey(json) ? convertGraph(json.get("$graph")) : convertNode(json, 1);
+        Object value = json.has("$graph") && JsonValues.hasTypeKey(json)
+                ? convertGraph(json.get("$graph"))
+                : convertNode(json, 1);
         return hasReferences ? new ValueWriter().writeGraph(value).toByteArray() : Values.encode(value);
     }
 
     /** Creates all nodes before it fills them, because a reference may precede its node. */
     private Object convertGraph(JsonNode nodes) {
         if (!nodes.isArray() || nodes.isEmpty()) {
-            throw new IllegalArgumentException("invalid $graph: expected an array of nodes; wrap a plain object with this key in $object");
+            throw new IllegalArgumentException(
+                    "invalid $graph: expected an array of nodes; wrap a plain object with this key in $object");
         }
         hasReferences = true;
         List<Runnable> fillers = new ArrayList<>();
@@ -43,7 +46,8 @@ final class JsonToValue {
                 containers.add(value);
             }
             if (containers.size() != index + 1) {
-                throw new IllegalArgumentException("invalid $graph: node " + index + " is neither a container nor binary");
+                throw new IllegalArgumentException(
+                        "invalid $graph: node " + index + " is neither a container nor binary");
             }
         }
         pendingFillers = null;

@@ -1,26 +1,26 @@
 package io.postrider.simulator.cluster;
 
-import io.postrider.protocol.rpc.Operation;
-import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.RequestFrame;
-import io.postrider.protocol.runtime.FrameType;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effects of handlers that ran in a lost history and run again after the forced recovery. */
 class RepeatedEffectTest extends RecoveryTestBase {
@@ -73,7 +73,10 @@ class RepeatedEffectTest extends RecoveryTestBase {
         setTimer(6000);
         fixture.cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().handler() == Handler.TIMER) {
-                run.emitEffect(run.getInvocation().timerName().equals("once") ? new Effect.SetTimer("next", 100, false) : SEND);
+                run.emitEffect(
+                        run.getInvocation().timerName().equals("once")
+                                ? new Effect.SetTimer("next", 100, false)
+                                : SEND);
             }
         });
 
@@ -138,10 +141,12 @@ class RepeatedEffectTest extends RecoveryTestBase {
     @Test
     void controlEffectWhoseResultWasLostIsInDoubt() {
         AtomicBoolean dropsRequests = new AtomicBoolean(true);
-        fixture.cluster.getNetwork().addFilter((_, _, type, frame, _) -> !(dropsRequests.get()
-                && type == FrameType.REQUEST
-                && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
-                && execute.groups().getFirst().operation() instanceof Operation.AttachGroups));
+        fixture.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> !(dropsRequests.get()
+                        && type == FrameType.REQUEST
+                        && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
+                        && execute.groups().getFirst().operation() instanceof Operation.AttachGroups));
         setMessageHandler(run -> run.emitEffect(new Effect.AttachGroups(
                 OTHER_NAME,
                 List.of(HandlerRuntime.defineGroup(
@@ -197,6 +202,43 @@ class RepeatedEffectTest extends RecoveryTestBase {
 
         assertThat(fixture.describeMailbox(OTHER_NAME).groups()).isEmpty();
         assertOneLetterInDoubt(NAME);
+    }
+
+    @Test
+    void deleteEffectSparesALaterMailboxOfTheSameName() {
+        suspendGroups();
+        setMessageHandler(run -> run.emitEffect(new Effect.DeleteMailbox(OTHER_NAME, true)));
+        loseChanges(() -> resumeGroup("check"), sourceShardId);
+        assertThat(listNames()).containsExactly(NAME);
+        createMailbox(OTHER_NAME, destinationShardId);
+
+        resumeGroup("check");
+
+        assertThat(listNames()).contains(OTHER_NAME);
+        assertOneLetterInDoubt(NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void createEffectRevivesADeletedNameOnlyIfTheLostHistoryDidNotApplyIt(boolean wasApplied) {
+        deleteMailbox(OTHER_NAME);
+        suspendGroups();
+        setMessageHandler(run -> run.emitEffect(
+                new Effect.CreateMailbox(new MailboxSpec(OTHER_NAME, getTarget(destinationShardId), List.of(), null))));
+        loseChanges(
+                () -> {
+                    if (wasApplied) {
+                        resumeGroup("check");
+                        deleteMailbox(OTHER_NAME);
+                    }
+                },
+                sourceShardId);
+
+        resumeGroup("check");
+
+        assertThat(listNames().contains(OTHER_NAME)).isEqualTo(!wasApplied);
+        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME))))
+                .hasSize(wasApplied ? 1 : 0);
     }
 
     @Test

@@ -1,10 +1,9 @@
 package io.postrider.simulator.scenario;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.postrider.core.handler.Effect;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
@@ -14,6 +13,7 @@ import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

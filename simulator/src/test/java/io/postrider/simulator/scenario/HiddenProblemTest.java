@@ -18,7 +18,6 @@ import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Problems that no single leader's replicas and inboxes show make the cluster unhealthy. */
 class HiddenProblemTest {

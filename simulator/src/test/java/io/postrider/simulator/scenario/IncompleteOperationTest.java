@@ -1,12 +1,12 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.BulkException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.client.BulkException;
+import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.model.ErrorCode;

@@ -1,13 +1,13 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.client.Selector;
-import io.postrider.protocol.model.Handler;
-import io.postrider.protocol.model.GroupSpec;
-import io.postrider.protocol.model.GroupCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -88,7 +88,8 @@ class SenderNameTest {
         SimulatedMachine leader = scenario.getMachine(0);
         scenario.createMailbox("rig", leader);
         GroupCode code = new GroupCode(GroupCode.Language.JAVA_SOURCE, new byte[] {'1'}, "Check", Handler.ALL_MASK);
-        scenario.cluster.await(scenario.operator.attachGroup(Selector.of("rig"), new GroupSpec("check", code, null, null, 0)));
+        scenario.cluster.await(
+                scenario.operator.attachGroup(Selector.of("rig"), new GroupSpec("check", code, null, null, 0)));
         SendStream stream = scenario.openSender("probe").getStream("rig");
         scenario.sendMessages(stream, 1);
         scenario.waitUntilHandled("rig");

@@ -56,13 +56,14 @@ public final class CleanupDriver {
     public void removeName(NamedLocation deletion, Runnable onRemoved) {
         long mailboxId = deletion.location().mailboxId();
         DeletionNotice notice = leadership.state.deletionNotices.getOrDefault(
-                mailboxId, new DeletionNotice(mailboxId, List.of(), List.of()));
+                mailboxId, new DeletionNotice(mailboxId, List.of(), List.of(), List.of()));
         RouteRelease release = new RouteRelease(leadership, deletion.name(), notice, () -> {
             DirectoryBatch batch = addToBatch(
                     deletion.name(),
                     () -> leadership.propose(new Command.ForgetDeletion(mailboxId), 0, _ -> onRemoved.run()));
             batch.deleted().add(deletion);
-            batch.tombstones().add(new DirectoryRequest.Tombstone(deletion.name(), notice.destinations()));
+            batch.tombstones()
+                    .add(new DirectoryRequest.Tombstone(deletion.name(), notice.destinations(), notice.effectIds()));
             if (notice.destinations().size() > MAX_BATCHED_DESTINATION_COUNT) {
                 sendBatches();
             }

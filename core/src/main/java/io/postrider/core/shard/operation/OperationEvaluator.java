@@ -141,7 +141,8 @@ public final class OperationEvaluator {
                                         + "' may have applied this effect before",
                                 true);
             case Operation.CountOtherSends count ->
-                new OperationResult.Counted(mailbox.channels.countOtherMessages(count.outbox(), count.afterChannelId()));
+                new OperationResult.Counted(
+                        mailbox.channels.countOtherMessages(count.outbox(), count.afterChannelId()));
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
             case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);

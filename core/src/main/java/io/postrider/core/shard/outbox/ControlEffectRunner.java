@@ -3,6 +3,7 @@ package io.postrider.core.shard.outbox;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
+import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.RunningControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
@@ -58,6 +59,15 @@ final class ControlEffectRunner {
 
     /** Reports null on success. */
     Cancellable runEffect(Mailbox source, RunningControl control, Consumer<@Nullable Failure> callback) {
+        RequestId lostId = source.getOrCreateOutbox().findLostRequestId(control.sequence());
+        if (lostId != null
+                && control.targetId() == 0
+                && !control.entry().getTarget().mailbox().equals(source.name)) {
+            CancellableSlot slot = new CancellableSlot();
+            checkRepeat(
+                    control.entry(), lostId, slot, () -> slot.setStep(startCall(source, control, callback)), callback);
+            return slot;
+        }
         boolean precedesRecovery = source.getOrCreateOutbox().precedesRecovery(control.sequence());
         return startCall(
                 source,
@@ -66,6 +76,28 @@ final class ControlEffectRunner {
                         precedesRecovery && failure != null && failure.code() == ErrorCode.CANCELLED
                                 ? LOST_RESULT
                                 : failure));
+    }
+
+    /** The target's own record of the effect is gone if it has been deleted since. */
+    private void checkRepeat(
+            OutboxEntry entry,
+            RequestId lostId,
+            CancellableSlot slot,
+            Runnable onUnapplied,
+            Consumer<@Nullable Failure> onRefused) {
+        String target = entry.getTarget().mailbox();
+        DirectoryRequest request = new DirectoryRequest.CheckRepeat(
+                target, getFirstAttemptId(lostId), entry.effect() instanceof Effect.CreateMailbox);
+        slot.setStep(leadership.callShard(ShardIds.getDirectoryShard(target), request, response -> {
+            if (!(response instanceof Failure failure)) {
+                onUnapplied.run();
+            } else if (failure.code().isRetryable()) {
+                slot.setStep(leadership.schedule(
+                        RETRY_DELAY_MS, () -> checkRepeat(entry, lostId, slot, onUnapplied, onRefused)));
+            } else {
+                onRefused.accept(failure);
+            }
+        }));
     }
 
     private Cancellable startCall(Mailbox source, RunningControl control, Consumer<@Nullable Failure> callback) {
@@ -87,7 +119,8 @@ final class ControlEffectRunner {
             case Effect.AttachGroups attach -> {
                 Operation operation = new Operation.AttachGroups(attach.groups(), true);
                 ClusterAccess.OperationCallback onAttached = (targetId, result) -> onResult.onResult(
-                        targetId, result instanceof OperationResult.Counted(long count) ? describeMissedMessages(count) : result);
+                        targetId,
+                        result instanceof OperationResult.Counted(long count) ? describeMissedMessages(count) : result);
                 yield executeOnBoundTarget(
                         source,
                         control,

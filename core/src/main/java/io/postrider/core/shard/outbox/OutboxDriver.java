@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Delivers committed effects: starts a sender for each route with entries, and a call for each running control effect. */
 public final class OutboxDriver {
@@ -152,7 +151,8 @@ public final class OutboxDriver {
     private void failStalledSends(Mailbox mailbox, ControlProgress progress) {
         progress.stallTimer = Cancellable.NONE;
         if (mailbox.getOrCreateOutbox().isDeletionRequeued) {
-            progress.stallTimer = leadership.schedule(STALL_CHECK_INTERVAL_MS, () -> failStalledSends(mailbox, progress));
+            progress.stallTimer =
+                    leadership.schedule(STALL_CHECK_INTERVAL_MS, () -> failStalledSends(mailbox, progress));
             for (Route route : mailbox.getRoutes()) {
                 if (route.sender instanceof RouteSender sender) {
                     sender.failIfStalled(DeletionWait.STALL_TIMEOUT_MS);
@@ -262,8 +262,7 @@ public final class OutboxDriver {
 
     private void startSender(Mailbox mailbox, Route route, boolean inherited) {
         if (!route.entries.isEmpty()) {
-            route.sender =
-                    new RouteSender(leadership, this, mailbox, route, inherited);
+            route.sender = new RouteSender(leadership, this, mailbox, route, inherited);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.outbox;
 
-import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.OutboxEntry;
@@ -10,6 +9,7 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -57,12 +57,7 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     private int openRetryCount;
     private boolean stopped;
 
-    RouteSender(
-            Leadership leadership,
-            OutboxDriver driver,
-            Mailbox mailbox,
-            Route route,
-            boolean inherited) {
+    RouteSender(Leadership leadership, OutboxDriver driver, Mailbox mailbox, Route route, boolean inherited) {
         this.leadership = leadership;
         this.driver = driver;
         this.mailbox = mailbox;
@@ -118,7 +113,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
                     lastSequence,
                     new Failure(
                             ErrorCode.TIMEOUT,
-                            "'" + route.destination + "' has acknowledged nothing for " + timeoutMs + " ms, and a forced delete no longer waits for it",
+                            "'" + route.destination + "' has acknowledged nothing for " + timeoutMs
+                                    + " ms, and a forced delete no longer waits for it",
                             true));
         }
     }
@@ -336,7 +332,11 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     private void callDestination(Operation operation, Consumer<OperationResult> callback) {
         opening = leadership.callMailbox(
-                route.destination, route.destinationId, RequestId.NONE, operation, (_, result) -> callback.accept(result));
+                route.destination,
+                route.destinationId,
+                RequestId.NONE,
+                operation,
+                (_, result) -> callback.accept(result));
     }
 
     private void proposeFailure(long sequence, Failure failure) {

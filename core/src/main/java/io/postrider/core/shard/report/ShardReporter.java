@@ -83,14 +83,17 @@ public final class ShardReporter {
     public void onDeparted(Departure departure) {
         departures.addDeparture(
                 departure.getKey(),
-                summarizeMailbox(departure.mailbox(), departure.getDestination().shardId(), departure.reservationId(), 0));
+                summarizeMailbox(
+                        departure.mailbox(), departure.getDestination().shardId(), departure.reservationId(), 0));
     }
 
     public void onArrived(Mailbox mailbox, Reservation.Header reservation) {
-        departures.addArrival(summarizeMailbox(mailbox, reservation.sourceShardId(), reservation.id(), reservation.streamId()));
+        departures.addArrival(
+                summarizeMailbox(mailbox, reservation.sourceShardId(), reservation.id(), reservation.streamId()));
     }
 
-    private ShardReport.MovedMailbox summarizeMailbox(Mailbox mailbox, int otherShardId, long reservationId, long streamId) {
+    private ShardReport.MovedMailbox summarizeMailbox(
+            Mailbox mailbox, int otherShardId, long reservationId, long streamId) {
         ProblemList problems = new ProblemList();
         addProblems(mailbox, problems);
         List<ShardReport.LaggingMailbox> lagging = lags.reportMailbox(mailbox, problems);
