@@ -1,7 +1,6 @@
 """A named sender that batches, retries and keeps each message until it is acknowledged."""
 
 import json
-import math
 import os
 import threading
 import time
@@ -14,11 +13,11 @@ from .connection import ConnectionPool, compute_retry_delay
 from .errors import PostriderError, parse_error
 from .reporter import SequenceReporter
 from .shutdown import register_close, unregister_close
+from .stalls import StallTimes
 from .values import encode_value
 
 _MAX_BUFFER_BYTES = 4 << 20
 _MIN_STALL_SECONDS = 0.1
-_MIN_LONG_STALL_SECONDS = 10
 _CLOSE_BATCH_SIZE = 1000
 _CLOSE_ATTEMPT_COUNT = 3
 
@@ -52,12 +51,7 @@ class Sender:
         self._queues = [SendQueue(threading.Condition(self._lock)) for _ in range(2)]
         self._is_closing = False
         self._is_closed = False
-        self._stall_time = -math.inf
-        self._stalled_seconds = 0.0
-        self._deferral: tuple[float, float] | None = None
-        self._blocked_seconds = 0.0
-        self._blocked_seconds_at_send = 0.0
-        self._long_stall_time = -math.inf
+        self._stalls = StallTimes()
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
         register_close(self.close)
@@ -144,8 +138,8 @@ class Sender:
                 )
                 self._check_open()
             self._schedule_channel(channel)
-            channel.add_body(text, self._stalled_seconds, self._blocked_seconds)
-            self._blocked_seconds_at_send = self._blocked_seconds
+            channel.add_body(text, self._stalls.stalled_seconds, self._stalls.blocked_seconds)
+            self._stalls.record_send()
             # A signal handler of this thread may have called flush or close in between, which releases the lock.
             if channel.bodies and (self._is_closed or self._channels.get(mailbox) is not channel):
                 message = f"the channel to {mailbox!r} was closed during the send"
@@ -233,18 +227,8 @@ class Sender:
             # A late wake-up follows a pause of this process, which is a silence.
             now = time.monotonic()
             if start_time + _MIN_STALL_SECONDS <= now < wait_time + 2 * _MIN_STALL_SECONDS:
-                elapsed_seconds = now - max(self._stall_time, wait_time)
-                self._stalled_seconds += elapsed_seconds
-                channel.own_stall_seconds += elapsed_seconds
-                # Two clients whose messages wait for timers would otherwise wait for each other.
-                if not channel.is_deferred():
-                    self._blocked_seconds += elapsed_seconds
-                    if self._blocked_seconds - self._blocked_seconds_at_send >= _MIN_LONG_STALL_SECONDS:
-                        self._long_stall_time = now
-                else:
-                    self._deferral = (start_time, now)
-                    channel.was_deferred = True
-                self._stall_time = now
+                channel.own_stall_seconds += self._stalls.record_wait(start_time, wait_time, now, channel.is_deferred())
+                channel.was_deferred |= channel.is_deferred()
         return None
 
     def _await_progress(self, timeout_seconds: float) -> None:
@@ -313,7 +297,9 @@ class Sender:
             is_opening = None in channels and any(channel.is_opening() for channel in self._channels.values())
             unknown_sequence = OPEN_SEQUENCE if is_opening else 0
             return [
-                channel.report_sequence(self._blocked_seconds, self._deferral, self._long_stall_time)
+                channel.report_sequence(
+                    self._stalls.blocked_seconds, self._stalls.deferral, self._stalls.long_stall_time
+                )
                 if channel
                 else unknown_sequence
                 for channel in channels

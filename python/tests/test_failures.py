@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from types import FrameType
@@ -141,6 +142,17 @@ threading.Thread.start = refuse_thread
             with mock.patch.object(Channel, "add_body", run_handler_and_add):
                 handler = sender.close
                 self.assertRaisesRegex(postrider.PostriderError, "closed", sender.send, "python/failure/flush", 3)
+
+    def test_blocked_flush_is_no_silence_of_another_sender_of_its_thread(self) -> None:
+        with self.client.open_sender("blocked") as blocked, self.client.open_sender("watched") as watched:
+            blocked.get_last_sequence("python/failure/flush")
+            watched.send("python/failure/watched", "first")
+            watched.flush()
+            with intercept_sends(lambda send_request: time.sleep(4) or send_request()):
+                blocked.send("python/failure/flush", 1)
+                blocked.flush()
+            watched.send("python/failure/watched", "last")
+        self.assertEqual(self.read_bodies("python/failure/alarms", 1), ["last"])
 
     def test_interrupted_flush_or_close_keeps_its_errors(self) -> None:
         def interrupt_main_thread(condition: threading.Condition, timeout: float | None = None) -> bool:

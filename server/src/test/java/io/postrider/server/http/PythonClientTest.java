@@ -41,7 +41,8 @@ class PythonClientTest {
         cluster.client
                 .attachGroup(Selector.of("python/deferred"), PostriderClient.defineGroup("timeout", timeout))
                 .join();
-        assertThat(Programs.runProgram(createRunner("test_values", "test_channel", "test_cluster.ClusterTest"), ""))
+        assertThat(Programs.runProgram(
+                        createRunner("test_values", "test_channel", "test_stalls", "test_cluster.ClusterTest"), ""))
                 .containsPattern("\nOK( \\(skipped=1\\))?\n$");
     }
 
@@ -51,6 +52,13 @@ class PythonClientTest {
                 "fork", "backlog", "close", "flush", "repeat", "reopen", "sequence", "body", "other", "owner")) {
             createMailboxes("python/failure/" + name);
         }
+        createMailboxes("python/failure/watched", "python/failure/alarms");
+        String watchdog = """
+                { onMessage(message, ctx) { ctx.setTimer('silence', 2000); ctx.briefcase.body = message.body; },
+                  onTimer(name, ctx) { ctx.send('python/failure/alarms', ctx.briefcase.body); } }""";
+        cluster.client
+                .attachGroup(Selector.of("python/failure/watched"), PostriderClient.defineGroup("watchdog", watchdog))
+                .join();
         ProcessBuilder runner = createRunner("test_failures");
         TokenSpec token = new TokenSpec("python", List.of("python/failure/owner"), List.of());
         runner.environment().put("OPERATOR_TOKEN", cluster.file.token());
