@@ -42,15 +42,21 @@ admission follows the quorum's window. The age of the oldest unacknowledged entr
 | `bench failover`, 60,000 messages/s, one run each: p99 from the fifth second, ms | 9,691 | 33 |
 | The same: highest latency, ms | 11,487 | 3,157 |
 
-**The test is marginal.** It failed once in CI after an unrelated change. Of seeds 1 to 30, 12 exceed its 5 s, with a median of 4.9 s and a maximum of 9.9 s. Detection takes about 2.2 s, and the query then waits for a
-queue that has grown to 3 s before the window shrank. Two attempts failed and were not kept:
+**The test was marginal.** It failed once in CI after an unrelated change. Of seeds 1 to 30, 12 to 15 exceeded its 5 s. Traces showed three causes:
 
-| Attempt | Seeds over 5 s | Longest |
-|---|---|---|
-| Also shrink the window when the last tick's heartbeat is unanswered | 13 | 9.4 s |
-| Send no further entries while that heartbeat is unanswered | 9 | Over 15 s, twice |
+- The window shrank only at ticks, and only after a response, so each direction queued up to 2 MB. The query then took 2 to 3 s. A member that has answered nothing for 500 ms now has the minimum window at once, which admission follows.
+- The successor was chosen by its latency alone, which is often a tie. It could be the follower that lagged by 1 MB, and the transfer was refused each time. The leader now tries the other one too.
+- The full window held back the last small entries, so `TimeoutNow` overtook them and was ignored. A transfer now sends its target all remaining entries.
 
-In the traced slow run, the first transfer did not complete. Its cause was not found.
+| Attempt | Seeds over 5 s | Median | Longest |
+|---|---|---|---|
+| None | 15 of 30 | 5.0 s | 9.8 s |
+| Also shrink the window when the last tick's heartbeat is unanswered (not kept) | 13 of 30 | | 9.4 s |
+| Send no further entries while that heartbeat is unanswered (not kept) | 9 of 30 | | Over 15 s, twice |
+| The second and third change alone | 13 of 30 | 4.8 s | Over 15 s |
+| All three | 0 of 460 | 3.2 s | 4.4 s |
+
+**Cost.** After a pause of both followers of over 500 ms, the leader needs one more round trip to reach its full rate. This was not measured on real processes.
 
 ## Failures
 

@@ -160,7 +160,7 @@ final class Proposer {
                 || isChangeInProgress()) {
             return false;
         }
-        consensus.sendDeferredEntries();
+        consensus.sendRemainingEntries(nodeId);
         transferTarget = target;
         transferTickCount = 0;
         isTimeoutNowSent = false;

@@ -82,12 +82,16 @@ public final class FollowerHealth {
 
     /** Silence is a failure and not a delay, so it does not count against a member that returns. */
     public void sampleDelay() {
+        delays.addSample(isResponsive() ? getUnacknowledgedAgeMs() : 0);
+    }
+
+    /** Returns the age of the oldest unacknowledged entry less the base round trip, or 0. */
+    long getUnacknowledgedAgeMs() {
         Send oldest = unacknowledgedSends.peekFirst();
-        delays.addSample(
-                oldest == null || !isResponsive()
-                        ? 0
-                        : TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - oldest.timeNanos())
-                                - getBaseRoundTripMs());
+        return oldest == null
+                ? 0
+                : TimeUnit.NANOSECONDS.toMillis(context.getLoop().getNanoTime() - oldest.timeNanos())
+                        - getBaseRoundTripMs();
     }
 
     int getBaseRoundTripMs() {

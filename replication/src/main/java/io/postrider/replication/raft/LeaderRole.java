@@ -1,5 +1,6 @@
 package io.postrider.replication.raft;
 
+import java.util.Objects;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.replication.store.LogRecord;
@@ -113,7 +114,13 @@ final class LeaderRole {
         scheduleFlush();
     }
 
-    void sendDeferredEntries() {
+    /** Prepares a transfer of leadership to {@code targetId}. */
+    void sendRemainingEntries(long targetId) {
+        Objects.requireNonNull(findReplicator(targetId)).sendRemainingEntries();
+        sendDeferredEntries();
+    }
+
+    private void sendDeferredEntries() {
         replicators.forEach(Replicator::sendNewEntries);
     }
 
@@ -186,7 +193,7 @@ final class LeaderRole {
         Set<Long> aheadNodeIds = new HashSet<>();
         for (Replicator replicator : replicators) {
             FollowerHealth health = replicator.getHealth();
-            replicator.onTick(getElapsedMicros());
+            replicator.onTick();
             if (!isSkipped) {
                 replicator.sendHeartbeat(getIdleDelayMs() > 0
                         && health.getRoundTripMs() < MAX_DEFERRING_ROUND_TRIP_MS
@@ -232,7 +239,7 @@ final class LeaderRole {
         confirmations.clear();
     }
 
-    private long getElapsedMicros() {
+    long getElapsedMicros() {
         return TimeUnit.NANOSECONDS.toMicros(context.getLoop().getNanoTime() - startNanos);
     }
 

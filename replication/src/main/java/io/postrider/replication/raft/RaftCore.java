@@ -150,8 +150,8 @@ public final class RaftCore {
     }
 
     /** Requires leadership. */
-    public void sendDeferredEntries() {
-        Objects.requireNonNull(leader).sendDeferredEntries();
+    public void sendRemainingEntries(long targetId) {
+        Objects.requireNonNull(leader).sendRemainingEntries(targetId);
     }
 
     /** Returns the unacknowledged bytes that the links to a quorum currently allow. Requires leadership. */

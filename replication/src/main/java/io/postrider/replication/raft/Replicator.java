@@ -24,6 +24,7 @@ final class Replicator {
     private final SendWindow window;
     private long sentIndex;
     private long windowStartIndex;
+    private long unlimitedIndex;
     private long minResponseSequence = 1;
     private long confirmedSequence;
     private long lastDeferrableSequence;
@@ -60,14 +61,18 @@ final class Replicator {
     }
 
     long getWindowBytes() {
-        return window.getByteLimit();
+        return window.getByteLimit(Math.min(getConfirmedAgeMs(), health.getUnacknowledgedAgeMs()));
     }
 
-    void onTick(long elapsedMicros) {
+    private long getConfirmedAgeMs() {
+        return (leader.getElapsedMicros() - confirmedSequence) / 1000 - health.getBaseRoundTripMs();
+    }
+
+    void onTick() {
         health.onTick();
         boolean isStreaming = !isProbing && windowStartIndex >= index.getBaseIndex();
         window.onTick(
-                (elapsedMicros - confirmedSequence) / 1000 - health.getBaseRoundTripMs(),
+                getConfirmedAgeMs(),
                 isStreaming ? index.countBytes(windowStartIndex, sentIndex) : 0);
     }
 
@@ -99,9 +104,15 @@ final class Replicator {
         sendAppend(Math.max(previousIndex, getMinSentIndex()), List.of(), isDeferrable);
     }
 
+    /** Ignores the window, so that a {@code TimeoutNow} arrives after the last entry. */
+    void sendRemainingEntries() {
+        unlimitedIndex = index.getLastIndex();
+        sendNewEntries();
+    }
+
     void sendNewEntries() {
         EntryCache cache = context.log().getCache();
-        int frameBytes = (int) Math.min(context.getSettings().frameBytes(), window.getByteLimit());
+        int frameBytes = (int) Math.min(context.getSettings().frameBytes(), getWindowBytes());
         while (canSendEntries()) {
             List<LogRecord> entries = cache.getEntries(sentIndex + 1, index.getLastIndex(), frameBytes);
             if (entries.isEmpty()) {
@@ -177,7 +188,7 @@ final class Replicator {
                 && !isClosed
                 && sentIndex >= getMinSentIndex()
                 && sentIndex < index.getLastIndex()
-                && index.countBytes(windowStartIndex, sentIndex) < window.getByteLimit();
+                && (sentIndex < unlimitedIndex || index.countBytes(windowStartIndex, sentIndex) < getWindowBytes());
     }
 
     /** An empty member gets the snapshot even if the log is complete. */

@@ -19,8 +19,17 @@ final class SendWindow {
         byteLimit = settings.windowBytes();
     }
 
-    long getByteLimit() {
-        return byteLimit;
+    /** A member whose responses are overdue gets the minimum at once, because the queue would keep growing until the next ticks. */
+    long getByteLimit(long unansweredMs) {
+        return isOverdue(unansweredMs) ? getMinBytes() : byteLimit;
+    }
+
+    private boolean isOverdue(long ageMs) {
+        return ageMs > settings.heartbeatMs() + MAX_QUEUE_DELAY_MS;
+    }
+
+    private long getMinBytes() {
+        return Math.min(settings.windowBytes(), settings.frameBytes() / 4);
     }
 
     void onResponse() {
@@ -29,8 +38,8 @@ final class SendWindow {
 
     /** {@code confirmedAgeMs} is the age of the newest message that the member has answered, less the link's base round trip. */
     void onTick(long confirmedAgeMs, long unacknowledgedBytes) {
-        long minBytes = Math.min(settings.windowBytes(), settings.frameBytes() / 4);
-        if (confirmedAgeMs <= settings.heartbeatMs() + MAX_QUEUE_DELAY_MS) {
+        long minBytes = getMinBytes();
+        if (!isOverdue(confirmedAgeMs)) {
             byteLimit = Math.min(settings.windowBytes(), byteLimit + byteLimit / 4);
         } else if (hasResponse && unacknowledgedBytes > minBytes) {
             // A congested link keeps delivering, unlike a paused member.

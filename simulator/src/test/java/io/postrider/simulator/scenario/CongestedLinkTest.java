@@ -11,18 +11,20 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CongestedLinkTest {
     private static final int LINK_BYTES_PER_MS = 640;
     private static final int MESSAGE_BYTES = 20_000;
 
-    private final Scenario scenario =
-            new Scenario(1, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1 << 16));
+    private Scenario scenario;
     private boolean isFaultActive = true;
 
-    @Test
-    void leaderResignsAlthoughAllShardsExceedItsLinks() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 4, 10})
+    void leaderResignsAlthoughAllShardsExceedItsLinks(long seed) {
+        scenario = new Scenario(seed, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1 << 16));
         SimulatedMachine machine = scenario.getMachine(0);
         int shardId = scenario.createMailbox("rig/0", machine, "check").shardId;
         for (int index = 1; index < 3; index++) {

@@ -1,5 +1,6 @@
 package io.postrider.server.node.placement;
 
+import java.util.Comparator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -141,16 +142,19 @@ public final class SlowLeaderCheck {
                 .orElseThrow();
         long otherDelayMs = (long) Collections.max(latenciesMs.values()) - baseRoundTripMs;
         int delayMs = getCommitDelay(loop, replica.getStatus()).sustainedMs();
-        NodeInfo successor = Collections.min(latenciesMs.entrySet(), Map.Entry.comparingByValue())
-                .getKey()
-                .node();
-        if (delayMs >= Math.max(MIN_DELAY_MS, MIN_GAIN_FACTOR * otherDelayMs)
-                && replica.transferLeadership(successor.id())) {
-            LOGGER.warn(
-                    "Shard {}: commits are delayed by {} ms; transferring leadership to {}",
-                    replica.getShardId(),
-                    delayMs,
-                    successor.getName());
+        if (delayMs < Math.max(MIN_DELAY_MS, MIN_GAIN_FACTOR * otherDelayMs)) {
+            return;
+        }
+        // The fastest voter may lack entries, which a congested link would never let it fetch.
+        for (Follower voter : latenciesMs.keySet().stream().sorted(Comparator.comparing(latenciesMs::get)).toList()) {
+            if (replica.transferLeadership(voter.node().id())) {
+                LOGGER.warn(
+                        "Shard {}: commits are delayed by {} ms; transferring leadership to {}",
+                        replica.getShardId(),
+                        delayMs,
+                        voter.node().getName());
+                return;
+            }
         }
     }
 
