@@ -71,9 +71,7 @@ final class Replicator {
     void onTick() {
         health.onTick();
         boolean isStreaming = !isProbing && windowStartIndex >= index.getBaseIndex();
-        window.onTick(
-                getConfirmedAgeMs(),
-                isStreaming ? index.countBytes(windowStartIndex, sentIndex) : 0);
+        window.onTick(getConfirmedAgeMs(), isStreaming ? index.countBytes(windowStartIndex, sentIndex) : 0);
     }
 
     /** A paused member gets only snapshots. One that follows the draining of a backlog frees its disk. */

@@ -78,7 +78,17 @@ class FormatVersion1Test {
         if (Boolean.getBoolean("updateFixtures")) {
             writeArchive();
         }
-        try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
+        checkArchive(ARCHIVE, "pass the current groups or none");
+    }
+
+    /** Release 0.5.0 wrote the same content, and then ran for three minutes, so that all logs contain state digests. */
+    @Test
+    void opensDataDirectoriesOfFormat2() throws Exception {
+        checkArchive(ARCHIVE.resolveSibling("format-2.zip"), "use replaceGroup");
+    }
+
+    private void checkArchive(Path path, String specConflictRemedy) throws Exception {
+        try (FileSystem archive = FileSystems.newFileSystem(path)) {
             copyFiles(archive.getPath("/"), directory.resolve("data"));
         }
         assertThat(directory).isDirectoryRecursivelyContaining("glob:**/data/**/snapshot-*");
@@ -86,7 +96,7 @@ class FormatVersion1Test {
         try (FixtureCluster cluster = startCluster(NodeMain.class, "data");
                 PostriderClient client = cluster.connectClient()) {
             for (String prefix : PREFIXES) {
-                checkContent(client, prefix);
+                checkContent(client, prefix, specConflictRemedy);
             }
         }
     }
@@ -114,7 +124,8 @@ class FormatVersion1Test {
         });
     }
 
-    private static void checkContent(PostriderClient client, String prefix) throws InterruptedException {
+    private static void checkContent(PostriderClient client, String prefix, String specConflictRemedy)
+            throws InterruptedException {
         String rig = prefix + "rig";
         MailboxDescription description = describeMailbox(client, rig);
         assertThat(description.location().epoch()).isEqualTo(2);
@@ -135,7 +146,7 @@ class FormatVersion1Test {
         GroupSpec changed =
                 new GroupSpec("recorder", RECORDER.code(), Values.encode(Map.of("paddingLength", 1)), null, 0);
         assertThatThrownBy(client.createMailbox(new MailboxSpec(rig, Target.ANY, List.of(changed), null))::join)
-                .hasMessageContainingAll("has other code, params or options", "pass the current groups or none");
+                .hasMessageContainingAll("has other code, params or options", specConflictRemedy);
         client.createMailbox(new MailboxSpec(rig, Target.ANY, List.of(), null)).join();
         Object request = Map.of("target", prefix + "full");
         assertThat(client.openSubscription(rig, "reader").join().poll(60_000).join())

@@ -1,6 +1,5 @@
 package io.postrider.server.node.placement;
 
-import java.util.Comparator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -14,6 +13,7 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,7 +146,9 @@ public final class SlowLeaderCheck {
             return;
         }
         // The fastest voter may lack entries, which a congested link would never let it fetch.
-        for (Follower voter : latenciesMs.keySet().stream().sorted(Comparator.comparing(latenciesMs::get)).toList()) {
+        for (Follower voter : latenciesMs.keySet().stream()
+                .sorted(Comparator.comparing(latenciesMs::get))
+                .toList()) {
             if (replica.transferLeadership(voter.node().id())) {
                 LOGGER.warn(
                         "Shard {}: commits are delayed by {} ms; transferring leadership to {}",

@@ -1,0 +1,14 @@
+# An upgrade stopped the catalog for a false divergence
+
+**Found by.** A tester (a model), on real processes.
+
+**Symptom.** After the upgrade of a 0.5.0 cluster that had run for over two minutes, every catalog replica stopped with "replicas have different histories".
+
+**Cause.** The catalog hashes the stored form of its header, which gained three fields. A replica that replayed the log of 0.5.0 compared its own hash with the one that 0.5.0 had logged.
+No test opened stored data of 0.5.0.
+
+**Fix.** A digest names the version of its hash function, and only equal versions are compared. That covers the directory and the data shards too.
+
+**Test.** `DigestHistoryTest`, and `FormatVersion1Test.opensDataDirectoriesOfFormat2`, whose archive 0.5.0 wrote after three minutes.
+
+**Cost.** The replay of an earlier release's log is not checked against that release. The replicas still compare their results with each other.
