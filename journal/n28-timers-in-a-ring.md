@@ -7,6 +7,12 @@
   Clients are asked once. In one run on three cores, the 400 timers took 1,011 to 1,722 ms.
 - **Test:** `WatchdogTopologyTest.timersInALargeRingExpireOnTime`.
 
+## Interlocking cycles
+
+The guarantees have a condition for cycles that never become idle, and that of 0.5.0 had none. That release had the limit without stating it: it asked each link twice, and did not mark the expiration.
+In `InterlockingCyclesTest`, a cancellation makes one turn through 6 to 19 mailboxes with 2 to 4 busy cycles. The expiration overtook it in 32 of 60 seeds on 0.5.0, and in none now.
+Where a round does stop following messages, the expiration has the uncertainty `busyCycle`. No round can wait for all of them, because a message may circulate forever.
+
 ## Regression: a false expiration in a busy ring
 
 - **Found by:** a tester (a model).

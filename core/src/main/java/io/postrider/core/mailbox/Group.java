@@ -313,12 +313,13 @@ public final class Group extends GroupExecution {
         lastTimerSenderMask = senderMask;
         lastTimerOffset = executedOffset;
         lastTimerMessageCount = messageCount;
+        lastTimerLatencyMs = taskLatencyMs;
     }
 
     private void applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
         RunTime run =
                 new RunTime(lastTimerOffset, lastTimerOffset + lastTimerMessageCount, nowMs + mailbox.clockOffsetMs);
-        target.setTimer(effect, run, lastTimerSenderMask);
+        target.setTimer(effect, run, lastTimerSenderMask, lastTimerLatencyMs);
     }
 
     public List<Timer> getTimers() {

@@ -6,6 +6,9 @@ import io.postrider.protocol.model.MailboxDescription.UncertainExpiration;
 import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class GroupExecution {
     public static final int NONE = -1;
+    private static final int MAX_DESTINATIONS = 64;
     private static final int MAX_UNCERTAIN_EXPIRATIONS = 16;
 
     /** The index of the lane that runs this group. */
@@ -57,6 +61,13 @@ public abstract class GroupExecution {
     // The first offset and the number of those runs, if they ran messages.
     long lastTimerOffset;
     int lastTimerMessageCount;
+    int lastTimerLatencyMs;
+
+    /** The time from the acceptance of the completed task's last message to the start of its timers. */
+    public int taskLatencyMs;
+
+    /** The offsets at which tasks must end, or null. */
+    private @Nullable TreeSet<Long> taskEndOffsets;
 
     /** Whether that effect was the last change of {@link #liveTimers}, and nothing has read them since. */
     boolean isTimerEffectRepeatable;
@@ -77,6 +88,14 @@ public abstract class GroupExecution {
     public @Nullable String longRunFailure;
     /** The largest run count of the next task, or 0 for no limit. */
     public int runLimit;
+
+    /** In a mailbox with timeouts, the last message whose run was preempted. */
+    public long preemptedOffset;
+
+    public long lastLongRunMs;
+
+    /** In a mailbox with several groups, the destinations of its messages' sends under this leader, or null if they are too many. */
+    private @Nullable Set<String> destinations = Set.of();
 
     public boolean awaitsAgeCommit;
 
@@ -129,6 +148,8 @@ public abstract class GroupExecution {
         awaitsDetachPreview = false;
         liveTimers = null;
         runTimes = null;
+        taskEndOffsets = null;
+        destinations = Set.of();
         mispredictedOffset = Long.MAX_VALUE;
         lastTimerEffect = null;
         proposedChanges = null;
@@ -147,6 +168,32 @@ public abstract class GroupExecution {
                         names.stream().map(name -> new UncertainExpiration(name, nowMs, uncertainty)))
                 .skip(Math.max(0, uncertainExpirations.size() + names.size() - MAX_UNCERTAIN_EXPIRATIONS))
                 .toList();
+    }
+
+    public boolean mayHaveSentTo(String destination) {
+        return destinations == null || destinations.contains(destination);
+    }
+
+    public void addDestination(String destination) {
+        destinations = destinations == null || destinations.size() == MAX_DESTINATIONS
+                ? null
+                : Stream.concat(destinations.stream(), Stream.of(destination)).collect(Collectors.toUnmodifiableSet());
+    }
+
+    public void addTaskEnd(long offset) {
+        taskEndOffsets = taskEndOffsets == null ? new TreeSet<>() : taskEndOffsets;
+        taskEndOffsets.add(offset);
+    }
+
+    /** Returns the offset at which the next task must end, or {@link Long#MAX_VALUE}. */
+    public long findTaskEnd() {
+        if (taskEndOffsets == null) {
+            return Long.MAX_VALUE;
+        }
+        taskEndOffsets.headSet(proposedOffset, true).clear();
+        Long offset = taskEndOffsets.higher(executedOffset);
+        taskEndOffsets = taskEndOffsets.isEmpty() ? null : taskEndOffsets;
+        return offset == null ? Long.MAX_VALUE : offset;
     }
 
     public int getLiveTimerCount() {

@@ -10,6 +10,15 @@ public abstract class MailboxLeaderFields extends MailboxHotFields {
     /** Null unless a recent message has ended a silence that matters downstream. */
     public @Nullable RelayedSilences relayedSilences;
 
+    /** When a message's run last had an output, or a client last awaited a run, on the shard's clock. */
+    public long lastObservedMs;
+
+    /** The last message whose silence was forwarded ahead of a lagging group. */
+    public long unorderedOffset;
+
+    /** When a lagging group's first send to a destination last followed such a silence, on the shard's clock. */
+    public long lastUnorderedSendMs;
+
     // The timeout that this leader has announced to the sources of the channels up to that id.
     public long announcedTimeoutMs;
     public int announcedChannelId;

@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -61,7 +62,8 @@ public final class RelayedSilences {
 
     /**
      * Returns the silence that the sends of the task at {@code offset} end. A relay may filter messages, so with one sender that can be the
-     * silence of an earlier task. Returns null while another group may still send for an earlier message.
+     * silence of an earlier task. While another group has yet to run an earlier message, it is null or has the uncertainty
+     * {@link Uncertainty#BACKLOG}.
      */
     public @Nullable Silence takeSilence(long offset, boolean hasOneSender) {
         removeForwardedSilences(Math.min(offset, lastTaskOffset + 1));
@@ -75,6 +77,12 @@ public final class RelayedSilences {
             Entry entry = silencesByMessage.get(message.getValue());
             if (entry != null && forwardedOffset >= Math.min(message.getKey(), entry.laterOffset)) {
                 last = entry.silence;
+            } else if (entry != null
+                    && hasOneSender
+                    && (message.getKey() == offset || message.getKey() > relay.unorderedOffset)
+                    && entry.silence.uncertainty() == Uncertainty.NONE) {
+                Silence silence = entry.silence;
+                last = new Silence(silence.sequence(), silence.durationMs(), silence.endMs(), Uncertainty.BACKLOG);
             }
         }
         removeForwardedSilences(offset);
@@ -97,6 +105,10 @@ public final class RelayedSilences {
         forwarded.clear();
     }
 
+    public static long getForwardedOffset(Group group) {
+        return group.proposedEffectBytes > 0 ? group.cursor : group.executedOffset;
+    }
+
     /** Returns the offset of the first message whose sends may not all be in the outbox. */
     public static long findForwardedOffset(Mailbox relay) {
         long offset = relay.inbox.getPredictedOffset();
@@ -107,7 +119,7 @@ public final class RelayedSilences {
             if (group.error != null && hasActiveGroup) {
                 continue;
             }
-            offset = Math.min(offset, group.proposedEffectBytes > 0 ? group.cursor : group.executedOffset);
+            offset = Math.min(offset, getForwardedOffset(group));
         }
         return relay.inbox.findMessage(offset);
     }

@@ -37,7 +37,8 @@ class LiveTimersTest {
                     expected.remove(name);
                 }
                 default -> {
-                    timers.setTimer(new Effect.SetTimer(name, timeMs, false), new RunTime(0, 0, 0), SenderMask.EMPTY);
+                    timers.setTimer(
+                            new Effect.SetTimer(name, timeMs, false), new RunTime(0, 0, 0), SenderMask.EMPTY, 0);
                     expected.put(name, timeMs);
                 }
             }

@@ -41,7 +41,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void backlogDoesNotHideASilence() {
         checkSilenceInBacklog("rig");
     }
@@ -53,7 +52,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void slowRunLaterInItsTaskDoesNotPostponeATimer() {
         WatchdogOracle.Device device = startDevice("rig");
         // The first slow runs take the group to an isolated lane, and let the next messages gather in the inbox.
@@ -292,7 +290,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void laterMessagesInABacklogDoNotHideASilence() {
         WatchdogOracle.Device device = startDevice("rig");
         SenderHistory other = sendOtherMessages("rig", 350, run -> run.setDurationMs(15));

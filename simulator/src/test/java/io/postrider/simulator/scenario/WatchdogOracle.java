@@ -36,13 +36,8 @@ final class WatchdogOracle {
 
     private static final class Heartbeat {
         long sentMs;
-        final List<Run> runs = new ArrayList<>(1);
+        long firstRunMs = Long.MAX_VALUE;
         int alarmCount;
-
-        /** Returns when a reply of its first run could have left the worker. */
-        long getFirstRunMs() {
-            return runs.stream().mapToLong(Run::getBatchEndMs).min().orElse(Long.MAX_VALUE);
-        }
     }
 
     /** It never waits for an acknowledgement, so each of its pauses is a silence of its own. */
@@ -122,7 +117,7 @@ final class WatchdogOracle {
     /** A silence counts from the first run of the preceding heartbeat, because a device may await that run's reply. */
     List<String> listMissedAlarms() {
         return listGaps(
-                (last, next) -> last.alarmCount == 0 && next.sentMs - last.getFirstRunMs() > TIMEOUT_MS + TOLERANCE_MS);
+                (last, next) -> last.alarmCount == 0 && next.sentMs - last.firstRunMs > TIMEOUT_MS + TOLERANCE_MS);
     }
 
     private List<String> listGaps(BiPredicate<Heartbeat, Heartbeat> condition) {
@@ -138,8 +133,8 @@ final class WatchdogOracle {
                                     device.path,
                                     last.sentMs,
                                     next.sentMs,
-                                    last.getFirstRunMs(),
-                                    next.getFirstRunMs()));
+                                    last.firstRunMs,
+                                    next.firstRunMs));
                 }
             }
         }
@@ -169,7 +164,7 @@ final class WatchdogOracle {
                     scenario.history.emitMessage(run, hop.device.path.get(nextIndex), 0),
                     new Hop(hop.device, hop.heartbeat, nextIndex));
         } else {
-            hop.heartbeat.runs.add(run);
+            hop.heartbeat.firstRunMs = Math.min(hop.heartbeat.firstRunMs, run.getStartMs());
             run.emitEffect(new Effect.SetTimer(String.valueOf(devices.indexOf(hop.device)), TIMEOUT_MS, false));
         }
     }

@@ -142,7 +142,7 @@ final class ForwardingWait {
 
     private boolean awaitHandlers(Item item, Mailbox relay) {
         long endOffset = Math.min(getTarget(item), relay.inbox.getNextOffset());
-        boolean isHandled = true;
+        boolean isHandled = !scheduler.timers.forwarder.hasUnorderedSend(relay);
         for (Group group : relay.groups) {
             if (!abandonWait(item, group.error != null) && getHandledOffset(group) < endOffset) {
                 scheduler.requestCommit(group, endOffset);

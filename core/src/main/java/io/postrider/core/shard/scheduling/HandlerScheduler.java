@@ -275,8 +275,8 @@ public final class HandlerScheduler {
                             effects,
                             task.handler != Handler.MESSAGE
                                     || effects.isEmpty()
-                                    || timers.gate.forwardSilence(
-                                            group.mailbox,
+                                    || timers.forwarder.forwardSilence(
+                                            group,
                                             group.mailbox.readerOffsets.toInboxOffset(task.firstOffset),
                                             effects));
                     changeLane(group, lanePolicy.selectLaneAfterCommit(group, lane));
@@ -289,8 +289,8 @@ public final class HandlerScheduler {
                     commitTimer.addGroup(group);
                 }
             }
-            case TaskResult.Preempted _ -> {
-                LanePolicy.halveRunLimit(group, task);
+            case TaskResult.Preempted preempted -> {
+                LanePolicy.recordPreemption(group, task, preempted.completedCount());
                 rollBack(group);
                 group.laneIndex = lanePolicy.selectLaneAfterPreemption(group, lane);
             }
@@ -333,6 +333,8 @@ public final class HandlerScheduler {
         int senderMask = task.handler == Handler.MESSAGE && TimerDriver.hasTimerEffect(effects)
                 ? SenderMask.hashRecords(lane.batch.records.getArray(), task.recordPosition, runCount)
                 : SenderMask.EMPTY;
+        group.taskLatencyMs =
+                senderMask == SenderMask.EMPTY ? 0 : leadership.timerStarts.measureLatencyMs(group, runCount, startMs);
         if (expiring != null
                 || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, startMs, senderMask, messageCount))) {
             int previousTimerCount = group.getLiveTimerCount();

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.timer;
 
-import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.DeferralTimes;
 import io.postrider.core.mailbox.Group;
@@ -8,12 +7,10 @@ import io.postrider.core.mailbox.LiveTimers;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.core.mailbox.RelayedSilences;
-import io.postrider.core.mailbox.Route;
 import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
-import io.postrider.core.state.Command;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
@@ -24,10 +21,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -50,6 +45,7 @@ public final class SilenceGate {
     private final Function<Mailbox, Uncertainty> getSourceUncertainty;
     private final Prefetcher prefetcher = new Prefetcher();
     private final SilenceOrdering ordering;
+    private final BacklogGate backlogs;
     /** Each mailbox's deferred messages, by channel id. */
     private final Long2ObjectOpenHashMap<Int2ObjectOpenHashMap<Deferral>> deferrals = new Long2ObjectOpenHashMap<>();
     /** Since when each mailbox's messages have waited for the timers that were due then, or 0. */
@@ -60,8 +56,15 @@ public final class SilenceGate {
         /** An offset of the relay after all messages that were sent before the silence ended, once those have arrived. */
         long laterOffset = Long.MAX_VALUE;
 
+        /** The {@link BacklogGate} lets the mailbox's own timers that are due before this time precede the message. */
+        long tickLimitMs = BacklogGate.NOT_DEFERRED;
+
         Deferral(Silence silence) {
             this.silence = silence;
+        }
+
+        long getEndMs(boolean isForOwnTimers) {
+            return isForOwnTimers ? Math.max(silence.endMs(), tickLimitMs) : silence.endMs();
         }
     }
 
@@ -74,6 +77,7 @@ public final class SilenceGate {
             SilenceOrdering ordering) {
         this.getSourceUncertainty = getSourceUncertainty;
         this.ordering = ordering;
+        backlogs = new BacklogGate(leadership);
         this.awaitsSenders = awaitsSenders;
         this.leadership = leadership;
         this.onDeferral = onDeferral;
@@ -108,46 +112,14 @@ public final class SilenceGate {
         prefetcher.prefetchColdFields(mailboxes, mailboxIds.length);
     }
 
-    /** Passes a silence on with the sends of the task at {@code firstOffset}. Returns false if a destination in this shard defers one. */
-    public boolean forwardSilence(Mailbox relay, long firstOffset, List<Effect> effects) {
-        RelayedSilences silences = relay.relayedSilences;
-        // The task may have run predicted messages that have since been discarded.
-        if (silences == null || relay.outbox == null || firstOffset >= relay.inbox.getPredictedOffset()) {
-            return true;
-        }
-        Silence ended = silences.takeSilence(firstOffset, hasOneSender(relay));
-        if (silences.isEmpty()) {
-            relay.relayedSilences = null;
-        }
-        if (ended == null) {
-            return true;
-        }
-        boolean isAdmitted = true;
-        Set<Route> markedRoutes = new HashSet<>();
-        for (Effect effect : effects) {
-            Route route = effect instanceof Effect.Send send ? relay.outbox.findRoute(send.mailbox()) : null;
-            if (route != null && markedRoutes.add(route)) {
-                long sequence = route.deliveredSequence + route.entries.size() + 1;
-                leadership.propose(new Command.RecordSilence(
-                        relay.id,
-                        relay.epoch,
-                        route.destination,
-                        route.id,
-                        ended.withPosition(sequence, ended.endMs() + relay.clockOffsetMs)));
-                Mailbox destination = leadership.state.findMailbox(route.destinationId);
-                isAdmitted &= destination == null
-                        || admitMessage(destination, route.channelId, "", ended.withPosition(sequence, ended.endMs()));
-            }
-        }
-        return isAdmitted;
-    }
-
     /** Returns the silence that a deferred message of {@code channel} ends, or null. */
     @Nullable
-    Silence findDeferredSilence(Mailbox mailbox, Channel channel) {
+    Silence findDeferredSilence(Mailbox mailbox, Channel channel, boolean isForOwnTimers) {
         Int2ObjectOpenHashMap<Deferral> channels = deferrals.get(mailbox.id);
         Deferral deferral = channels == null ? null : channels.get(channel.id);
-        return deferral != null && deferral.silence.sequence() > channel.getLastSequence() ? deferral.silence : null;
+        return deferral != null && deferral.silence.sequence() > channel.getLastSequence()
+                ? deferral.silence.withPosition(deferral.silence.sequence(), deferral.getEndMs(isForOwnTimers))
+                : null;
     }
 
     /** Ignores messages that are much older than {@code maxSendMs}, which a dead client can leave behind. */
@@ -157,14 +129,28 @@ public final class SilenceGate {
 
     /** Returns the earliest send time after {@code afterMs} of a deferred message, or {@link Long#MAX_VALUE}. */
     public long findFirstDeferredSendMs(Mailbox mailbox, long afterMs) {
+        return findFirstDeferredSendMs(mailbox, afterMs, false);
+    }
+
+    long findFirstDeferredSendMs(Mailbox mailbox, long afterMs, boolean isForOwnTimers) {
         long firstMs = Long.MAX_VALUE;
         if (deferrals.containsKey(mailbox.id)) {
             for (Deferral deferral : deferrals.get(mailbox.id).values()) {
-                long endMs = deferral.silence.endMs();
+                long endMs = deferral.getEndMs(isForOwnTimers);
                 firstMs = endMs > afterMs ? Math.min(firstMs, endMs) : firstMs;
             }
         }
         return firstMs;
+    }
+
+    /** Returns whether a tick at {@code tickMs} overtakes a message because of a late run. */
+    Uncertainty findUncertainty(Mailbox mailbox, long tickMs) {
+        return deferrals.containsKey(mailbox.id)
+                        && deferrals.get(mailbox.id).values().stream()
+                                .anyMatch(deferral -> tickMs <= deferral.tickLimitMs
+                                        && tickMs > deferral.silence.endMs() + ShardClock.TOLERATED_DELAY_MS)
+                ? Uncertainty.BACKLOG
+                : Uncertainty.NONE;
     }
 
     DeferralTimes getDeferralTimes(Mailbox mailbox) {
@@ -185,7 +171,7 @@ public final class SilenceGate {
     }
 
     /** A refusal tells a sender the time, so its next attempt can say when the silence ended. */
-    private boolean admitMessage(Mailbox mailbox, int channelId, String device, Silence reported) {
+    boolean admitMessage(Mailbox mailbox, int channelId, String device, Silence reported) {
         if (!mailbox.selectChannel(channelId)
                 || !mailbox.mayUseSelectedChannel(device)
                 || reported.sequence() <= mailbox.getPredictedSequence()) {
@@ -200,7 +186,10 @@ public final class SilenceGate {
         if (!isNext) {
             // A client's delayed message resets the timer, but the earlier messages of a link can be those of other
             // devices.
-            return !isLink || (!isRelayed && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE);
+            return !isLink
+                    || (!isRelayed
+                            && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE
+                            && backlogs.findTickLimitMs(mailbox, reported) == BacklogGate.NOT_DEFERRED);
         }
         String sender = mailbox.getSelectedSender().name();
         Deferral previous = removeDeferral(mailbox, channelId);
@@ -210,8 +199,10 @@ public final class SilenceGate {
         long previousEndMs = deferral == previous ? deferral.silence.endMs() : 0;
         // Each attempt gives a lower bound.
         Silence silence = reported.withPosition(reported.sequence(), Math.max(previousEndMs, reported.endMs()));
-        long dueMs = findAwaitedDueMs(mailbox, silence);
-        if (dueMs == Long.MAX_VALUE && !isRelayed) {
+        deferral.tickLimitMs = backlogs.findTickLimitMs(mailbox, silence);
+        boolean awaitsTimer = findAwaitedDueMs(mailbox, silence) != Long.MAX_VALUE
+                || deferral.tickLimitMs != BacklogGate.NOT_DEFERRED;
+        if (!awaitsTimer && !isRelayed) {
             return true;
         }
         if (silence.endMs() == UNKNOWN_TIME) {
@@ -228,10 +219,10 @@ public final class SilenceGate {
             deferral.laterOffset = Math.min(deferral.laterOffset, mailbox.inbox.getPredictedOffset());
             endMs = awaitsGroups(mailbox, deferral) ? SilenceOrdering.WAITING : endMs;
         }
-        if (dueMs != Long.MAX_VALUE) {
+        if (awaitsTimer) {
             leadership.execute(() -> onDeferral.accept(mailbox));
         }
-        if (dueMs != Long.MAX_VALUE || endMs == SilenceOrdering.WAITING) {
+        if (awaitsTimer || endMs == SilenceOrdering.WAITING) {
             return false;
         }
         removeDeferral(mailbox, channelId);
@@ -269,7 +260,7 @@ public final class SilenceGate {
                 && measureAgeMs(relay, offset) <= MAX_DEFERRAL_MS;
     }
 
-    private long measureAgeMs(Mailbox mailbox, long offset) {
+    long measureAgeMs(Mailbox mailbox, long offset) {
         return leadership.context.loop().getWallClockMs()
                 - mailbox.inbox.readEvent(offset).acceptedAtMs();
     }
@@ -298,7 +289,7 @@ public final class SilenceGate {
                         > group.mailbox.shortestTimeoutMs + ShardClock.TOLERATED_DELAY_MS;
     }
 
-    private static boolean hasOneSender(Mailbox mailbox) {
+    static boolean hasOneSender(Mailbox mailbox) {
         return mailbox.channels.asList().stream()
                         .filter(channel -> !channel.closed)
                         .limit(2)

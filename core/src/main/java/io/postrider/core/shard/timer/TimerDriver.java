@@ -57,6 +57,7 @@ public final class TimerDriver {
 
     public final ClientQueryServer clients;
     public final SilenceGate gate;
+    public final SilenceForwarder forwarder;
     public final TimeoutAnnouncer announcer;
 
     private final Leadership leadership;
@@ -91,6 +92,7 @@ public final class TimerDriver {
                 this::onMessageDeferred,
                 this::getSourceUncertainty,
                 new SilenceOrdering(clock, this::requestRelayWatermarkMs));
+        forwarder = new SilenceForwarder(leadership, gate);
         announcer = new TimeoutAnnouncer(leadership);
         ClientQueryBatcher queries = new ClientQueryBatcher(leadership);
         senders = new SenderWatermarks(leadership, gate, this::onWatermarkChanged, false, queries);
@@ -199,6 +201,9 @@ public final class TimerDriver {
             } else {
                 otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
                 otherEffects.add(effect);
+                if (messageCount > 0 && !(effect instanceof Effect.Log)) {
+                    group.mailbox.lastObservedMs = nowMs;
+                }
             }
         }
         if (senderMask != SenderMask.EMPTY && group.mailbox.isShorterTimeout(timeoutMs)) {
@@ -416,6 +421,9 @@ public final class TimerDriver {
         leadership.timerStarts.logRunTimes(group, group.getLiveTimers().proposedTickMs, tickMs);
         group.getLiveTimers().proposedTickMs = tickMs;
         scheduleGroup(group, findDueMs(group));
-        leadership.proposeLazily(new Command.Tick(group.mailbox.id, tickMs, getSourceUncertainty(group.mailbox)));
+        Mailbox mailbox = group.mailbox;
+        Uncertainty uncertainty =
+                getSourceUncertainty(mailbox).mergeWith(gate.findUncertainty(mailbox, tickMs - mailbox.clockOffsetMs));
+        leadership.proposeLazily(new Command.Tick(mailbox.id, tickMs, uncertainty));
     }
 }

@@ -85,10 +85,14 @@ abstract class WatermarkSource {
         if (round == null || dueMs < round.blockedFromMs) {
             return true;
         }
-        long sendMs = gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs);
+        long sendMs = findFirstDeferredSendMs(mailbox, dueMs);
         return sendMs <= Math.max(round.dueMs, round.getSentMs()) - toleranceMs
                 || (getMaxQueryDelayMs() > 0
                         && sendMs < Math.min(round.firstDeferredSendMs, round.startMs + getMaxQueryDelayMs()));
+    }
+
+    private long findFirstDeferredSendMs(Mailbox mailbox, long dueMs) {
+        return gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs, toleranceMs == 0);
     }
 
     final boolean hasOpenRound(Mailbox mailbox) {
@@ -170,8 +174,11 @@ abstract class WatermarkSource {
 
         /** A deferred message waits for this round, and its send time is already its channel's watermark. */
         boolean needsQuery(Channel channel) {
-            Silence silence = gate.findDeferredSilence(mailbox, channel);
-            if (silence == null || silence.endMs() + toleranceMs <= dueMs) {
+            Silence silence = gate.findDeferredSilence(mailbox, channel, toleranceMs == 0);
+            // A lagging group upstream can still send for an earlier message.
+            if (silence == null
+                    || silence.endMs() + toleranceMs <= dueMs
+                    || silence.uncertainty() == Uncertainty.BACKLOG) {
                 return true;
             }
             if (silence.sequence() > channel.getLastSequence() + 1) {
@@ -228,7 +235,7 @@ abstract class WatermarkSource {
 
         private boolean tryStartRound() {
             startMs = leadership.clock.getNowMs();
-            firstDeferredSendMs = gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs);
+            firstDeferredSendMs = findFirstDeferredSendMs(mailbox, dueMs);
             watermarkMs =
                     Math.min(startMs + ShardClock.TOLERATED_DELAY_MS - toleranceMs, firstDeferredSendMs) + toleranceMs;
             return startQueries(mailbox, this);

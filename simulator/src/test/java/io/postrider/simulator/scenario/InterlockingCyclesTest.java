@@ -1,0 +1,85 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.history.SentMessage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A slow cancellation makes one turn through 6 to 19 mailboxes, while messages circulate forever in random cycles among them. */
+class InterlockingCyclesTest {
+    private final Map<SentMessage, Token> tokens = new HashMap<>();
+    private final List<Handler> verdicts = new ArrayList<>();
+
+    private record Token(List<String> cycle, boolean isCancellation) {}
+
+    @ParameterizedTest
+    @MethodSource("io.postrider.simulator.scenario.WatchdogTest#listSeeds")
+    void cancellationPrecedesTheExpiration(long seed) {
+        Scenario scenario = new Scenario(seed, ClusterSpec.ofMachines(3));
+        Random random = new Random(seed);
+        List<String> names = new ArrayList<>(IntStream.range(0, random.nextInt(6, 20))
+                .mapToObj(String::valueOf)
+                .toList());
+        for (int index = 0; index < names.size(); index++) {
+            scenario.createMailbox(names.get(index), scenario.getMachine(index % 3), "group");
+        }
+        scenario.cluster.getHandlers().setBehavior(run -> runHandler(scenario, run));
+        SenderHistory sender = scenario.openSender(null);
+        for (int count = random.nextInt(2, 5); count > 0; count--) {
+            Collections.shuffle(names, random);
+            sendToken(
+                    sender,
+                    new Token(
+                            List.copyOf(
+                                    names.subList(0, count == 1 ? names.size() : random.nextInt(3, names.size() + 1))),
+                            false));
+        }
+        scenario.scheduler.runFor(8000);
+        scenario.sendMessages(sender.getStream(names.getLast()), 1);
+        sendToken(sender, new Token(names, true));
+        for (int elapsedSeconds = 0; elapsedSeconds < 100 && verdicts.isEmpty(); elapsedSeconds++) {
+            scenario.scheduler.runFor(1000);
+        }
+        assertThat(verdicts).first().isEqualTo(Handler.MESSAGE);
+    }
+
+    private void sendToken(SenderHistory sender, Token token) {
+        tokens.put(sender.getStream(token.cycle.getFirst()).sendMessage(20), token);
+    }
+
+    private void runHandler(Scenario scenario, Run run) {
+        if (run.getInvocation().message() == null) {
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                verdicts.add(Handler.TIMER);
+            }
+            return;
+        }
+        Token token = tokens.get(
+                scenario.history.identifyMessage(run.getInvocation().message().body()));
+        if (token == null) {
+            run.emitEffect(new Effect.SetTimer("deadline", 300, false));
+            return;
+        }
+        run.setDurationMs(token.isCancellation ? 400 : 5);
+        int nextIndex = (token.cycle.indexOf(run.getInvocation().mailbox()) + 1) % token.cycle.size();
+        if (token.isCancellation && nextIndex == 0) {
+            verdicts.add(Handler.MESSAGE);
+            run.emitEffect(new Effect.CancelTimer("deadline"));
+        } else {
+            tokens.put(scenario.history.emitMessage(run, token.cycle.get(nextIndex), 0), token);
+        }
+    }
+}

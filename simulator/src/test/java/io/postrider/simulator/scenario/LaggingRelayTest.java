@@ -1,0 +1,97 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SentMessage;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repeating timer of 500 ms behind a relay whose second group lags by 6 s when a silence of 2.7 s begins. */
+class LaggingRelayTest {
+    private static final int LAST_SLOW_SEQUENCE = 130;
+
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+    private final Set<SentMessage> cancellations = new HashSet<>();
+    private boolean sendsCancellation;
+    private int maxExpirationCount;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "middle"})
+    void timerExpiresForEachPeriodOfTheSilence(String destination) {
+        runSilence(destination);
+        assertThat(maxExpirationCount).isGreaterThanOrEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "middle"})
+    void firstSendOfTheLaggingGroupPrecedesTheExpirations(String destination) {
+        sendsCancellation = true;
+        runSilence(destination);
+        assertThat(cancellations).isNotEmpty();
+        assertThat(maxExpirationCount).isLessThan(2);
+    }
+
+    private void runSilence(String destination) {
+        scenario.createMailbox("rig", scenario.getMachine(0), "group");
+        scenario.createMailbox("middle", scenario.getMachine(2), "group");
+        scenario.createMailbox("relay", scenario.getMachine(1), "group", "slow");
+        scenario.cluster.getHandlers().setBehavior(run -> runHandler(run, destination));
+        SendStream stream = scenario.openSender(null).getStream("relay");
+        sendHeartbeats(stream, 100);
+        scenario.sendMessages(stream, LAST_SLOW_SEQUENCE - 100);
+        scenario.scheduler.runFor(2700);
+        sendHeartbeats(stream, 250);
+        scenario.finishAndCheck();
+    }
+
+    private void sendHeartbeats(SendStream stream, int count) {
+        for (int index = 0; index < count; index++) {
+            stream.sendMessage(20);
+            scenario.scheduler.runFor(100);
+        }
+    }
+
+    private void runHandler(Run run, String destination) {
+        maxExpirationCount = Math.max(maxExpirationCount, countSuccessiveExpirations(run));
+        if (run.getInvocation().message() == null) {
+            return;
+        }
+        long sequence = run.getInvocation().message().sequence();
+        boolean isCancellation = cancellations.contains(
+                scenario.history.identifyMessage(run.getInvocation().message().body()));
+        if (run.getInvocation().mailbox().equals("rig")) {
+            if (sequence == 1) {
+                run.emitEffect(new Effect.SetTimer("check", 500, true));
+            } else if (isCancellation || sequence == 370) {
+                run.emitEffect(new Effect.CancelTimer("check"));
+            }
+        } else if (run.getInvocation().mailbox().equals("middle")) {
+            sendMessage(run, "rig", isCancellation);
+        } else if (run.getInvocation().definition().name().equals("group")) {
+            sendMessage(run, destination, false);
+        } else if (sequence > 100 && sequence <= LAST_SLOW_SEQUENCE) {
+            run.setDurationMs(200);
+            if (sendsCancellation && sequence == LAST_SLOW_SEQUENCE) {
+                sendMessage(run, destination, true);
+            }
+        }
+    }
+
+    private void sendMessage(Run run, String destination, boolean isCancellation) {
+        SentMessage message = scenario.history.emitMessage(run, destination, 0);
+        if (isCancellation) {
+            cancellations.add(message);
+        }
+    }
+
+    private static int countSuccessiveExpirations(Run run) {
+        return run.getInvocation().handler() == Handler.TIMER ? 1 + countSuccessiveExpirations(run.getParent()) : 0;
+    }
+}
