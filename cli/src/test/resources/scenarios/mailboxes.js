@@ -96,3 +96,9 @@ assertThrows(() => sendMessage('boxes/1', new Uint8Array(5 << 20)), 'LIMIT_EXCEE
 
 deleteMailbox('boxes/*');
 assertEqual(listMailboxes('boxes/*'), []);
+
+const nestArrays = (depth) => JSON.parse('['.repeat(depth) + ']'.repeat(depth));
+createMailbox('deep-params', { groups: [[recorder, { params: nestArrays(64) }]] });
+replaceGroup('deep-params', recorder, { params: nestArrays(64) });
+assertThrows(() => replaceGroup('deep-params', recorder, { params: nestArrays(65) }), 'LIMIT_EXCEEDED');
+deleteMailbox('deep-params');

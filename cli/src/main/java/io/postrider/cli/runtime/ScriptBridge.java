@@ -8,6 +8,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.script.effect.Argument;
 import io.postrider.script.effect.GroupArguments;
 import io.postrider.script.worker.RecentCache;
+import io.postrider.script.worker.LimitExceededException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * {@link IllegalArgumentException}.
  */
 public final class ScriptBridge {
+    /** The containers around the params in {@code [[group, {params}]]}. */
+    private static final int MAX_WRAPPER_DEPTH = 3;
+
     private final ScriptCodec codec;
     private final Value support;
     private final Supplier<DefinitionCompiler> createCompiler;
@@ -64,8 +68,7 @@ public final class ScriptBridge {
     /** Reads a group value or an array of them, with the params, onError and timeoutMs of {@code options}. */
     public List<GroupSpec> readGroups(Value groups, Value options) {
         Value parts = support.invokeMember("extractSources", groups);
-        return GroupArguments.readGroups(
-                        encodeArgument("groups", parts.getMember("entries")), encodeArgument("options", options))
+        return readEntries(parts.getMember("entries"), options)
                 .stream()
                 .map(spec -> new GroupSpec(
                         spec.name(),
@@ -99,8 +102,24 @@ public final class ScriptBridge {
                         key.origin));
     }
 
-    private Argument encodeArgument(String name, Value value) {
-        return new Argument(name, Slice.of(codec.encode(name, value)));
+    private List<GroupSpec> readEntries(Value entries, Value options) {
+        try {
+            return readEntries(codec, entries, options);
+        } catch (LimitExceededException _) {
+            List<GroupSpec> specs = readEntries(codec.createWrapperCodec(MAX_WRAPPER_DEPTH), entries, options);
+            for (GroupSpec spec : specs) {
+                if (spec.params() != null) {
+                    codec.encode("params", codec.decode(Slice.of(spec.params())));
+                }
+            }
+            return specs;
+        }
+    }
+
+    private static List<GroupSpec> readEntries(ScriptCodec entryCodec, Value entries, Value options) {
+        return GroupArguments.readGroups(
+                new Argument("groups", Slice.of(entryCodec.encode("groups", entries))),
+                new Argument("options", Slice.of(entryCodec.encode("options", options))));
     }
 
     private DefinitionCompiler getCompiler() {
