@@ -1,6 +1,7 @@
 package io.postrider.core.heap;
 
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -215,6 +216,11 @@ public final class HeapBudget {
 
     private long getMaxMovingBytes() {
         return maxHeapBytes / 32;
+    }
+
+    /** Only a raised {@code maxMessageBytes} can exceed it. */
+    public long getMaxMessageBytes() {
+        return Math.max(Limits.DEFAULT.maxMessageBytes(), maxHeapBytes / 8);
     }
 
     /** Returns the limit of the code and params of one mailbox. */

@@ -90,7 +90,7 @@ public final class AppendServer {
         Slice runs = append.runs();
         Consumer<Response> responder = response ->
                 sender.accept(response instanceof DataResponse.Appended appended ? addTime(appended) : response);
-        Failure failure = validateRuns(runs);
+        Failure failure = validateRuns(runs, principal);
         if (failure != null) {
             responder.accept(failure);
         } else if (moves.hasMoves() && hasMailbox(runs, moves::isHeld)) {
@@ -153,7 +153,7 @@ public final class AppendServer {
         }
     }
 
-    private @Nullable Failure validateRuns(Slice runs) {
+    private @Nullable Failure validateRuns(Slice runs, Principal principal) {
         int maxMessageBytes = leadership.context.getLimits().maxMessageBytes();
         try {
             for (ByteReader reader = new ByteReader(runs); reader.hasRemaining(); ) {
@@ -164,6 +164,13 @@ public final class AppendServer {
                     int length = reader.readInt();
                     if (length > maxMessageBytes) {
                         return leadership.context.validator().validateMessageSize("message", length);
+                    }
+                    // The limit of a run has already bounded a handler's message.
+                    if (length > leadership.growth.budget.getMaxMessageBytes() && principal.role() != Role.NODE) {
+                        return new Failure(
+                                ErrorCode.LIMIT_EXCEEDED,
+                                "message has " + length + " bytes; the limit on the mailbox's node is "
+                                        + leadership.growth.budget.getMaxMessageBytes() + ", an eighth of its heap");
                     }
                     reader.skip(length);
                 }

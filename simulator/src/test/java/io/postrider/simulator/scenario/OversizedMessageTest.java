@@ -1,0 +1,29 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.SendStream;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class OversizedMessageTest {
+    @Test
+    void messageAboveAnEighthOfTheHeapIsRefused() {
+        Limits limits = new Limits(16 << 20, 64, 256, 256 << 20, 1000, 1L << 30, 64L << 20, 60);
+        Scenario scenario = new Scenario(
+                1, new ClusterSpec(3, 1, 1, 3, limits, ClusterSpec.ofMachines(3).settings(), 1024, 48 << 20), Set.of());
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        SendStream stream = scenario.openStream("rig");
+        stream.sendMessage(5 << 20);
+        scenario.waitUntilAnswered(stream);
+        assertThat(stream.getFailure()).isNull();
+
+        stream.sendMessage(7 << 20);
+        scenario.scheduler.runFor(5000);
+
+        assertThat(stream.getFailure()).isNotNull().hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    }
+}
