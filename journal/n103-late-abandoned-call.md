@@ -19,8 +19,12 @@
 - **First attempt:** Frequent changes or moves of a mailbox expired every ticket of a caller with a longer round trip. After an expiry, they now wait up to 2 s for that caller's repeat.
   Test: `DistantCallerTest`.
 - **Not built:** A version of the mailbox would make all but one of any concurrent changes retry. A deadline in the request would not cover a call that was cancelled or killed.
-- **Still open:** A late creation can follow a deletion of that name: `lateCreationCannotFollowADeletion` is expected to fail. A late controller of a site or the cluster
-  wins if it arrives between the two requests of a later `setController`.
+- **Still open:** A late creation can follow a deletion of that name: `lateCreationCannotFollowADeletion` is expected to fail.
+
+## Controllers of a site or the cluster, and `setRebalancing`
+
+A tester (a model) found that the call after a timed-out one returned normally and never applied. Both had read the same version, so the catalog took the second for a late copy.
+Each call now allocates a version in the catalog's log, and the highest wins. That costs one more entry. Test: `ControllerChangeTest.changeAfterATimedOutChangeApplies`.
 
 ## Regression: the change after an expired call had no effect
 

@@ -7,8 +7,8 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.script.effect.Argument;
 import io.postrider.script.effect.GroupArguments;
-import io.postrider.script.worker.RecentCache;
 import io.postrider.script.worker.LimitExceededException;
+import io.postrider.script.worker.RecentCache;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Supplier;
@@ -68,8 +68,7 @@ public final class ScriptBridge {
     /** Reads a group value or an array of them, with the params, onError and timeoutMs of {@code options}. */
     public List<GroupSpec> readGroups(Value groups, Value options) {
         Value parts = support.invokeMember("extractSources", groups);
-        return readEntries(parts.getMember("entries"), options)
-                .stream()
+        return readEntries(parts.getMember("entries"), options).stream()
                 .map(spec -> new GroupSpec(
                         spec.name(),
                         restoreSource(spec.code(), parts.getMember("sources")),

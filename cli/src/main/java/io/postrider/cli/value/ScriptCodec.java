@@ -4,8 +4,8 @@ import io.postrider.cli.io.TextFiles;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
-import io.postrider.script.worker.LimitExceededException;
 import io.postrider.protocol.value.Values;
+import io.postrider.script.worker.LimitExceededException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.graalvm.polyglot.Context;
@@ -58,9 +58,17 @@ public final class ScriptCodec {
 
     /** Returns a codec for values in {@code depth} levels of containers, which do not count toward {@code maxNestingDepth}. */
     public ScriptCodec createWrapperCodec(int depth) {
-        return new ScriptCodec(context, new Limits(limits.maxMessageBytes(),
-                Math.min(limits.maxNestingDepth() + depth, Values.MAX_DEPTH), limits.maxNameBytes(), limits.maxBriefcaseBytes(),
-                limits.handlerTimeoutMs(), limits.maxBacklogBytes(), limits.maxOutboxBytes(), limits.idleChannelMinutes()));
+        return new ScriptCodec(
+                context,
+                new Limits(
+                        limits.maxMessageBytes(),
+                        Math.min(limits.maxNestingDepth() + depth, Values.MAX_DEPTH),
+                        limits.maxNameBytes(),
+                        limits.maxBriefcaseBytes(),
+                        limits.handlerTimeoutMs(),
+                        limits.maxBacklogBytes(),
+                        limits.maxOutboxBytes(),
+                        limits.idleChannelMinutes()));
     }
 
     /** Throws {@link MalformedDataException} for an invalid value. */

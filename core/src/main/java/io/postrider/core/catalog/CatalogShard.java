@@ -110,6 +110,9 @@ public final class CatalogShard implements ShardService {
             case ClusterRequest.Join join ->
                 enqueueUpdate(
                         join, () -> responder.accept(completeJoin(join.node().id())));
+            case ClusterRequest.AllocateVersion allocation ->
+                enqueueUpdate(
+                        allocation, () -> responder.accept(new ClusterResponse.AllocatedVersion(state.getVersion())));
             case ClusterRequest.PutController put -> putController(put, responder);
             case ClusterRequest.AddTokens add -> addTokens(add, responder);
             case ClusterRequest.ListTokens list ->

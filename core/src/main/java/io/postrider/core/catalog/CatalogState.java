@@ -291,10 +291,10 @@ final class CatalogState {
         }
     }
 
-    void putController(String site, @Nullable String source, long baseVersion) {
+    void putController(String site, @Nullable String source, long baseVersion, long ticket) {
         Controller current = controllers.get(site);
-        if (current == null || current.version() <= baseVersion) {
-            controllers.put(site, new Controller(site, source, version));
+        if (current == null || isLater(baseVersion, ticket, current.version())) {
+            controllers.put(site, new Controller(site, source, getChangeVersion(ticket)));
             controllerVersion = version;
             invalidateAllAssignments();
         }
@@ -304,10 +304,23 @@ final class CatalogState {
         return rebalancing;
     }
 
-    void putRebalancing(@Nullable RebalancingPolicy policy, long baseVersion) {
-        if (rebalancing.version() <= baseVersion) {
-            rebalancing = new RebalancingPart(policy, version);
+    void putRebalancing(@Nullable RebalancingPolicy policy, long baseVersion, long ticket) {
+        if (isLater(baseVersion, ticket, rebalancing.version())) {
+            rebalancing = new RebalancingPart(policy, getChangeVersion(ticket));
         }
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    private static boolean isLater(long baseVersion, long ticket, long currentVersion) {
+        return ticket == 0 ? currentVersion <= baseVersion : currentVersion < ticket;
+    }
+
+    /** A ticket of a history that a restore has lost must not outrank later ones. */
+    private long getChangeVersion(long ticket) {
+        return ticket == 0 ? version : Math.min(ticket, version);
     }
 
     private void invalidateAllAssignments() {

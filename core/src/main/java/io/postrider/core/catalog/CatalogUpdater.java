@@ -102,10 +102,13 @@ final class CatalogUpdater {
             case ClusterRequest.AddTokens add -> add.tokens().forEach(state.getTokens()::addToken);
             case ClusterRequest.RevokeTokens revoke -> state.revokeTokens(revoke.tokenIds());
             case ClusterRequest.RestoreRevocations restore -> state.revokeTokens(restore.tokenIds());
-            case ClusterRequest.PutController put -> state.putController(put.site(), put.source(), put.baseVersion());
+            case ClusterRequest.PutController put ->
+                state.putController(put.site(), put.source(), put.baseVersion(), put.ticket());
             case ClusterRequest.DrainNodes drain -> drainNodes(drain.nodeIds());
-            case ClusterRequest.PutRebalancing put -> state.putRebalancing(put.policy(), put.baseVersion());
+            case ClusterRequest.PutRebalancing put ->
+                state.putRebalancing(put.policy(), put.baseVersion(), put.ticket());
             case ClusterRequest.GetPlan _,
+                    ClusterRequest.AllocateVersion _,
                     ClusterRequest.GetRebalancing _,
                     ClusterRequest.ListTokens _,
                     ClusterRequest.ReadTopology _,

@@ -11,6 +11,7 @@ import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.Topology.NodeState;
 import io.postrider.protocol.topology.TopologySnapshot;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,10 +51,24 @@ class CatalogUpdaterTest {
     }
 
     @Test
+    void changeWithTheLaterTicketWinsInEitherOrder() {
+        for (boolean isReversed : List.of(false, true)) {
+            List<ClusterRequest.PutController> changes = new ArrayList<>();
+            for (String source : List.of("earlier", "later " + isReversed)) {
+                catalog.applyRequests(new ClusterRequest.AllocateVersion());
+                changes.add(new ClusterRequest.PutController("site", source, catalog.state.getVersion()));
+            }
+            (isReversed ? changes.reversed() : changes).forEach(catalog::applyRequests);
+            assertThat(catalog.state.getControllers().controllers().getFirst().source())
+                    .isEqualTo("later " + isReversed);
+        }
+    }
+
+    @Test
     void lateControllerDoesNotUndoItsRemoval() {
         ClusterRequest.PutController earlier = new ClusterRequest.PutController("site", "{}", 0);
         catalog.applyRequests(earlier);
-        catalog.applyRequests(new ClusterRequest.PutController("site", null, catalog.state.getControllerVersion()));
+        catalog.applyRequests(new ClusterRequest.PutController("site", null, catalog.state.getControllerVersion(), 0));
         catalog.applyRequests(earlier);
         assertThat(catalog.state.getControllers().controllers())
                 .singleElement()

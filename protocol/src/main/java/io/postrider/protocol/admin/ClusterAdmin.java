@@ -84,12 +84,10 @@ public final class ClusterAdmin {
         }
         CancellableSlot slot = new CancellableSlot();
         Consumer<Response> finish = response -> callback.accept(response instanceof Failure failure ? failure : null);
-        slot.setStep(router.callUntilAvailable(ShardIds.CATALOG, new ClusterRequest.GetControllers(0), response -> {
-            if (response instanceof ClusterResponse.ControllerLease lease) {
-                long baseVersion = Objects.requireNonNullElse(lease.controllers(), ControllerSet.EMPTY)
-                        .version();
+        slot.setStep(router.callUntilAvailable(ShardIds.CATALOG, new ClusterRequest.AllocateVersion(), response -> {
+            if (response instanceof ClusterResponse.AllocatedVersion(long ticket)) {
                 Request request = new ClusterRequest.PutController(
-                        Objects.requireNonNullElse(site, ControllerSet.CLUSTER_SCOPE), source, baseVersion);
+                        Objects.requireNonNullElse(site, ControllerSet.CLUSTER_SCOPE), source, ticket);
                 putController(slot, request, waitReasonListener, finish);
             } else {
                 finish.accept(response);

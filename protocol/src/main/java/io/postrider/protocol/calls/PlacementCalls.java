@@ -154,13 +154,17 @@ final class PlacementCalls {
     }
 
     void setRebalancing(Call<Void> call, @Nullable RebalancingPolicy policy) {
-        readRebalancing(call, current -> {
+        call.setStep(router.callUntilAvailable(ShardIds.CATALOG, new ClusterRequest.AllocateVersion(), allocation -> {
+            if (!(allocation instanceof ClusterResponse.AllocatedVersion(long ticket))) {
+                call.finish((Failure) allocation);
+                return;
+            }
             call.setAbortHandler(failure -> new PostriderException(failure, true));
             call.setStep(router.callUntilAvailable(
                     ShardIds.CATALOG,
-                    new ClusterRequest.PutRebalancing(policy, current.version()),
+                    new ClusterRequest.PutRebalancing(policy, ticket),
                     response -> call.finish(response instanceof Failure failure ? failure : null)));
-        });
+        }));
     }
 
     private void createMailbox(BulkRun<OperationResult>.Item item, MailboxSpec spec, SharedResolutions resolutions) {

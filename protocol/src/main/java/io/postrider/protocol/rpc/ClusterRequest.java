@@ -24,7 +24,7 @@ public sealed interface ClusterRequest extends Request {
             case Ping _, CheckEligibility _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
             case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _, RecordReconciliation _ ->
                 Role.OPERATOR;
-            case AddTokens _, ListTokens _, RevokeTokens _ -> Role.OPERATOR;
+            case AddTokens _, ListTokens _, RevokeTokens _, AllocateVersion _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
@@ -123,10 +123,20 @@ public sealed interface ClusterRequest extends Request {
     /**
      * Sets or removes a controller, and is answered once every shard applies the change.
      *
-     * @param baseVersion a version read after the call began. A later change of the same scope wins.
+     * @param baseVersion orders the log entries of formats 1 and 2, whose {@code ticket} is 0
+     * @param ticket a version from {@link AllocateVersion}. The change with the highest one wins, whenever it arrives.
      */
     @Tag(88)
-    record PutController(String site, @Nullable String source, long baseVersion) implements CatalogRequest {}
+    record PutController(String site, @Nullable String source, long baseVersion, long ticket)
+            implements CatalogRequest {
+        public PutController(String site, @Nullable String source, long ticket) {
+            this(site, source, 0, ticket);
+        }
+    }
+
+    /** Answered with an {@code AllocatedVersion} above all earlier answers. */
+    @Tag(191)
+    record AllocateVersion() implements CatalogRequest {}
 
     /** Starts to drain the nodes unless it has started, and is answered with {@code DrainProgress}. */
     @Tag(89)
@@ -136,9 +146,13 @@ public sealed interface ClusterRequest extends Request {
     @Tag(123)
     record GetRebalancing() implements CatalogRequest {}
 
-    /** Sets or removes the policy, unless it has changed after {@code baseVersion}, so a late duplicate changes nothing. */
+    /** Sets or removes the policy. Changes are ordered like those of {@link PutController}. */
     @Tag(124)
-    record PutRebalancing(@Nullable RebalancingPolicy policy, long baseVersion) implements CatalogRequest {}
+    record PutRebalancing(@Nullable RebalancingPolicy policy, long baseVersion, long ticket) implements CatalogRequest {
+        public PutRebalancing(@Nullable RebalancingPolicy policy, long ticket) {
+            this(policy, 0, ticket);
+        }
+    }
 
     /** Asks a node to pass a request frame to {@code nodeId}. Only that node answers, with {@code Relayed}. */
     @Tag(110)

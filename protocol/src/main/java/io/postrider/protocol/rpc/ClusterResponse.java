@@ -57,6 +57,9 @@ public sealed interface ClusterResponse extends Response {
     record ControllerLease(@Nullable ControllerSet controllers, int leaseMs, boolean isVerified)
             implements ClusterResponse {}
 
+    @Tag(191)
+    record AllocatedVersion(long version) implements ClusterResponse {}
+
     @Tag(78)
     record DrainProgress(int remainingReplicaCount) implements ClusterResponse {}
 

@@ -70,6 +70,22 @@ class ControllerChangeTest {
     }
 
     @Test
+    void changeAfterATimedOutChangeApplies() {
+        cluster.getHandlers().setControllerDelayMs(500);
+        CompletableFuture<?> abandoned = fixture.getOperator()
+                .withOptions(CallOptions.DEFAULT.withTimeoutMs(200))
+                .setController(ControllerScope.CLUSTER, "allowCreate");
+        cluster.waitUntil("the change times out", abandoned::isCompletedExceptionally);
+
+        fixture.await(fixture.getOperator().setController(ControllerScope.CLUSTER, "allowMove"));
+        fixture.runFor(2000);
+
+        CompletableFuture<?> creation = fixture.getOperator().createMailbox("allowed");
+        cluster.waitUntil("the creation ends", creation::isDone);
+        assertThat(creation).isCompleted();
+    }
+
+    @Test
     void leaderWithoutTheCatalogAppliesEachChange() {
         disconnectFromCatalog(voters.subList(0, 1));
 
