@@ -9,4 +9,7 @@
 | Test | `ValuesTest.graphFormHasForwardReferencesToAllKindsOfNodes`, and the round trip in the test before it |
 | Cost | None |
 
+The first fix wrote a shared binary node once for each reference, so a request of 263 KB exhausted a node's heap. A tester (a model) found this. The writer now refers to binary values too
+(`graphFormEncodesASharedBinaryNodeOnce`).
+
 `$unreadable` has no content, so `send` still refuses it.

@@ -175,7 +175,7 @@ public class ValueWriter {
         return this;
     }
 
-    /** Writes each repeated container as a reference. */
+    /** Writes each repeated container or binary value as a reference. */
     ValueWriter writeGraph(@Nullable Object value) {
         positions = new IdentityHashMap<>();
         try {
@@ -199,22 +199,36 @@ public class ValueWriter {
             case BigInteger integer -> writeBigInteger(integer);
             case Number number -> writeDouble(number.doubleValue());
             case Boolean bool -> writeBoolean(bool);
-            case byte[] bytes -> writeBytes(bytes);
-            case TypedArray array ->
-                writeHeader(ValueTag.TYPED_ARRAY, array.type().ordinal()).output.writeBytes(array.content());
+            case byte[] bytes -> {
+                if (!tryWriteReference(bytes)) {
+                    writeBytes(bytes);
+                }
+            }
+            case TypedArray array -> {
+                if (!tryWriteReference(array)) {
+                    writeHeader(ValueTag.TYPED_ARRAY, array.type().ordinal()).output.writeBytes(array.content());
+                }
+            }
             case Instant instant ->
                 writeDate(instant.getEpochSecond() * 1000.0 + instant.get(ChronoField.MILLI_OF_SECOND));
             default -> writeContainer(value, depth + 1);
         }
     }
 
+    /** Returns false if the caller must write {@code value}, which a later reference then points to. */
+    private boolean tryWriteReference(Object value) {
+        Integer position = positions == null ? null : positions.putIfAbsent(value, output.getSize());
+        if (position != null) {
+            writeReference(position);
+        }
+        return position != null;
+    }
+
     private void writeContainer(Object value, int depth) {
         if (depth > Values.MAX_DEPTH) {
             throw new TooDeepException();
         }
-        Integer position = positions == null ? null : positions.putIfAbsent(value, output.getSize());
-        if (position != null) {
-            writeReference(position);
+        if (tryWriteReference(value)) {
             return;
         }
         switch (value) {

@@ -140,6 +140,17 @@ class ValuesTest {
         assertThat(JsonValues.toJson(Slice.of(JsonValues.fromJson(graph)))).isEqualTo(graph);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"$bytes\": \"%s\"}", "{\"$Int8Array\": [%s]}"})
+    void graphFormEncodesASharedBinaryNodeOnce(String template) {
+        String node = template.formatted(template.contains("bytes") ? "AAAA".repeat(1000) : "0,".repeat(2999) + "0");
+
+        byte[] value = JsonValues.parseJson("{\"$graph\": [[" + "{\"$ref\": 1},".repeat(99) + "{\"$ref\": 1}], " + node + "]}");
+
+        assertThat(value).hasSizeLessThan(4000);
+        assertThat(JsonValues.toJson(Slice.of(value))).hasSize(100);
+    }
+
     @Test
     void graphFormHasForwardReferencesToAllKindsOfNodes() {
         byte[] value = JsonValues.parseJson("""
