@@ -11,6 +11,20 @@ The manual listed these. They stay, for the reasons below. The tests are expecte
 K5 now [fails the attach](k5-first-group.md). K66 is fixed by [a preview of `onDetach`](k66-detach-order.md). The dead letter of a stalled delete effect now has `inDoubt`, because its deletion continues
 (`DeleteEffectTest.stalledDeletionBecomesADeadLetter`). The effect cannot wait forever, because two mailboxes may delete each other.
 
+## Attempts in code
+
+Each made its expected-failure test pass, and was undone.
+
+| Id | Attempt | Result |
+|---|---|---|
+| K67 | A detach succeeds if the mailbox has had a group and the name is not attached. | It has no briefcase to return, so a rerun reads `null` as its result, and a misspelt name succeeds while the real group keeps running. |
+| K39 | A move effect that takes over 8 s becomes a dead letter. | `MoveFaultsTest.moveByAHandlerIsRetriedAfterItsDestinationStalls` failed: a move that only a stall delays is reported as undelivered. |
+| K57 | A move effect to a full disk is repeated three times, 10 s apart. | Three such moves delayed the group's later sends by 126 s instead of 3 s, and still became dead letters. Waiting without a limit would stop the sends for good. |
+| K61 | A wait ignores merged tombstones for a glob that is no prefix. | `transitiveWaitPassesThroughAnEvictedTombstone` failed: the wait returned before the verdicts were handled. |
+| N19 | The pause of a bulk delete does not expire. | `pauseOfADeadCallerExpires` and `WatchdogPathTest.relayThatAKilledBulkDeleteHasPausedRaisesNoAlarm` failed: Ctrl-C of a script stops the selected mailboxes for good. |
+
+The expected-failure test of K61 had failed in its set-up, because a tombstone without destinations is not evicted. It now reaches its assertion.
+
 ## Tests that contradict the manual
 
 | Id | Test | Contradiction |

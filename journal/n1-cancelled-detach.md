@@ -10,7 +10,8 @@
 | Cost | None |
 
 The repair cannot undo runs that 0.5.0 committed. Nor can it recognize a stale count if the detached group is gone and a slow subscription still holds
-all the events: the next group then repeats those messages of its own mailbox.
+all the events: the next group then repeats those messages of its own mailbox. A detach that succeeded leaves the same state, in which the next group must get them.
+`GroupLifecycleTest.migrationDropsKeptEventsThatASlowSubscriptionStillHolds` shows this, and is expected to fail.
 
 The random workload rarely had a slow group, a failure and a subscriber in one mailbox. 30% of the seeds now end with such a phase, and
 `LifecycleChecker` examines the state after each failed run. Without the fixes, 20 of 559 seeds failed: 8 with this bug, and the others with

@@ -14,5 +14,6 @@ and the skip applies to the next detach. Only reporting `unknown` would have bee
 
 A group that 0.5.0 left in this state looks like one that an effect detaches, and we first kept its detach. The mailbox's request log tells them apart:
 it keeps the last request of each outbox for `idleChannelMinutes`. Without such an entry, the upgrade cancels the detach (`DetachRepair`,
-`GroupLifecycleTest.migrationCancelsAFailedDetachUnlessAnEffectMayNeedIt`). With one, the stored state cannot tell, and the detach stays.
+`GroupLifecycleTest.migrationCancelsAFailedDetachUnlessAnEffectMayNeedIt`). With one, the stored state cannot tell, and the detach stays
+(`migrationCancelsTheFailedDetachOfACallAfterAnUnrelatedEffect`, an expected failure).
 An effect's detach that was suspended for longer than that period before the upgrade is cancelled too.

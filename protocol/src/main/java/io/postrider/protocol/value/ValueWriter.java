@@ -206,7 +206,9 @@ public class ValueWriter {
             }
             case TypedArray array -> {
                 if (!tryWriteReference(array)) {
-                    writeHeader(ValueTag.TYPED_ARRAY, array.type().ordinal()).output.writeBytes(array.content());
+                    writeHeader(ValueTag.TYPED_ARRAY, array.type().ordinal())
+                            .output
+                            .writeBytes(array.content());
                 }
             }
             case Instant instant ->

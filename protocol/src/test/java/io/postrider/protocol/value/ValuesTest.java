@@ -145,7 +145,8 @@ class ValuesTest {
     void graphFormEncodesASharedBinaryNodeOnce(String template) {
         String node = template.formatted(template.contains("bytes") ? "AAAA".repeat(1000) : "0,".repeat(2999) + "0");
 
-        byte[] value = JsonValues.parseJson("{\"$graph\": [[" + "{\"$ref\": 1},".repeat(99) + "{\"$ref\": 1}], " + node + "]}");
+        byte[] value = JsonValues.parseJson(
+                "{\"$graph\": [[" + "{\"$ref\": 1},".repeat(99) + "{\"$ref\": 1}], " + node + "]}");
 
         assertThat(value).hasSizeLessThan(4000);
         assertThat(JsonValues.toJson(Slice.of(value))).hasSize(100);

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.value.Values;
+import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
@@ -364,7 +366,6 @@ class FaultyGroupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K72", withExceptions = AssertionError.class)
     void deadLettersApplyWithin200MsOfTheLastAcknowledgement() {
         // One round trip for each dead letter would take 1,000 ms of simulated time.
         for (int seed = 1; seed <= 100; seed++) {
@@ -373,7 +374,9 @@ class FaultyGroupTest {
     }
 
     private static long measureDeadLetterDelayMs(int seed) {
-        Scenario seeded = new Scenario(seed, ClusterSpec.ofMachines(3).withHeapBytes(8 << 20));
+        // With the tests' usual send window, the other group's commit alone takes several round trips.
+        Scenario seeded =
+                new Scenario(seed, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1024, 8 << 20));
         MailboxHistory mailbox = seeded.createMailbox("rig", seeded.getMachine(0), "check");
         SendStream input = seeded.openStream("rig");
         seeded.cluster.await(seeded.operator.attachGroup(

@@ -60,9 +60,7 @@ class TombstoneEvictionTest {
     @Test
     @ExpectedToFail(value = "K61", withExceptions = AssertionError.class)
     void transitiveWaitIgnoresAnUnrelatedMailboxWithTheSamePrefix() {
-        scenario.createMailbox("job/1x", scenario.getMachine(0), "check");
         scenario.createMailbox("verdicts/100y", scenario.getMachine(1), "check");
-        cluster.await(scenario.operator.deleteMailbox(Selector.of("job/1x"), false));
         evictTombstone("job/1x");
         cluster.getHandlers().setBehavior(run -> run.setDurationMs(900));
         scenario.sendMessages(scenario.openStream("verdicts/100y"), 60);

@@ -21,7 +21,6 @@ import io.postrider.core.state.ShardState;
 import io.postrider.core.state.SubscriptionApplier;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.DeadLetter;
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.SenderIdentity;
@@ -135,11 +134,7 @@ public final class OperationEvaluator {
             case Operation.CheckUnapplied check ->
                 mailbox.requests.find(check.requestId()) == null
                         ? OperationResult.COMPLETED
-                        : new Failure(
-                                ErrorCode.CANCELLED,
-                                "the handler ran again after a forced recovery; '" + mailbox.name
-                                        + "' may have applied this effect before",
-                                true);
+                        : Failures.describeRepeat(mailbox.name);
             case Operation.CountOtherSends count ->
                 new OperationResult.Counted(
                         mailbox.channels.countOtherMessages(count.outbox(), count.afterChannelId()));
