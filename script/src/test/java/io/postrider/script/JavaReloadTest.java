@@ -187,6 +187,25 @@ class JavaReloadTest {
     }
 
     @Test
+    void collectionsFromMethodReferencesAreRestored() {
+        GroupDefinition definition = defineGroup("", """
+                state.putIfAbsent("sets", Stream.of("a").map(Set::of).toList());
+                state.computeIfAbsent("empty", key -> Optional.<Map<String, Long>>empty().orElseGet(Map::of));
+                state.putIfAbsent("pair", ((java.util.function.BiFunction<String, Integer, Object>) Map::of).apply("k", 1));""");
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(1, 2)))
+                .isEqualTo("{'sets':[{'$set':['a']}],'empty':{},'pair':{'k':1}}");
+    }
+
+    @Test
+    void viewsOfOneArrayShareTheirElementsAfterAReload() {
+        GroupDefinition definition = defineGroup("", """
+                Object[] array = {0};
+                state.putIfAbsent("views", List.of(Arrays.asList(array), Arrays.asList(array)));
+                ((List<List<Object>>) state.get("views")).getFirst().set(0, message.getBody());""");
+        assertThat(ReloadComparison.compareSchedules(definition, List.of(1, 2))).isEqualTo("{'views':[[2],[2]]}");
+    }
+
+    @Test
     void replacementKeepsOnlyUnchangedConstantsIdentical() {
         String statements = """
                 state.putIfAbsent("stored", List.of(HEATING, steps));
@@ -243,6 +262,7 @@ class JavaReloadTest {
             static final AtomicReferenceArray<Object> LAST = new AtomicReferenceArray<>(1); | LAST.set(0, 1); | a run has changed Check.LAST
             enum Phase { IDLE; int count; }                        | Phase.IDLE.count++;      | a run has changed Check$Phase.IDLE.count
             ; | state.put("keys", new HashMap<>().keySet());                       | cannot restore a java.util.LinkedHashMap$
+            ; | { try { state.put("map", HashMap.class.getConstructor().newInstance()); } catch (Exception _) {} } | created by reflection
             ; | state.put("sorted", new TreeSet<>(Comparator.comparing(String::length))); | keep the comparator in a static final field
             """)
     void stateThatAReloadWouldLoseFailsTheCommit(String members, String statement, String expected) {
@@ -342,6 +362,18 @@ class JavaReloadTest {
             })
     void indexOfAnEmptyRingOrOfEqualObjectsMayBeNormalized(String element) {
         assertThat(ReloadComparison.compareSchedules(defineWindow(TOP_LEVEL_STATE, element, "head++"), List.of(1, 2)))
+                .isEqualTo("[20,20,20,20]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"null", "Map.of(1, 2)", "java.math.BigDecimal.ONE"})
+    void indexOfARingOfOtherObjectsMayBeNormalized(String element) {
+        String stateClass = TOP_LEVEL_STATE.replace(
+                "Window getWindow()",
+                "final Object[] items = Collections.nCopies(4, %s).toArray(); ".formatted(element)
+                        + "int getValue(int index) { return Objects.hashCode(items[(head + index) % 4]) == Objects.hashCode("
+                        + element + ") ? 20 : items[(head + index) % 4].hashCode(); } Window getWindow()");
+        assertThat(ReloadComparison.compareSchedules(defineWindow(stateClass, "0", "head++"), List.of(1, 2)))
                 .isEqualTo("[20,20,20,20]");
     }
 

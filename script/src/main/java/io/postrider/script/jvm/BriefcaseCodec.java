@@ -140,9 +140,10 @@ final class BriefcaseCodec {
                             count.setInt(uniform, 1);
                             count.setInt(distinct, 1);
                         }
-                        new DistinctElements(constants, this::listFields).overwriteContainers(distinct);
-                        return affectsOutput(distinct, List.of(), field, expected)
-                                && !affectsOutput(uniform, List.of(), field, expected);
+                        // Without distinct elements an index cannot be ruled out.
+                        return !new DistinctElements(constants, this::listFields).tryOverwriteContainers(distinct)
+                                || (affectsOutput(distinct, List.of(), field, expected)
+                                        && !affectsOutput(uniform, List.of(), field, expected));
                     } catch (ReflectiveOperationException | RuntimeException _) {
                         return false;
                     }

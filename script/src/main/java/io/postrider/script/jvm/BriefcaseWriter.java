@@ -114,7 +114,7 @@ final class BriefcaseWriter extends ValueWriter {
             hints.add(new TypeHint(position, Kind.HINTED_CONSTANT, constantPath));
             constantDepth++;
         } else {
-            recordOccurrence(object);
+            recordOccurrence(ContainerType.getStorage(object));
         }
         if (object instanceof ValueMap map) {
             hints.add(new TypeHint(position, Kind.VALUE_MAP, TypeHint.NO_ARGUMENT));

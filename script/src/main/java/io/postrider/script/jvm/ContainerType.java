@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 record ContainerType(String name, boolean isView, Converter convert) {
     private static final Map<String, ContainerType> TYPES_BY_NAME = new HashMap<>();
     private static final Map<Class<?>, ContainerType> TYPES_BY_CLASS = new HashMap<>();
+    private static final Class<?> ARRAY_VIEW_CLASS = Arrays.asList(1, 2).getClass();
 
     interface Converter {
         Object apply(Object content, @Nullable Comparator<Object> comparator);
@@ -63,6 +65,10 @@ record ContainerType(String name, boolean isView, Converter convert) {
         if (type == LinkedHashMap.class) {
             return hasAccessOrder((LinkedHashMap<?, ?>) container) ? getByName("accessOrder") : null;
         }
+        if (type == HashMap.class || type == HashSet.class) {
+            throw new IllegalArgumentException("a briefcase cannot restore the order of a " + type.getName()
+                    + " that the JDK has returned or that was created by reflection; store a copy that your code creates with new");
+        }
         ContainerType result = TYPES_BY_CLASS.get(type);
         if (result == null) {
             throw new IllegalArgumentException("a briefcase cannot restore a " + type.getName()
@@ -76,8 +82,21 @@ record ContainerType(String name, boolean isView, Converter convert) {
                 : result;
     }
 
-    /** Returns what a view of {@link Collections} wraps. Its serialized form is the only public access to that. */
+    /** Returns what a view of {@link Collections} wraps. */
     static Object unwrapView(Object view) {
+        Object wrapped = readFirstField(view);
+        return wrapped instanceof Collection || wrapped instanceof Map
+                ? wrapped
+                : copyImmutableList((Collection<?>) view);
+    }
+
+    /** Returns the array behind a result of {@code Arrays.asList}, which other results may share, or else {@code object}. */
+    static Object getStorage(Object object) {
+        return object.getClass() == ARRAY_VIEW_CLASS ? readFirstField(object) : object;
+    }
+
+    /** The serialized form is the only public access to what a view wraps. */
+    private static Object readFirstField(Object view) {
         List<Object> referenced = new ArrayList<>();
         try (ObjectOutputStream output = new ObjectOutputStream(OutputStream.nullOutputStream()) {
             {
@@ -94,10 +113,7 @@ record ContainerType(String name, boolean isView, Converter convert) {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        Object wrapped = referenced.get(1);
-        return wrapped instanceof Collection || wrapped instanceof Map
-                ? wrapped
-                : copyImmutableList((Collection<?>) view);
+        return referenced.get(1);
     }
 
     /** A list of {@code List.of} or {@code Stream.toList} is serialized as a proxy. Only the latter accepts null. */

@@ -107,11 +107,14 @@ final class DeterminismTransform implements CodeTransform {
             return MethodHandleDesc.of(
                     handle.kind(), getOrderedClass(handle.owner()), handle.methodName(), handle.lookupDescriptor());
         }
-        return FACTORY_SIGNATURES.contains(handle.methodName() + handle.lookupDescriptor())
+        String name = handle.methodName().equals("of") && handle.owner().equals(ConstantDescs.CD_Map)
+                ? "ofPairs"
+                : handle.methodName();
+        return FACTORY_SIGNATURES.contains(name + handle.lookupDescriptor())
                 ? MethodHandleDesc.of(
                         DirectMethodHandleDesc.Kind.STATIC,
                         ORDERED_COLLECTIONS,
-                        handle.methodName(),
+                        name,
                         handle.lookupDescriptor())
                 : argument;
     }

@@ -4,9 +4,12 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,26 +19,45 @@ final class DistinctElements {
 
     private final Constants constants;
     private final Function<Class<?>, List<Field>> listFields;
+    private boolean hasVariedScalar;
 
     DistinctElements(Constants constants, Function<Class<?>, List<Field>> listFields) {
         this.constants = constants;
         this.listFields = listFields;
     }
 
-    void overwriteContainers(Object owner) throws ReflectiveOperationException {
+    /** Returns false if a container has several elements, and none that can be varied. */
+    boolean tryOverwriteContainers(Object owner) throws ReflectiveOperationException {
+        boolean isComplete = true;
         for (Field field : listFields.apply(owner.getClass())) {
             Object value = field.get(owner);
-            if (value != null && (value.getClass().isArray() || value instanceof List)) {
+            int length = value instanceof List<?> list
+                    ? list.size()
+                    : value != null && value.getClass().isArray() ? Array.getLength(value) : 0;
+            if (length > 1 && constants.findPath(Objects.requireNonNull(value)) == null) {
+                hasVariedScalar = false;
                 varyValue(value, 0, 0);
+                isComplete &= hasVariedScalar;
             }
         }
+        return isComplete;
     }
 
     /** Returns a value of the same class that depends on {@code seed}. Mutable objects other than constants change in place. */
     private @Nullable Object varyValue(@Nullable Object value, int seed, int depth)
             throws ReflectiveOperationException {
+        Object scalar = varyScalar(value, seed);
+        if (scalar != null) {
+            hasVariedScalar = true;
+            return scalar;
+        }
+        return value != null && depth < MAX_DEPTH && constants.findPath(value) == null
+                ? varyObject(value, seed, depth + 1)
+                : value;
+    }
+
+    private static @Nullable Object varyScalar(@Nullable Object value, int seed) {
         return switch (value) {
-            case null -> null;
             case Boolean _ -> seed % 3 == 1;
             case Byte _ -> (byte) seed;
             case Short _ -> (short) seed;
@@ -44,14 +66,15 @@ final class DistinctElements {
             case Long _ -> (long) seed;
             case Float _ -> (float) seed;
             case Double _ -> (double) seed;
+            case BigInteger _ -> BigInteger.valueOf(seed);
+            case BigDecimal _ -> BigDecimal.valueOf(seed);
             case String _ -> "x".repeat(seed % 7);
             case Instant _ -> Instant.ofEpochSecond(seed);
             case Enum<?> constant -> {
                 Object[] choices = constant.getDeclaringClass().getEnumConstants();
                 yield choices[seed % choices.length];
             }
-            default ->
-                depth < MAX_DEPTH && constants.findPath(value) == null ? varyObject(value, seed, depth + 1) : value;
+            case null, default -> null;
         };
     }
 

@@ -1,5 +1,6 @@
 package io.postrider.script.jvm;
 
+import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.Collections;
 import java.util.Map;
@@ -7,7 +8,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The result of {@code Map.of} in handler code. Unlike a view, its class proves that nothing can change it. */
-final class ImmutableMap extends AbstractMap<Object, Object> {
+final class ImmutableMap extends AbstractMap<Object, Object> implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    @SuppressWarnings("serial") // The view is serializable.
     private final Map<Object, Object> content;
 
     ImmutableMap(Map<?, ?> content) {

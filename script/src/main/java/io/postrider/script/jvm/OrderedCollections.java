@@ -58,6 +58,27 @@ public final class OrderedCollections {
         return new ImmutableSet(set);
     }
 
+    public static Set<Object> of() {
+        return of(new Object[0]);
+    }
+
+    public static Set<Object> of(Object element) {
+        return of(new Object[] {element});
+    }
+
+    public static Set<Object> of(Object first, Object second) {
+        return of(new Object[] {first, second});
+    }
+
+    /** Replaces the method reference {@code Map::of}, whose name and parameters {@code Set::of} has too. */
+    public static Map<Object, Object> ofPairs() {
+        return ofKeysAndValues(new Object[0]);
+    }
+
+    public static Map<Object, Object> ofPairs(Object key, Object value) {
+        return ofKeysAndValues(new Object[] {key, value});
+    }
+
     public static Map<Object, Object> copyOf(Map<?, ?> map) {
         return ofEntries(map.entrySet().toArray(new Map.Entry<?, ?>[0]));
     }
