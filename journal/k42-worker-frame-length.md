@@ -6,5 +6,5 @@ Found in an [audit](library-audit.md) by a model. A damaged length made the node
 
 **Test.** `LocalSocketTest`, and `RemoteWorkerTest.malformedFrameDiscardsTheIsolate` for the reaction to a frame's content.
 
-**Not changed.** The node does not validate briefcase pages from its own worker, because that would decode every commit twice. No handler can produce a corrupt page.
-The expected failure is `ResultReaderFuzzTest.corruptPageDiscardsTheWholeFrame`.
+**Briefcases.** The node also checks the fields of each page, and the tags and lengths of its entries or of a whole briefcase, and treats a difference as the loss of the isolate (`ResultReaderFuzzTest`).
+It does not check references, or a later page with one entry, which may be any bytes of a buffer. The cost is one pass over each commit on the event loop, which was not measured.

@@ -74,8 +74,44 @@ public final class PagedBriefcase {
         if (!visitedPageIds.add(id)) {
             throw new MalformedDataException("briefcase links to page " + id + " twice");
         }
+        return parsePage(bytes);
+    }
+
+    /** Throws {@link MalformedDataException} unless {@code value} has the tags and lengths of one value. */
+    public static void checkValue(byte[] value) {
+        checkValueCount(Slice.of(value), 1, 1);
+    }
+
+    /** Throws {@link MalformedDataException} unless {@code bytes} has the fields of a page, and the tags and lengths of its entries. */
+    public static void checkPage(byte[] bytes) {
+        Page page = parsePage(bytes);
+        // A block of a buffer is one entry of any bytes, and only the first page of an object has its tag.
+        boolean mayBeBlock = page.entryCount == 1
+                && (page.header.length() == 0 || new ByteReader(page.header).readByte() == ValueTag.TYPED_ARRAY);
+        if (!mayBeBlock) {
+            checkValueCount(page.entries, page.entryCount, 2L * page.entryCount);
+        }
+    }
+
+    private static void checkValueCount(Slice values, long elementCount, long pairedCount) {
+        ValueReader reader = new ValueReader().reset(values);
+        long count = 0;
+        for (; reader.hasRemaining(); count++) {
+            for (long remainingCount = 1; remainingCount > 0; remainingCount--) {
+                remainingCount += reader.skipHeader();
+            }
+        }
+        if (count != elementCount && count != pairedCount) {
+            throw new MalformedDataException("briefcase has " + count + " values for " + elementCount + " entries");
+        }
+    }
+
+    private static Page parsePage(byte[] bytes) {
         ByteReader page = new ByteReader(bytes);
-        page.readByte();
+        int tag = page.readByte();
+        if (tag != ValueTag.PAGE) {
+            throw new MalformedDataException("briefcase page has the tag " + tag + "; expected " + ValueTag.PAGE);
+        }
         int nextId = page.readInt();
         for (int count = page.readCount(); count > 0; count--) {
             page.readVarInt();

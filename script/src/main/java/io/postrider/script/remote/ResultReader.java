@@ -6,6 +6,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.value.PagedBriefcase;
 import io.postrider.script.v8.WorkerProtocol;
 import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
 import io.postrider.script.v8.WorkerProtocol.Item;
@@ -113,6 +114,9 @@ final class ResultReader {
         for (int count = input.readCount(); count > 0; count--) {
             String key = Integer.toString(input.readVarInt());
             byte[] page = input.readBytes();
+            if (page.length > 0) {
+                PagedBriefcase.checkPage(page);
+            }
             pages.add(new BriefcaseChange.KeyChange(key, page.length == 0 ? null : page));
         }
         entry.resizeBriefcase(input.readVarLong());
@@ -124,6 +128,7 @@ final class ResultReader {
         if (Arrays.equals(entry.value, value)) {
             return null;
         }
+        PagedBriefcase.checkValue(value);
         entry.resizeBriefcase(value.length);
         // Retaining each new value would make every young collection copy the briefcases of all active groups.
         if (entry.value != null && entry.value.length == value.length) {

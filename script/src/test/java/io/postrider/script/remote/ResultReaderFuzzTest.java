@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Also a Jazzer target: a worker's results are consistent with the batch, or are refused as a whole. */
 public class ResultReaderFuzzTest {
@@ -44,6 +43,11 @@ public class ResultReaderFuzzTest {
             05010300, 0, more runs than the task has
             05010209, 0, an unknown briefcase form
             0501,     0, a truncated result
+            050102010100000081, 2, a whole briefcase
+            05010201020000000b01, 0, a briefcase that lacks an element
+            050102010100000012, 0, a briefcase with an unknown tag
+            0501020201000b160000000000010200008101, 2, a valid page
+            0501020201000b160000000000020200008101, 0, a page that lacks an entry
             """)
     void malformedResultDiscardsTheWholeFrame(String hex, int expectedCount, String description) {
         assertThat(readResults(HexFormat.of().parseHex("05000200" + hex)))
@@ -53,7 +57,6 @@ public class ResultReaderFuzzTest {
 
     /** The result commits page 0, whose only byte is no page header. */
     @Test
-    @ExpectedToFail(value = "K42", withExceptions = AssertionError.class)
     void corruptPageDiscardsTheWholeFrame() {
         assertThat(readResults(
                         HexFormat.of().parseHex("0500020%d0100017f01".formatted(BriefcaseForm.ALL_PAGES.ordinal()))))
