@@ -25,6 +25,10 @@ One earlier script is now refused although its handler was right: it imports `mo
 **Closures.** Reordered closures of one factory look alike, and the scopes that a factory creates for other modules cannot be matched with their copies, because a bundle evaluates modules in another order.
 `LoadSnapshot` therefore compares both with the script's own values at the end of loading. Recording them at the end of each module was rejected, because a later module may configure them.
 
+**Regressions.** A tester (a model) found two. Mustache and pako were refused after plain use: the first has a cache inside an object that has a setter, and the second fills a table in a function without parameters.
+Members that were added below the first level no longer count, and a setter needs a parameter. Also, each function with a result and an assigning callback counted as a factory, which changed its text and the definition's hash.
+The result must now hold a function (`ClusterModulesTest.importedFunctionsAreShippedWithoutInstrumentation`).
+
 **Still open.** A setting stays unnoticed if each reader also calls its setter, as with one function for both, and the script uses the result. So does one in the `this` of a bound function, or in a closure of a factory that is no top-level function.
 
 **Test.** In `HandlerModulesTest`: `unexportedSettingOfAPackageIsShippedOrRefused`, `settingWhoseCallReturnsAValueIsRefused`, `reorderedClosuresOfAModuleAreRefused` and `closureOfAnotherModulesFactoryIsCompared`.

@@ -26,3 +26,14 @@ assertMatches(await findProjectError(createFiles('setMax(50)', 'message.body > 5
 assertEqual(await runProject(createFiles(`const lengths = [parse('abc'), measure('abcd'), setMax(100)]`)), [201, 201]);
 const members = 'createBriefcase: () => [], onMessage(message, ctx) { setMax(50); ctx.briefcase.push(read()); }';
 assertEqual(runTwice(await compileGroup(`${imports}; setMax(50)`, members, library)), [150, 150]);
+
+// A cache inside a setting, as in mustache, and a table that another entry point fills, as in pako, are no changes of a setting.
+const caches = {
+  'node_modules/views/index.js': `class Writer { templates = { entries: {} }; render(text) { return (this.templates.entries[text] ??= text); } }
+    const writer = new Writer(), table = [0];
+    export const setTemplates = (templates) => (writer.templates = templates), render = (text) => writer.render(text);
+    export function initialize() { table[0] = 1; return true; }
+    export const lookUp = () => table[0];`,
+  'main.js': formatScript(`import { initialize, lookUp, render } from 'views'; const results = [render('b'), initialize()]`, `initialize() && render('a') + lookUp()`),
+};
+assertEqual(await runProject(caches), ['a1', 'a1']);

@@ -45,6 +45,7 @@ final class HiddenStateCheck {
 
     /** With {@code needsDefault}, a variable that starts without a value is taken for a lazy cache. */
     private record Setting(String callText, boolean needsDefault) {
+        /** Its object may hold caches, so only its own added members count. */
         static final Setting ANALYZED = new Setting("the script", false);
     }
 
@@ -146,11 +147,13 @@ final class HiddenStateCheck {
     }
 
     private @Nullable Setting findSetting(Variable variable, LoadedScope scope) {
-        return scope.isPackage()
-                        && !filesSetByHandlers.contains(variable.file)
-                        && loader.isSetting(variable.file, scope, variable.name)
-                ? Setting.ANALYZED
-                : settings.get(variable);
+        Setting called = settings.get(variable);
+        if (!scope.isPackage()
+                || filesSetByHandlers.contains(variable.file)
+                || !loader.isSetting(variable.file, scope, variable.name)) {
+            return called;
+        }
+        return called == null ? Setting.ANALYZED : new Setting(called.callText, false);
     }
 
     private @Nullable Difference compareInstances(
@@ -228,7 +231,7 @@ final class HiddenStateCheck {
             boolean isShared = setting != null && value.equals(candidate) && inspector.getFlag("isAddedGlobal", value);
             expression = isShared
                     ? value.getContext().asValue("$")
-                    : createComparison.get().execute(value, candidate, true);
+                    : createComparison.get().execute(value, candidate, true, Setting.ANALYZED.equals(setting) ? 1 : Integer.MAX_VALUE);
             if (expression.isNull() || (setting != null && setting.needsDefault && candidate.isNull())) {
                 return null;
             }

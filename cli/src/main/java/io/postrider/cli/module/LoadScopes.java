@@ -4,6 +4,8 @@ import com.google.javascript.jscomp.parsing.parser.trees.BlockTree;
 import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ExpressionStatementTree;
 import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
+import com.google.javascript.jscomp.parsing.parser.trees.GetAccessorTree;
+import com.google.javascript.jscomp.parsing.parser.trees.PropertyNameAssignmentTree;
 import com.google.javascript.jscomp.parsing.parser.trees.IdentifierExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.LiteralExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParenExpressionTree;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Makes a module in the console report the captured variables of the scopes that it creates while it loads: its top level, and the
@@ -59,12 +62,42 @@ final class LoadScopes {
                 || scope.variables.values().stream().noneMatch(variable -> variable.isCaptured)) {
             return false;
         }
-        boolean hasResult = !(function.functionBody instanceof BlockTree body)
-                || body.statements.stream().anyMatch(ReturnStatementTree.class::isInstance);
-        return hasResult
+        List<ParseTree> statements = ParsedSource.listChildren(function.functionBody);
+        Stream<ParseTree> results = function.functionBody instanceof BlockTree
+                ? statements.stream().filter(ReturnStatementTree.class::isInstance)
+                : Stream.of(function.functionBody);
+        return results.anyMatch(result -> holdsFunction(file.getSource(), result, scope, new HashSet<>()))
                 && scope.variables.values().stream()
-                        .anyMatch(variable ->
-                                file.getSettings().contains(variable) || (variable.isState && !file.isPackage()));
+                        .anyMatch(variable -> file.getSettings().contains(variable)
+                                || (variable.isState && !file.isPackage()));
+    }
+
+    /** Returns whether the value of {@code tree} holds a function that {@code scope} creates. A callback does not count. */
+    private static boolean holdsFunction(ParsedSource source, ParseTree tree, Scope scope, Set<String> visitedNames) {
+        Stream<ParseTree> parts = switch (tree) {
+            case CallExpressionTree call ->
+                source.getText(call.operand.location).matches("Object\\.(assign|freeze|seal)")
+                        ? call.arguments.arguments.stream()
+                        : Stream.empty();
+            case IdentifierExpressionTree name -> listDeclarations(scope, name.identifierToken.toString(), visitedNames);
+            case PropertyNameAssignmentTree property
+            when property.value == null -> listDeclarations(scope, property.name.toString(), visitedNames);
+            default -> ParsedSource.listChildren(tree).stream();
+        };
+        return tree instanceof FunctionDeclarationTree
+                || tree instanceof GetAccessorTree
+                || parts.anyMatch(part -> holdsFunction(source, part, scope, visitedNames));
+    }
+
+    /** Returns the declarations of {@code name} directly in the body of the function {@code scope}, unless it was visited. */
+    private static Stream<ParseTree> listDeclarations(Scope scope, String name, Set<String> visitedNames) {
+        Scope.Variable variable = visitedNames.add(name) ? scope.variables.get(name) : null;
+        return variable == null
+                ? Stream.empty()
+                : ParsedSource.listChildren(((FunctionDeclarationTree) scope.tree).functionBody).stream()
+                        .filter(statement -> variable.offsets.stream()
+                                .anyMatch(offset -> offset >= statement.location.start.offset
+                                        && offset < statement.location.end.offset));
     }
 
     static int getLine(Scope scope) {

@@ -81,10 +81,16 @@ final class SettingAnalysis {
             Map<Scope, Set<Scope>> callers = callersByOwner.computeIfAbsent(variable.scope.function, this::findCallers);
             Set<Scope> readers = addCallers(users.getOrDefault(variable, Set.of()), callers);
             readers.removeAll(addCallers(functions, callers));
-            if (readers.stream().anyMatch(reader -> !callers.containsKey(reader))) {
+            if (functions.stream().anyMatch(SettingAnalysis::hasParameter) && readers.stream().anyMatch(reader -> !callers.containsKey(reader))) {
                 settings.add(variable);
             }
         });
+    }
+
+    /** A function without one can only fill a table or reset a variable. */
+    private static boolean hasParameter(Scope function) {
+        return !(function.tree instanceof FunctionDeclarationTree declaration)
+                || !declaration.formalParameterList.parameters.isEmpty();
     }
 
     /** Includes the changes of the variable's object and its members, unless they use an alias. */

@@ -69,8 +69,11 @@
     return hasReplacedMethod(live, shipped) || (getSourceText(live) !== getSourceText(shipped) && hasOtherLocation(live, shipped, isInModule));
   }
 
-  /** @param {any} live @param {any} shipped @param {boolean} isInModule @returns {string | null} An expression for a member that differs. */
-  function findDifference(live, shipped, isInModule) {
+  /**
+   * @param {any} live @param {any} shipped @param {boolean} isInModule @returns {string | null} An expression for a member that differs.
+   * @param {number} additionDepth The number of levels at which a member that only `live` has is a difference.
+   */
+  function findDifference(live, shipped, isInModule, additionDepth = Number.POSITIVE_INFINITY) {
     if (Object.is(live, shipped) || live === globalThis) return null;
     if (typeof live !== typeof shipped || (typeof live !== 'symbol' && !(isObject(live) && isObject(shipped)))) return '$';
     const type = getType(live);
@@ -86,7 +89,9 @@
     const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listComparableMembers(object, shipped)));
     for (const expression of new Set([...liveMembers.keys(), ...shippedMembers.keys()])) {
       if (ignoresCaches && expression.startsWith('$["_') && !shippedMembers.has(expression)) continue;
-      const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule);
+      const hasGrown = Array.isArray(live) && expression === '$["length"]' && live.length > shipped.length;
+      if (additionDepth <= 0 && (hasGrown || !shippedMembers.has(expression))) continue;
+      const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule, additionDepth - 1);
       if (difference !== null) return nestExpression(difference, expression);
     }
     const inherited = findDifference(Object.getPrototypeOf(live), Object.getPrototypeOf(shipped), isInModule);
