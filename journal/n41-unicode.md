@@ -13,12 +13,16 @@ Each of the 2,981 cased characters then matched the same characters as in Node.j
 
 A tester (a model) found that `/[^a-z]/iu` matched ASCII letters in text with a character above U+00FF, also in 0.5.0. A class now gets the other ASCII case too, and the test also matches within such a text.
 
-**Still different.** Backreferences, `\w`, `\b`, `\P{...}` and patterns with set operations or `(?-i:...)` keep V8's folding. `Date.parse` accepts more nonstandard text than in 0.4.0.
+`CaseFolding` also handles `\P{...}`, set operations and modifiers. No pattern can express the folding of a backreference, so a pattern with one, or with `\w`, `\b` or `\q`, matches a copy of the text in which the characters
+that V8 folds incorrectly are replaced (`folded-matching.js`). With a modifier that copy would be wrong, and the match throws. A first version threw for each such text, which failed matches that had been right.
+GraalJS misses `\b` before a letter above U+FFFF, where Node.js agrees with handlers, so the test omits that case. Each call of `exec` now passes a JavaScript wrapper; that was not measured.
+
+**Still different.** A sign such as U+212A inside `\q{...}` does not match its letter. `Date.parse` accepts more nonstandard text than in 0.4.0.
 
 **Cost.** A million calls of `toUpperCase` took 55 ms instead of 41 (one run on a busy host).
 The `source` of a pattern shows the expanded ranges.
 
-**Test.** `definitions/unicode.js` in `HandlerModulesTest` compares handlers with the script. `UnicodeTest` has format 1, and the expected failure for a backreference.
+**Test.** `definitions/unicode.js` in `HandlerModulesTest` compares handlers with the script. `UnicodeTest` has format 1, a backreference and the refusal.
 
 **Regressions.** A tester (a model) found that the first fix suspended groups of 0.5.0. It threw for most options, such as `useGrouping`, and it called the host for each comparison,
 so a sort of 30,000 names timed out. The standard options are now translated to ICU skeletons, which `definitions/unicode.js` checks. English ASCII text is compared in JavaScript, other text by cached

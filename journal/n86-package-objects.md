@@ -20,5 +20,9 @@ Additions to the `_` members of an instance that holds code now count as a cache
 **Another regression.** A tester (a model) found that a stored zod schema suspended its group: its first use adds members, and no copy can hold its hidden properties. For an object with an accessor or a hidden property,
 added objects and the values of lazy getters now count as a cache (`definitions/lazy-prototypes.js`).
 
-**Still open.** A new `_` array of strings is dropped as in 0.5.0, because moment's cache of month names has that shape. A stored cache of another shape that gains a function or regular expression fails the run,
+**By the holder.** The shape of an addition cannot tell data from a cache, because moment caches month names in arrays of strings. But moment's locale is reached through `_locale`, and the user's data through other names.
+An instance that the briefcase holds itself now has no cache: it is stored as a copy, or the run fails with the path of what no copy can hold. An object with an accessor drops only added functions; its copy had turned a getter into a value, and is now refused.
+Copying every instance with a storable addition was rejected, because later runs add patterns to the copy of a locale, which fails them. The test is the same, and the real moment and zod still work.
+
+**Still open.** Strings that a run adds to an instance behind a `_` property are dropped as in 0.5.0 (`addedStringsOfAPrivatelyHeldPackageInstanceAreStored`, an expected failure). A stored cache of another shape that gains a function or regular expression fails the run,
 as does a stored moment after a format with an era (`N`), which rewrites the locale.

@@ -2,9 +2,9 @@ package io.postrider.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.TaskResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnicodeTest {
     @Test
@@ -15,11 +15,18 @@ class UnicodeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N41", withExceptions = AssertionError.class)
     void backreferenceFoldsTheCaseOfTheOhmSign() {
         try (TestGroup group = new TestGroup("{ createBriefcase: () => /(.)\\1/iu.test('\\u03c9\\u2126') }")) {
             assertThat(group.getBriefcase()).isEqualTo(true);
         }
+    }
+
+    @Test
+    void foldingThatAModifierPreventsFailsTheRun() {
+        assertThat(TestGroup.runStatements("/(?-i:a)\\w/iu.test('a\\u212a')"))
+                .isInstanceOfSatisfying(
+                        TaskResult.Failed.class,
+                        failure -> assertThat(failure.message()).contains("cannot fold the case of '\u212a'"));
     }
 
     /** The expected values are those of GraalJS 25.0.3 with the options of release 0.4.0. */

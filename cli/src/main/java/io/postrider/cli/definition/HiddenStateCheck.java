@@ -231,7 +231,9 @@ final class HiddenStateCheck {
             boolean isShared = setting != null && value.equals(candidate) && inspector.getFlag("isAddedGlobal", value);
             expression = isShared
                     ? value.getContext().asValue("$")
-                    : createComparison.get().execute(value, candidate, true, Setting.ANALYZED.equals(setting) ? 1 : Integer.MAX_VALUE);
+                    : createComparison
+                            .get()
+                            .execute(value, candidate, true, Setting.ANALYZED.equals(setting) ? 1 : Integer.MAX_VALUE);
             if (expression.isNull() || (setting != null && setting.needsDefault && candidate.isNull())) {
                 return null;
             }

@@ -5,11 +5,11 @@ import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ExpressionStatementTree;
 import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.GetAccessorTree;
-import com.google.javascript.jscomp.parsing.parser.trees.PropertyNameAssignmentTree;
 import com.google.javascript.jscomp.parsing.parser.trees.IdentifierExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.LiteralExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParenExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
+import com.google.javascript.jscomp.parsing.parser.trees.PropertyNameAssignmentTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ReturnStatementTree;
 import com.google.javascript.jscomp.parsing.parser.trees.VariableDeclarationTree;
 import io.postrider.script.definition.ParsedSource;
@@ -68,8 +68,8 @@ final class LoadScopes {
                 : Stream.of(function.functionBody);
         return results.anyMatch(result -> holdsFunction(file.getSource(), result, scope, new HashSet<>()))
                 && scope.variables.values().stream()
-                        .anyMatch(variable -> file.getSettings().contains(variable)
-                                || (variable.isState && !file.isPackage()));
+                        .anyMatch(variable ->
+                                file.getSettings().contains(variable) || (variable.isState && !file.isPackage()));
     }
 
     /** Returns whether the value of {@code tree} holds a function that {@code scope} creates. A callback does not count. */
@@ -79,7 +79,8 @@ final class LoadScopes {
                 source.getText(call.operand.location).matches("Object\\.(assign|freeze|seal)")
                         ? call.arguments.arguments.stream()
                         : Stream.empty();
-            case IdentifierExpressionTree name -> listDeclarations(scope, name.identifierToken.toString(), visitedNames);
+            case IdentifierExpressionTree name ->
+                listDeclarations(scope, name.identifierToken.toString(), visitedNames);
             case PropertyNameAssignmentTree property
             when property.value == null -> listDeclarations(scope, property.name.toString(), visitedNames);
             default -> ParsedSource.listChildren(tree).stream();

@@ -81,7 +81,8 @@ final class SettingAnalysis {
             Map<Scope, Set<Scope>> callers = callersByOwner.computeIfAbsent(variable.scope.function, this::findCallers);
             Set<Scope> readers = addCallers(users.getOrDefault(variable, Set.of()), callers);
             readers.removeAll(addCallers(functions, callers));
-            if (functions.stream().anyMatch(SettingAnalysis::hasParameter) && readers.stream().anyMatch(reader -> !callers.containsKey(reader))) {
+            if (functions.stream().anyMatch(SettingAnalysis::hasParameter)
+                    && readers.stream().anyMatch(reader -> !callers.containsKey(reader))) {
                 settings.add(variable);
             }
         });

@@ -26,6 +26,16 @@ class ClusterModulesTest {
     }
 
     @Test
+    void importedFunctionsAreShippedWithoutInstrumentation(@TempDir Path directory) {
+        Commands.runCommand(
+                        "run",
+                        cluster.getOption(),
+                        "src/test/resources/definitions/imported-functions.js",
+                        directory.toString())
+                .requireSuccess();
+    }
+
+    @Test
     void skippedMigrationKeepsStoredClasses() {
         Commands.runCommand("run", cluster.getOption(), "src/test/resources/definitions/skipped-migration.js")
                 .requireSuccess();

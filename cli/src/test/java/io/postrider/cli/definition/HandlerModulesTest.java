@@ -37,6 +37,10 @@ class HandlerModulesTest {
                 "package-objects",
                 "tree-definitions",
                 "lazy-prototypes",
+                "collection-subclasses",
+                "legacy-globals",
+                "clones",
+                "error-params",
                 "cyclic-params"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
@@ -79,6 +83,12 @@ class HandlerModulesTest {
     @Test
     void addedPrivatePropertyOfAPackageInstanceIsStored(@TempDir Path directory) {
         scriptPassesItsAssertions("private-package-state", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N86", withExceptions = AssertionError.class)
+    void addedStringsOfAPrivatelyHeldPackageInstanceAreStored(@TempDir Path directory) {
+        scriptPassesItsAssertions("nested-package-state", directory);
     }
 
     @Test

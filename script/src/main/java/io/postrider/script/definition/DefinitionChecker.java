@@ -29,7 +29,7 @@ public final class DefinitionChecker {
             ReferenceError SyntaxError TypeError URIError ArrayBuffer DataView Int8Array Uint8Array Uint8ClampedArray \
             Int16Array Uint16Array Int32Array Uint32Array Float16Array Float32Array Float64Array BigInt64Array \
             BigUint64Array isFinite isNaN parseFloat parseInt decodeURI decodeURIComponent encodeURI \
-            encodeURIComponent TextEncoder TextDecoder structuredClone""".split(" ", -1));
+            encodeURIComponent escape unescape TextEncoder TextDecoder structuredClone""".split(" ", -1));
 
     /** The built-in methods that do not retain their callback. */
     private static final Pattern CALLBACK_METHOD = Pattern.compile(

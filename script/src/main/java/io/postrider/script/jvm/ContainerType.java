@@ -66,8 +66,9 @@ record ContainerType(String name, boolean isView, Converter convert) {
             return hasAccessOrder((LinkedHashMap<?, ?>) container) ? getByName("accessOrder") : null;
         }
         if (type == HashMap.class || type == HashSet.class) {
-            throw new IllegalArgumentException("a briefcase cannot restore the order of a " + type.getName()
-                    + " that the JDK has returned or that was created by reflection; store a copy that your code creates with new");
+            throw new IllegalArgumentException(
+                    "a briefcase cannot restore the order of a " + type.getName()
+                            + " that the JDK has returned or that was created by reflection; store a copy that your code creates with new");
         }
         ContainerType result = TYPES_BY_CLASS.get(type);
         if (result == null) {

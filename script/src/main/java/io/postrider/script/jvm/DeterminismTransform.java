@@ -112,10 +112,7 @@ final class DeterminismTransform implements CodeTransform {
                 : handle.methodName();
         return FACTORY_SIGNATURES.contains(name + handle.lookupDescriptor())
                 ? MethodHandleDesc.of(
-                        DirectMethodHandleDesc.Kind.STATIC,
-                        ORDERED_COLLECTIONS,
-                        name,
-                        handle.lookupDescriptor())
+                        DirectMethodHandleDesc.Kind.STATIC, ORDERED_COLLECTIONS, name, handle.lookupDescriptor())
                 : argument;
     }
 

@@ -1,5 +1,8 @@
 package io.postrider.script.v8;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.graalvm.shadowed.com.ibm.icu.text.UnicodeSet;
@@ -13,26 +16,32 @@ final class CaseFolding {
             "\\\\u\\{\\p{XDigit}+}|\\\\u[dD][89abAB]\\p{XDigit}{2}\\\\u[dD][c-fC-F]\\p{XDigit}{2}"
                     + "|\\\\u\\p{XDigit}{4}|\\\\x\\p{XDigit}{2}|\\\\c.|\\\\[pP]\\{[\\w=]+}|\\\\.|[^\\]]";
     private static final Pattern TOKEN =
-            Pattern.compile("(?s)(?:\\\\k|\\(\\?)<(?![=!])[^>]*>|\\(\\?[ims]+:|\\[\\^?|]|(" + ATOM + ")");
+            Pattern.compile("(?s)(?:\\\\k|\\(\\?)<(?![=!])[^>]*>|\\(\\?[ims-]+:|\\[\\^?|]|(" + ATOM + ")");
     private static final Pattern RANGE_END = Pattern.compile("(?s)-(" + ATOM + ")");
-    private static final Pattern NEGATIVE_MODIFIER = Pattern.compile("\\(\\?[ims]*-");
-    private static final Pattern SET_OPERATION = Pattern.compile("--|&&|\\\\q\\{");
+    private static final Pattern SET_SYNTAX = Pattern.compile("--|&&|\\\\q\\{(\\\\u\\{\\p{XDigit}+}|\\\\.|[^}])*+}");
 
     private CaseFolding() {}
 
     static String addOtherCases(String pattern, String flags) {
         boolean hasNestedClasses = flags.contains("v");
-        if (!flags.contains("i")
-                || NEGATIVE_MODIFIER.matcher(pattern).find()
-                || (hasNestedClasses && SET_OPERATION.matcher(pattern).find())) {
-            return pattern;
-        }
         StringBuilder result = new StringBuilder();
         Matcher token = TOKEN.matcher(pattern);
         Matcher rangeEnd = RANGE_END.matcher(pattern);
+        Matcher setSyntax = SET_SYNTAX.matcher(pattern);
+        // Whether the pattern and each open group ignore case.
+        Deque<Boolean> modes = new ArrayDeque<>(List.of(flags.contains("i")));
         int classDepth = 0;
         for (int start = 0, end; token.find(start); start = end) {
+            boolean isInSet = hasNestedClasses && classDepth > 0;
+            if (isInSet && setSyntax.region(start, pattern.length()).lookingAt()) {
+                end = setSyntax.end();
+                result.append(setSyntax.group());
+                continue;
+            }
             end = token.end();
+            if (classDepth == 0) {
+                updateModes(modes, token.group());
+            }
             String first = token.group(1);
             boolean opensClass = token.group().startsWith("[") && (classDepth == 0 || hasNestedClasses);
             if (first == null && classDepth > 0 && !opensClass && !token.group().equals("]")) {
@@ -44,23 +53,53 @@ final class CaseFolding {
                 result.append(token.group());
                 continue;
             }
-            String last = first;
-            if (classDepth > 0 && rangeEnd.region(end, pattern.length()).lookingAt()) {
+            String last = null;
+            if (classDepth > 0
+                    && !(isInSet && pattern.startsWith("--", end))
+                    && rangeEnd.region(end, pattern.length()).lookingAt()) {
                 last = rangeEnd.group(1);
                 end = rangeEnd.end();
             }
             String text = pattern.substring(start, end);
-            String others = formatOtherCases(
-                    first.startsWith("\\p{")
-                            ? new UnicodeSet(first)
-                            : new UnicodeSet(decodeAtom(first), decodeAtom(last)),
-                    classDepth > 0);
-            boolean needsClass = classDepth == 0 && !others.isEmpty();
-            // A property stays expanded in source, so its class must stay too.
-            String members = first.startsWith("\\p{") ? text + others : others + text;
-            result.append(needsClass ? "[" + members + "]" : text + others);
+            if (!modes.getFirst()) {
+                result.append(text);
+            } else if (last != null) {
+                result.append(text).append(formatOtherCases(new UnicodeSet(decodeAtom(first), decodeAtom(last)), true));
+            } else {
+                result.append(foldAtom(text, classDepth > 0, hasNestedClasses));
+            }
         }
         return result.toString();
+    }
+
+    /** Returns the characters that are equal to {@code codePoint} if case is ignored. */
+    static String listCases(int codePoint) {
+        return String.join("", new UnicodeSet(codePoint, codePoint).closeOver(UnicodeSet.SIMPLE_CASE_INSENSITIVE));
+    }
+
+    private static void updateModes(Deque<Boolean> modes, String token) {
+        if (token.equals(")") && modes.size() > 1) {
+            modes.pop();
+        } else if (token.startsWith("(")) {
+            boolean setsMode = token.endsWith(":") && token.contains("i");
+            modes.push(setsMode ? !token.matches(".*-.*i.*") : modes.getFirst());
+        }
+    }
+
+    private static String foldAtom(String atom, boolean isInClass, boolean hasNestedClasses) {
+        if (hasNestedClasses && atom.startsWith("\\P{")) {
+            // With the flag v, the complement is taken after the folding.
+            return "[^" + foldAtom("\\p" + atom.substring(2), true, true) + "]";
+        }
+        boolean isProperty = atom.startsWith("\\p{") || atom.startsWith("\\P{");
+        String others = formatOtherCases(
+                isProperty ? new UnicodeSet(atom) : new UnicodeSet(decodeAtom(atom), decodeAtom(atom)), isInClass);
+        // An operand of a set operation must stay one atom.
+        if (others.isEmpty() || (isInClass && !hasNestedClasses)) {
+            return atom + others;
+        }
+        // A property stays expanded in source, so its class must stay too.
+        return "[" + (isProperty ? atom + others : others + atom) + "]";
     }
 
     /** Returns 0 for a control character or a class escape, which have no case. */

@@ -38,6 +38,7 @@ final class UnicodeFunctions {
         return switch (name) {
             case "expandSource" -> UnicodeProperties.expandSource(text);
             case "expandPattern" -> UnicodeProperties.expandPattern(text, arguments.getFirst());
+            case "listCases" -> CaseFolding.listCases(text.codePointAt(0));
             case "normalize" -> Normalizer.normalize(text, Normalizer.Form.valueOf(arguments.getFirst()));
             case "toUpperCase" -> text.toUpperCase(parseLocale(arguments.getFirst()));
             case "toLowerCase" -> text.toLowerCase(parseLocale(arguments.getFirst()));

@@ -1,4 +1,3 @@
-import { hasBytesAt } from './byte-writer.js';
 import { Decoder } from './decoder.js';
 import { Attribute, Integrity, Tag } from './format.js';
 
@@ -67,8 +66,8 @@ export class BriefcaseDecoder extends Decoder {
       this.skipValue();
       return this.resolver.convertConstant(constant);
     }
-    const content = table.getContent(constant);
-    if (!hasBytesAt(this.bytes, this.position, content)) return undefined;
+    const content = table.matchContent(constant, this.bytes, this.position);
+    if (content === undefined) return undefined;
     this.position += content.length;
     return this.resolver.convertConstant(constant);
   }

@@ -31,11 +31,19 @@ function createPropertyError(key) {
   return new InvalidValue(`its property '${String(key)}' is not an ordinary data property of a plain object`);
 }
 
+/** @param {object} prototype */
+function checkBinarySubclass(prototype) {
+  const name = ['buffer', 'byteLength', 'byteOffset'].find((key) => Object.hasOwn(prototype, key));
+  if (name !== undefined) throw new InvalidValue(`its class overrides ${name}`);
+}
+
 /** Encodes a briefcase as one value. Decoding restores the same object graph; what it could not restore is refused. */
 export class BriefcaseEncoder extends Encoder {
   limitName = 'maxBriefcaseBytes';
   hasPooledBytes = false;
   hasPackageObject = false;
+  /** Whether the path to the current value has a `_` property. Only maintained while a package's changes are visible. */
+  isInPrivateProperty = false;
   /** @type {Definition} Set before each use. */
   definition = /** @type {any} */ (null);
 
@@ -51,9 +59,32 @@ export class BriefcaseEncoder extends Encoder {
     }
   }
 
+  /** @param {any} object @param {string} key @param {number} depth */
+  writeProperty(object, key, depth) {
+    const { isEndingRun, packageSnapshot } = this.definition.code;
+    // The `_` members of an instance that is stored as a copy are its data.
+    if (isEndingRun && !packageSnapshot?.cacheMembers.has(object))
+      this.writeMember(key, () => super.writeProperty(object, key, depth));
+    else this.writeValue(object[key], depth);
+  }
+
+  /** @param {number} tag @param {unknown} key @param {unknown} value @param {number} depth */
+  writeEntry(tag, key, value, depth) {
+    if (this.definition.code.isEndingRun) this.writeMember(key, () => super.writeEntry(tag, key, value, depth));
+    else super.writeEntry(tag, key, value, depth);
+  }
+
+  /** @param {unknown} key @param {() => void} write */
+  writeMember(key, write) {
+    const { isInPrivateProperty } = this;
+    this.isInPrivateProperty ||= typeof key === 'string' && key.startsWith('_');
+    write();
+    this.isInPrivateProperty = isInPrivateProperty;
+  }
+
   /** Returns false if `object` is not a constant. @param {object} object */
   writeConstant(object) {
-    const table = this.definition.findTableOfValue(object);
+    const table = this.definition.findTableOfValue(object, this.isInPrivateProperty);
     if (table === undefined) {
       if (this.definition.code.isEndingRun && this.definition.code.moduleObjects?.has(object))
         this.hasPackageObject = true;
@@ -112,6 +143,7 @@ export class BriefcaseEncoder extends Encoder {
       if (builtInObjects.has(base) || this.definition.findTableOfObject(base) === undefined)
         throw new InvalidValue(`it is ${describeValue(object)}`);
       if (PRIVATE_FIELDS in object) throw new InvalidValue(`it is ${describeValue(object)}, which has private fields`);
+      if (ArrayBuffer.isView(object) || object instanceof ArrayBuffer) checkBinarySubclass(base);
     }
     if (this.mayHaveIrregularProperty(object)) this.checkDescriptors(object);
 
@@ -121,7 +153,9 @@ export class BriefcaseEncoder extends Encoder {
   /** A literal can have accessors, and the frozen array of a tagged template has a hidden property. @param {object} object */
   mayHaveIrregularProperty(object) {
     if (irregularObjects.has(object)) return true;
-    if (!this.definition.code.mayCreateUnstorableValue) return false;
+    const { code } = this.definition;
+    if (code.isEndingRun && code.packageSnapshot?.lazyObjects.has(object)) return true;
+    if (!code.mayCreateUnstorableValue) return false;
     const hasElements = ArrayBuffer.isView(object) || (Array.isArray(object) && Object.isExtensible(object));
     return !hasElements || Object.getOwnPropertySymbols(object).length > 0;
   }
@@ -180,7 +214,7 @@ export class BriefcaseEncoder extends Encoder {
       this.positions?.set(buffer, ~this.output.position);
       super.writeBinary(object, type, depth);
     } else {
-      this.writeViewHeader(type, object.byteOffset, object.length ?? object.byteLength);
+      this.writeViewHeader(type, object.byteOffset, object.byteLength / (type.BYTES_PER_ELEMENT ?? 1));
       this.writeObject(buffer, depth);
     }
   }

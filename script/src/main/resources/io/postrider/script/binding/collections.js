@@ -132,7 +132,8 @@ export function replaceCollectionMethods() {
     const method = Reflect.get(Set.prototype, name);
     replaceMembers(Set.prototype, {
       [name](/** @type {unknown} */ other) {
-        return method.call(findTable(this) === undefined ? this : new Set(this), other);
+        const table = findTable(this);
+        return method.call(table === undefined ? this : new Set(table.createIterator('values')), other);
       },
     });
   }

@@ -86,6 +86,8 @@ function listMembers(object, key) {
 class ContentEncoder extends Encoder {
   /** @type {PackageSnapshot | null} */
   packageSnapshot = null;
+  /** Storage format 2 has only the enumerable properties of an error. */
+  writesErrors = true;
 
   /** @param {object} object @param {PackageSnapshot | null} packageSnapshot Keeps the result independent of filled caches. */
   encodeContent(object, packageSnapshot = null) {
@@ -102,8 +104,16 @@ class ContentEncoder extends Encoder {
       this.output.writeString(object instanceof RegExp ? String(object) : `[Function ${object.name}]`);
     } else {
       const loaded = this.packageSnapshot?.caches.get(object)?.loaded ?? object;
-      super.writeContent(loaded, DATA_PROTOTYPES.has(prototype) ? prototype : Object.prototype, depth);
+      if (object instanceof Error && this.writesErrors) this.writeError(loaded, depth);
+      else super.writeContent(loaded, DATA_PROTOTYPES.has(prototype) ? prototype : Object.prototype, depth);
     }
+  }
+
+  /** The stack depends on where the definition was evaluated. @param {Error} error */
+  listErrorKeys(error) {
+    return Object.getOwnPropertyNames(error).filter(
+      (key) => key !== 'stack' && 'value' in (Object.getOwnPropertyDescriptor(error, key) ?? {}),
+    );
   }
 
   /** @param {any} object @param {string[]} keys @param {number} depth */
@@ -114,6 +124,8 @@ class ContentEncoder extends Encoder {
 }
 
 const contentEncoder = new ContentEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH);
+const format2Encoder = new ContentEncoder(Number.POSITIVE_INFINITY, MAX_DEPTH, contentEncoder.output);
+format2Encoder.writesErrors = false;
 
 /** Also encodes the name of each object's class. The result is only compared. */
 class SignatureEncoder extends ContentEncoder {
@@ -231,6 +243,14 @@ export class ConstantTable {
     }
     this.objectsById.set(id, value);
     this.idsByObject.set(value, id);
+  }
+
+  /** Returns the content of `object` if `bytes` has it at `position`, also in storage format 2. @param {object} object @param {Uint8Array} bytes @param {number} position */
+  matchContent(object, bytes, position) {
+    const content = this.getContent(object);
+    if (hasBytesAt(bytes, position, content)) return content;
+    const earlierContent = format2Encoder.encodeContent(object, this.packageSnapshot);
+    return hasBytesAt(bytes, position, earlierContent) ? earlierContent : undefined;
   }
 
   /** @param {object} object */

@@ -230,9 +230,9 @@ export class Definition {
   }
 
   /** Like `findTableOfObject`, but omits a package object that the current run has changed. @param {object} object */
-  findTableOfValue(object) {
+  findTableOfValue(object, isPrivate = false) {
     const table = this.findTableOfObject(object);
-    return table !== undefined && this.code.isEndingRun && this.code.packageSnapshot?.hasChangedPart(object)
+    return table !== undefined && this.code.isEndingRun && this.code.packageSnapshot?.hasChangedPart(object, isPrivate)
       ? undefined
       : table;
   }

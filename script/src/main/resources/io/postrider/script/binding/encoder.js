@@ -174,10 +174,15 @@ export class Encoder {
     this.writeKeyBlock(keys);
     let index = 0;
     try {
-      for (; index < keys.length; index++) this.writeValue(object[keys[index]], depth);
+      for (; index < keys.length; index++) this.writeProperty(object, keys[index], depth);
     } catch (error) {
       throw prependPath(error, `.${keys[index]}`);
     }
+  }
+
+  /** @param {any} object @param {string} key @param {number} depth */
+  writeProperty(object, key, depth) {
+    this.writeValue(object[key], depth);
   }
 
   /** @param {string[]} keys */

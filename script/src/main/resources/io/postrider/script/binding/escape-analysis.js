@@ -5,7 +5,7 @@ import { tokenize } from './tokenizer.js';
 
 const NAME = /^[\w$]/;
 /** StateTracker.java inserts these calls, which run only while a bundle loads. */
-const STATE_TRACKING = /__pr\.isLoading&&__pr\.track\(.*?\}\)/g;
+export const STATE_TRACKING = /__pr\.isLoading&&__pr\.track\(.*?\}\)/g;
 /** Any symbol except those of a bundle's runtime. A constant may hold one. */
 const SYMBOL = /\bSymbol\b(?!\.for\('postrider|\.iterator\]\(\),)/;
 

@@ -1,11 +1,11 @@
 // Removes the globals that handlers must not use, and makes all other built-in objects immutable.
 import { hidePools } from './byte-pool.js';
 import { replaceClock } from './clock.js';
+import { cloneValue } from './clone.js';
 import { recordBoundValues } from './closures.js';
 import { checkMutable, replaceCollectionMethods, replaceMembers } from './collections.js';
-import { Decoder } from './decoder.js';
-import { Encoder } from './encoder.js';
-import { defineValue, describeValue, ERROR_TYPES, hasTypedElements, isObject, MAX_DEPTH } from './format.js';
+import { InvalidValue } from './encoder.js';
+import { defineValue, describeValue, ERROR_TYPES, hasTypedElements, isObject } from './format.js';
 import { trackIrregularObjects } from './irregular-objects.js';
 import { replaceLocaleFunctions } from './locales.js';
 import { observePackageState } from './package-state.js';
@@ -22,7 +22,7 @@ const GLOBAL_NAMES =
 Map Set WeakMap WeakSet Iterator Math JSON Reflect Proxy Error AggregateError EvalError RangeError ReferenceError
 SyntaxError TypeError URIError ArrayBuffer DataView Int8Array Uint8Array Uint8ClampedArray Int16Array Uint16Array
 Int32Array Uint32Array Float16Array Float32Array Float64Array BigInt64Array BigUint64Array isFinite isNaN parseFloat
-parseInt decodeURI decodeURIComponent encodeURI encodeURIComponent`.split(/\s/);
+parseInt decodeURI decodeURIComponent encodeURI encodeURIComponent escape unescape`.split(/\s/);
 
 /** @type {WeakMap<object, string>} Descriptions of the objects that look like data but cannot be stored. */
 export const opaqueObjects = new WeakMap();
@@ -30,11 +30,30 @@ export const opaqueObjects = new WeakMap();
 /** @type {Set<any>} The immutable objects that all handlers share. A computed property name can put any in a briefcase. */
 export const builtInObjects = new Set();
 
+/** @type {Set<unknown>} The prototypes of the built-in objects whose content has no copy. */
+const UNCLONEABLE_PROTOTYPES = new Set(
+  [RegExp, WeakMap, WeakSet, Iterator, Boolean, Number, String, Symbol, BigInt, TextDecoder, TextEncoder].map(
+    (type) => type.prototype,
+  ),
+);
+
+/** Returns whether `cloneValue` can copy all that `object` holds. @param {object} object */
+export function isCloneable(object) {
+  if (typeof object === 'function' || opaqueObjects.has(object)) return false;
+  for (let base = Object.getPrototypeOf(object); base !== null; base = Object.getPrototypeOf(base))
+    if (UNCLONEABLE_PROTOTYPES.has(base)) return false;
+  return true;
+}
+
+/** @param {object} object @returns {'copy'} */
+function requireCloneable(object) {
+  if (!isCloneable(object)) throw new InvalidValue(`it is ${opaqueObjects.get(object) ?? describeValue(object)}`);
+  return 'copy';
+}
+
 /** @type {(value: unknown) => unknown} */
-export function structuredClone(value) {
-  const encoder = new Encoder(Number.POSITIVE_INFINITY, MAX_DEPTH);
-  encoder.writeRoot('value', value, new Map());
-  return new Decoder(encoder.output.bytes).decode(0, encoder.output.position);
+function structuredClone(value) {
+  return cloneValue(value, { classify: requireCloneable, keepsClasses: false });
 }
 
 /** @type {(error: Error, frames: any[]) => string} Omits the frames of the binding. */
@@ -154,7 +173,10 @@ export function restrictGlobals() {
   }
   // These hold the last match of any group.
   for (const [name, { get }] of Object.entries(Object.getOwnPropertyDescriptors(RegExp))) {
-    if (get !== undefined) Reflect.deleteProperty(RegExp, name);
+    function refuseLastMatch() {
+      throw new TypeError(`handlers cannot read RegExp.${name}; use the result of exec or match`);
+    }
+    if (get !== undefined) Object.defineProperty(RegExp, name, { get: refuseLastMatch, set: undefined });
   }
   Reflect.deleteProperty(Array, 'fromAsync');
   Reflect.deleteProperty(RegExp.prototype, 'compile');

@@ -62,23 +62,30 @@ const hasLazyMembers = (object) =>
 
 /** The content that the mutable objects of a bundle have between runs. */
 export class PackageSnapshot {
-  /** @type {Map<object, object[]>} The mutable objects that are part of each constant. */
+  /** @type {Map<object, {all: object[], exposed: Set<object>}>} The mutable objects that are part of each constant. */
   mutablePartsByConstant = new Map();
   /** @type {Map<object, {loaded: object, isCacheEntry: (key: string, value: unknown) => boolean}>} Filling these is not a change. */
   caches = new Map();
+  /** @type {Map<object, object[]>} The caches in the `_` properties of each instance. */
+  cacheMembers = new Map();
 
   /** @param {object[]} mutableObjects */
   constructor(mutableObjects) {
     this.contents = new Map(mutableObjects.map((object) => [object, listContent(object)]));
-    for (const object of mutableObjects.filter(hasLazyMembers)) {
+    this.lazyObjects = new Set(mutableObjects.filter(hasLazyMembers));
+    for (const object of this.lazyObjects) {
       // No copy could hold such an object, so its lazy members must not count as a change.
-      this.addCache(object, (key, value) => isObject(value) || key in Object.getPrototypeOf(object));
+      this.addCache(object, (key, value) => typeof value === 'function' || key in Object.getPrototypeOf(object));
     }
     for (const owner of mutableObjects.filter((object) => isCacheOwner(object) && !this.caches.has(object))) {
       this.addCache(owner, (key, value) => key.startsWith('_') && isCacheValue(value));
+      /** @type {object[]} */
+      const members = [];
+      this.cacheMembers.set(owner, members);
       for (const [key, member] of listProperties(owner)) {
         if (!key.startsWith('_') || !isObject(member) || !this.contents.has(member) || this.caches.has(member))
           continue;
+        members.push(member);
         if (Array.isArray(member)) this.addCache(member, (_, value) => value instanceof RegExp);
         else if (Object.getPrototypeOf(member) === Object.prototype)
           this.addCache(member, (_, value) => typeof value === 'string' || isCode(value));
@@ -110,29 +117,45 @@ export class PackageSnapshot {
     return copy;
   }
 
-  /** @param {Iterable<object>} objects */
-  hasChangedObject(objects = this.contents.keys(), omitsCacheEntries = false) {
+  /** @param {Iterable<object>} objects @param {(object: object) => boolean} omitsCacheEntries */
+  hasChangedObject(objects = this.contents.keys(), omitsCacheEntries = () => false) {
     for (const object of objects) {
       const expected = this.contents.get(object) ?? [];
-      const actual = listContent(omitsCacheEntries ? this.omitCacheEntries(object) : object);
+      const actual = listContent(omitsCacheEntries(object) ? this.omitCacheEntries(object) : object);
       if (actual.length !== expected.length || actual.some((value, index) => !Object.is(value, expected[index])))
         return true;
     }
     return false;
   }
 
-  /** @param {object} constant */
-  hasChangedPart(constant) {
+  /**
+   * The additions to an instance that the briefcase holds itself are its data. They are a cache only if `isPrivate`, or another `_`
+   * property leads to the instance, as `_locale` does in a moment.
+   * @param {object} constant @param {boolean} isPrivate
+   */
+  hasChangedPart(constant, isPrivate) {
     let parts = this.mutablePartsByConstant.get(constant);
     if (parts === undefined) {
-      const objects = new Set([constant]);
-      for (const object of objects) {
-        for (const member of this.contents.get(object) ?? listContent(object))
-          if (isObject(member)) objects.add(member);
-      }
-      parts = [...objects].filter((object) => this.contents.has(object));
+      parts = { all: this.listParts(constant, true), exposed: new Set(this.listParts(constant, false)) };
+      for (const owner of [...parts.exposed].filter((part) => this.cacheMembers.has(part)))
+        for (const member of this.cacheMembers.get(owner) ?? []) parts.exposed.add(member);
       this.mutablePartsByConstant.set(constant, parts);
     }
-    return this.hasChangedObject(parts, true);
+    const { all, exposed } = parts;
+    return this.hasChangedObject(all, (part) => isPrivate || !exposed.has(part) || this.lazyObjects.has(part));
+  }
+
+  /** Returns the mutable objects below `constant`. @param {object} constant @param {boolean} includesPrivate */
+  listParts(constant, includesPrivate) {
+    const objects = new Set([constant]);
+    for (const object of objects) {
+      const content = this.contents.get(object) ?? listContent(object);
+      for (const [index, member] of content.entries()) {
+        const key = content[index - 1];
+        if (isObject(member) && (includesPrivate || typeof key !== 'string' || !key.startsWith('_')))
+          objects.add(member);
+      }
+    }
+    return [...objects].filter((object) => this.contents.has(object));
   }
 }

@@ -153,6 +153,7 @@ export class PageEncoder extends BriefcaseEncoder {
     this.drafts = [];
     this.references = [];
     this.bufferBytes = 0;
+    this.isInPrivateProperty = false;
     this.uninspectedArrays = [];
     this.pendingChains.clear();
   }

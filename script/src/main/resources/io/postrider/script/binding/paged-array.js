@@ -14,10 +14,10 @@ const MAX_ORDINARY_COUNT = 64;
 /** @type {WeakMap<object, PagedArray>} */
 const chainsByProxy = new WeakMap();
 
-/** @type {(target: unknown[], elements: unknown[]) => void} Keeps the holes of `elements`. */
+/** @type {(target: unknown[], elements: unknown[]) => void} Keeps the holes of `elements`. The class of `target` may override `push`. */
 function appendElements(target, elements) {
   for (let index = 0; index < elements.length; index++) {
-    if (index in elements) target.push(elements[index]);
+    if (index in elements) Array.prototype.push.call(target, elements[index]);
     else target.length++;
   }
 }

@@ -1,4 +1,5 @@
 // Converts values to text.
+import { STATE_TRACKING } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
 
 const MAX_DISPLAY_DEPTH = 3;
@@ -32,9 +33,12 @@ export function displayValue(value, depth = 0) {
 
 const compileFunction = Function;
 
+/** @type {(source: string) => string} Undoes the edits of StateTracker.java, whose runtime another definition lacks. */
+const removeTracking = (source) => source.replace(STATE_TRACKING, '0').replaceAll('...__pr.retain(', '...(');
+
 /** @type {(path: string, value: any) => string} Returns an expression for a controller or one of its members. */
 export function printSource(path, value) {
-  if (typeof value === 'function') return printFunction(path, Function.prototype.toString.call(value));
+  if (typeof value === 'function') return printFunction(path, removeTracking(Function.prototype.toString.call(value)));
   if ((!isObject(value) && typeof value !== 'symbol') || value instanceof RegExp) return displayValue(value, 1);
   if (value instanceof Date) return `new Date(${value.getTime()})`;
   if (Array.isArray(value)) return `[${value.map((element, index) => printSource(`${path}[${index}]`, element))}]`;

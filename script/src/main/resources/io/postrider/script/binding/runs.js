@@ -1,11 +1,13 @@
 // Calls the handlers of one task.
 import { checkBriefcase } from './briefcase-check.js';
+import { PRIVATE_FIELDS } from './briefcase-encoder.js';
 import { RangeCache } from './byte-reader.js';
+import { cloneValue } from './clone.js';
 import { context as sharedContext, taskState } from './context.js';
 import { beginStep, controlWords, Phase, Word } from './control.js';
 import { Handler, Refusal } from './definitions.js';
-import { isObject } from './format.js';
-import { checkIntrinsics, structuredClone } from './intrinsics.js';
+import { describeValue, isObject } from './format.js';
+import { builtInObjects, checkIntrinsics, isCloneable } from './intrinsics.js';
 import { restoreWeakCollections } from './package-state.js';
 import { REPEAT_RUNS } from './page-store.js';
 import { decodeUtf8 } from './text-encoding.js';
@@ -98,6 +100,16 @@ export function runExpirations(slot, names, endTick) {
   }
 }
 
+/** Returns a writable copy. What no copy could hold stays a constant. @param {object} constant */
+function copyConstant(constant) {
+  /** @param {object} object */
+  const classify = (object) =>
+    isCloneable(object) && !(PRIVATE_FIELDS in object) && !builtInObjects.has(object) ? 'copy' : 'share';
+  if (classify(constant) === 'share')
+    throw new Refusal(`createBriefcase returned ${describeValue(constant)}, which has no writable copy`);
+  return cloneValue(constant, { classify, keepsClasses: true });
+}
+
 /** Runs any handler except onMessage and onTimer. @param {Slot} slot @param {number} handlerIndex */
 export function runEvent(slot, handlerIndex) {
   const { definition } = slot;
@@ -110,7 +122,7 @@ export function runEvent(slot, handlerIndex) {
     }
     // A briefcase that is itself a constant could never change.
     slot.replaceBriefcase(
-      isObject(briefcase) && definition.findTableOfObject(briefcase) ? structuredClone(briefcase) : briefcase,
+      isObject(briefcase) && definition.findTableOfObject(briefcase) ? copyConstant(briefcase) : briefcase,
     );
   }
   if (handlerIndex === Handler.REPLACE) {

@@ -124,6 +124,7 @@ export class Slot {
     wholeEncoder.start = output.position;
     wholeEncoder.hasPooledBytes = false;
     wholeEncoder.hasPackageObject = false;
+    wholeEncoder.isInPrivateProperty = false;
     try {
       wholeEncoder.writeRoot('briefcase', this.briefcase, new NativeMap());
     } catch (error) {

@@ -1,11 +1,13 @@
 // V8 is built without Unicode data, so the host implements the built-in functions that need it. See journal/n41-unicode.md.
 import { replaceMembers } from './collections.js';
 import { callUntimed, host } from './control.js';
+import { replaceMatching } from './folded-matching.js';
 
 const MAX_UNTIMED_CALL_COUNT = 256;
 const MAX_CACHED_PATTERN_COUNT = 32;
 const MAX_CACHED_CODE_POINT_COUNT = 8192;
 const PROPERTY_ESCAPE = /\\[pP]\{/;
+const CASE_MODIFIER = /\(\?[ms]*i[ms-]*:/;
 const FOLDING_FLAGS = /i.*[uv]|[uv].*i/;
 const FOLDING_LITERAL = /\/(?=[dgimsuvy]*i)(?=[dgimsuvy]*[uv])[dgimsuvy]+\b/;
 /** What CaseFolding.java adds: a class around one atom, or ranges in a class. */
@@ -39,7 +41,7 @@ export function callUnicodeFunction(name, dataKey, values, ErrorType = RangeErro
 
 /** @type {(source: string) => string} */
 export const expandUnicodeProperties = (source) =>
-  PROPERTY_ESCAPE.test(source) || FOLDING_LITERAL.test(source)
+  PROPERTY_ESCAPE.test(source) || CASE_MODIFIER.test(source) || FOLDING_LITERAL.test(source)
     ? callUntimed(() => callUnicodeFunction('expandSource', '', [source]))
     : source;
 
@@ -62,7 +64,7 @@ function replaceRegExpConstructor() {
     if (
       typeof flags === 'string' &&
       typeof text === 'string' &&
-      (PROPERTY_ESCAPE.test(text) || FOLDING_FLAGS.test(flags))
+      (PROPERTY_ESCAPE.test(text) || CASE_MODIFIER.test(text) || FOLDING_FLAGS.test(flags))
     )
       expanded = expandPattern(text, flags);
     if (new.target === undefined)
@@ -115,6 +117,7 @@ function replaceCaseMethod(name) {
 
 export function replaceUnicodeFunctions() {
   replaceRegExpConstructor();
+  replaceMatching((character) => callUnicodeFunction('listCases', '', [character]));
   const { normalize } = String.prototype;
   replaceMembers(String.prototype, {
     normalize(form = 'NFC') {
