@@ -202,6 +202,8 @@ class Sender:
             queue.ready.notify()
             channel.is_scheduled = True
             queue.channels.append(channel)
+            # An interrupt may prevent this notification, and a signal handler's flush may have used up the first.
+            queue.ready.notify()
 
     def _wait_or_raise(self, channel: Channel, predicate: Callable[[], bool]) -> None:
         if error := self._wait_until(channel, predicate, time.monotonic()):

@@ -143,6 +143,22 @@ threading.Thread.start = refuse_thread
                 handler = sender.close
                 self.assertRaisesRegex(postrider.PostriderError, "closed", sender.send, "python/failure/flush", 3)
 
+    def test_signal_handler_that_flushes_after_the_notification_of_a_send_loses_nothing(self) -> None:
+        def notify_and_run_handler(condition: threading.Condition, count: int = 1) -> None:
+            notify(condition, count)
+            if threading.current_thread() is threading.main_thread() and next(call_counts) == 0:
+                sender.send("python/failure/fork", 1)
+                sender.flush()
+
+        notify = threading.Condition.notify
+        call_counts = itertools.count()
+        with self.client.open_sender("notified") as sender:
+            sender.get_last_sequences(["python/failure/flush", "python/failure/fork"])
+            with mock.patch.object(threading.Condition, "notify", notify_and_run_handler):
+                sender.send("python/failure/flush", 1)
+            sender.flush()
+            self.assertEqual(sender.get_last_sequence("python/failure/flush"), 1)
+
     def test_blocked_flush_is_no_silence_of_another_sender_of_its_thread(self) -> None:
         with self.client.open_sender("blocked") as blocked, self.client.open_sender("watched") as watched:
             blocked.get_last_sequence("python/failure/flush")
