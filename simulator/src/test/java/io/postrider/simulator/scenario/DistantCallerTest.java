@@ -9,6 +9,7 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.history.MailboxHistory;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -23,9 +24,9 @@ class DistantCallerTest {
 
     @Test
     void changeAppliesAmongFrequentChangesOfAnotherClient() {
-        repeatChange();
+        repeatChange("rig");
 
-        assertDistantChangeApplies();
+        assertDistantChangeApplies("rig");
 
         assertThat(changeCount).isGreaterThan(10);
     }
@@ -41,18 +42,30 @@ class DistantCallerTest {
         scenario.startTraffic(scenario.openSender(null).getStream("rig"), 70_000);
         scenario.scheduler.runFor(1000);
 
-        assertDistantChangeApplies();
+        assertDistantChangeApplies("rig");
 
         assertThat(mailbox.locations).hasSizeGreaterThan(10);
     }
 
-    private void repeatChange() {
+    @Test
+void changeAppliesAmongFrequentChangesOfOtherMailboxes() {
+for (String prefix : List.of("local/", "distant/")) {
+for (int index = 0; index < 100; index++) {
+scenario.createMailbox(prefix + index, scenario.getMachine(0), "check");
+}
+}
+repeatChange("local/*");
+
+assertDistantChangeApplies("distant/*");
+}
+
+private void repeatChange(String glob) {
         var _ = scenario.operator
-                .replaceGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", "version " + changeCount++ % 2))
-                .thenRun(this::repeatChange);
+                .replaceGroup(Selector.of(glob), HandlerRuntime.defineGroup("check", "version " + changeCount++ % 2))
+                .thenRun(() -> repeatChange(glob));
     }
 
-    private void assertDistantChangeApplies() {
+    private void assertDistantChangeApplies(String glob) {
         SimulatedClient client = scenario.cluster.addClient(Role.OPERATOR);
         scenario.cluster.getNetwork().addFilter((source, _, _, _, delivery) -> {
             boolean isDelayed = source.equals(client.endpoint());
@@ -63,8 +76,8 @@ class DistantCallerTest {
         });
 
         CompletableFuture<?> attach =
-                client.operations().attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "1"));
-        scenario.scheduler.runFor(10_000);
+                client.operations().attachGroup(Selector.of(glob), HandlerRuntime.defineGroup("second", "1"));
+        scenario.scheduler.runUntil(attach::isDone, 10_000);
 
         assertThat(attach).isCompleted();
     }

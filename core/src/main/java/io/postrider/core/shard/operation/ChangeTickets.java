@@ -7,6 +7,7 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +30,12 @@ final class ChangeTickets {
     /** A ticket is also the item's resume token, and must exceed every offset. */
     private static final long MARKER = 1L << 62;
 
-    /** Unrelated changes that share a slot may need a second ticket. */
-    private static final int SLOT_COUNT = 1024;
+    private static final int MAX_SUBJECT_COUNT = 16_384;
 
     /** The longest time for which other changes wait for the repeat of one whose ticket has expired. */
     private static final long RESERVATION_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-    private record Reservation(RequestId requestId, int slot, long issuedMicros) {}
+    private record Reservation(RequestId requestId, long subject, long issuedMicros) {}
 
     /** By mailbox id, oldest first. Without them, frequent changes or moves would starve a caller with a longer round trip. */
     private final LinkedHashMap<Long, Reservation> reservations = new LinkedHashMap<>();
@@ -43,8 +43,11 @@ final class ChangeTickets {
     private final Leadership leadership;
     private final long startNs;
 
-    /** The time of the latest logged ticket of each slot. */
-    private long[] loggedMicros = new long[0];
+    /** The time of the latest logged ticket of each subject, least recently changed first. */
+private final Long2LongLinkedOpenHashMap loggedMicros = new Long2LongLinkedOpenHashMap();
+
+/** Stands for the subjects that were evicted. */
+private long evictedMicros;
 
     private long lastIssuedMicros;
 
@@ -67,12 +70,12 @@ final class ChangeTickets {
         long issuedMicros = decodeTime(item);
         if (item.request.resumeToken() == encodeTicket(mailbox, issuedMicros)
                 && getElapsedMicros() - issuedMicros < LIFETIME_MICROS
-                && (loggedMicros.length == 0 || loggedMicros[findSlot(item)] <= issuedMicros)) {
+                && Math.max(evictedMicros, loggedMicros.get(hashSubject(item))) <= issuedMicros) {
             return true;
         }
         if (item.request.resumeToken() != 0 && findReservation(item) == null) {
             reservations.put(
-                    item.request.mailboxId(), new Reservation(item.request.requestId(), findSlot(item), timeMicros));
+                    item.request.mailboxId(), new Reservation(item.request.requestId(), hashSubject(item), timeMicros));
         }
         item.finish(new OperationResult.Ticket(encodeTicket(mailbox, timeMicros)));
         return false;
@@ -86,7 +89,7 @@ final class ChangeTickets {
         }
         return item.operation instanceof Operation.Move
                 || (needsTicket(item)
-                        && findSlot(item) == reservation.slot()
+                        && hashSubject(item) == reservation.subject()
                         && decodeTime(item) > reservation.issuedMicros());
     }
 
@@ -101,9 +104,11 @@ final class ChangeTickets {
     /** Must follow a successful {@link #checkTicket}, in the task that proposes the change. */
     void recordChange(Item item) {
         if (needsTicket(item)) {
-            loggedMicros = loggedMicros.length == 0 ? new long[SLOT_COUNT] : loggedMicros;
-            int slot = findSlot(item);
-            loggedMicros[slot] = Math.max(loggedMicros[slot], decodeTime(item));
+            long subject = hashSubject(item);
+loggedMicros.putAndMoveToLast(subject, Math.max(loggedMicros.get(subject), decodeTime(item)));
+if (loggedMicros.size() > MAX_SUBJECT_COUNT) {
+evictedMicros = Math.max(evictedMicros, loggedMicros.removeFirstLong());
+}
             reservations.computeIfPresent(
                     item.request.mailboxId(),
                     (_, reservation) -> reservation.requestId().equals(item.request.requestId()) ? null : reservation);
@@ -117,15 +122,14 @@ final class ChangeTickets {
     }
 
     /** A stream of changes to subscriptions, or of moves, must not starve a distant caller's other changes. */
-    private static int findSlot(Item item) {
+    private static long hashSubject(Item item) {
         int subject = switch (item.operation) {
             case Operation.OpenSubscription open -> open.name().hashCode();
             case Operation.DeleteSubscription delete -> delete.name().hashCode();
             case Operation.Move _ -> -1;
             default -> -2;
         };
-        return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(item.request.mailboxId()) + subject)
-                & (SLOT_COUNT - 1);
+        return HashCommon.murmurHash3(item.request.mailboxId()) + subject;
     }
 
     private long encodeTicket(Mailbox mailbox, long timeMicros) {
