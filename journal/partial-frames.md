@@ -5,5 +5,6 @@
 - **Cause:** Each connection allocated its partial frame, and nothing bounded their sum.
 - **Fix:** A client's frame reserves its length first. Until then the node stops reading that connection, and reports progress so that the client neither repeats nor relays the frame.
 - **Tests:** `ConcurrentUploadTest`, `FrameAdmissionTest`.
-- **Cost:** Such a node receives 8 of those messages at a time. The later frames of a paused client wait too, including its answers to the queries of timers.
-- **Not built:** Dropping the frame would make a slow link carry it again.
+- **Cost:** Such a node receives 8 of those messages at a time.
+- **Regression:** The first fix paused a connection without a limit. A tester (a model) filled the budget with slow uploads, and a fast client's answers to the queries of timers waited behind
+  its own frame, which raised a false alarm. A pause now ends after 2 s by dropping the frame, which the client repeats. Ordinary batches also have their own budgets.

@@ -55,8 +55,18 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
         }
 
         @Override
-        public void onPartialFrame(int byteCount) {
-            admitFrame(fragmentAdmission, byteCount);
+        public void onPartialFrame(int typeCode, int byteCount) {
+            admitFrame(fragmentAdmission, typeCode, byteCount);
+        }
+
+        @Override
+        public boolean isDroppingFrame() {
+            return fragmentAdmission.isDropping();
+        }
+
+        @Override
+        public void onDroppedFrame() {
+            endDroppedFrame(fragmentAdmission);
         }
 
         @Override
@@ -259,8 +269,24 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     @Override
-    public final void onPartialFrame(int byteCount) {
-        admitFrame(admission, byteCount);
+    public final void onPartialFrame(int typeCode, int byteCount) {
+        admitFrame(admission, typeCode, byteCount);
+    }
+
+    @Override
+    public final boolean isDroppingFrame() {
+        return admission.isDropping();
+    }
+
+    @Override
+    public final void onDroppedFrame() {
+        endDroppedFrame(admission);
+    }
+
+    private void endDroppedFrame(FrameAdmission frameAdmission) {
+        frameAdmission.endFrame();
+        transfers.recordFrameEnd();
+        loop.getTransport().getStatistics().droppedFrames().increment();
     }
 
     @Override
@@ -287,10 +313,10 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     /** Replication must not wait for clients, and a node has few connections to other nodes. */
-    private void admitFrame(FrameAdmission frameAdmission, int byteCount) {
+    private void admitFrame(FrameAdmission frameAdmission, int typeCode, int byteCount) {
         FrameBudget budget = loop.getTransport().findFrameBudget(byteCount);
         if (budget != null && !closed && authenticatedPeer != null && authenticatedPeer.getRole() != Role.NODE) {
-            frameAdmission.startFrame(budget, byteCount);
+            frameAdmission.startFrame(budget, byteCount, typeCode != FRAGMENT_TYPE);
         }
     }
 

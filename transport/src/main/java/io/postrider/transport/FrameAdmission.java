@@ -5,16 +5,27 @@ import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Pauses the input of a client's connection until its {@link FrameBudget} has space for the frame that has begun. */
+/**
+ * Pauses the input of a client's connection until its {@link FrameBudget} has space for the frame that has begun. If that takes long, it drops the frame,
+ * which the client repeats, so that the client's answers to the queries of timers can pass.
+ */
 final class FrameAdmission {
     /** A client that sends nothing for this long loses its reservation, and its connection, to those that wait. */
     private static final int MAX_SILENT_SECONDS = 6;
+
+    private static final long MAX_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
+
+    /** After a drop, the connection is not paused again for this long. */
+    private static final long PAUSE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final EventLoop loop;
     private final Input input;
     private FrameBudget.@Nullable Reservation reservation;
     private Cancellable timer = Cancellable.NONE;
     private boolean isWaiting;
+    private boolean isDropping;
+    private long dropAtNs;
+    private long nextPauseNs;
     private int silentSeconds;
 
     interface Input {
@@ -30,13 +41,20 @@ final class FrameAdmission {
     FrameAdmission(EventLoop loop, Input input) {
         this.loop = loop;
         this.input = input;
+        nextPauseNs = loop.getNanoTime();
+    }
+
+    boolean isDropping() {
+        return isDropping;
     }
 
     boolean isWaiting() {
         return isWaiting;
     }
 
-    void startFrame(FrameBudget budget, int byteCount) {
+    void startFrame(FrameBudget budget, int byteCount, boolean mayDrop) {
+        long nowNs = loop.getNanoTime();
+        dropAtNs = nowNs + (!mayDrop ? Long.MAX_VALUE / 2 : nowNs - nextPauseNs < 0 ? 0 : MAX_PAUSE_NS);
         FrameBudget.Reservation[] created = new FrameBudget.Reservation[1];
         created[0] = budget
         .new Reservation(
@@ -56,6 +74,7 @@ final class FrameAdmission {
     }
 
     void endFrame() {
+        isDropping = false;
         if (reservation != null) {
             reservation.release();
             reservation = null;
@@ -74,7 +93,11 @@ final class FrameAdmission {
 
     private void checkProgress() {
         timer = loop.schedule(1, TimeUnit.SECONDS, this::checkProgress);
-        if (isWaiting) {
+        if (isWaiting && loop.getNanoTime() - dropAtNs >= 0) {
+            endFrame();
+            isDropping = true;
+            nextPauseNs = loop.getNanoTime() + PAUSE_INTERVAL_NS;
+        } else if (isWaiting) {
             input.reportProgress();
         } else if (++silentSeconds > MAX_SILENT_SECONDS && reservation != null && reservation.isContended()) {
             input.close();

@@ -12,6 +12,8 @@ final class FrameDecoder {
     /** An announced length alone allocates at most this much. */
     private static final int MAX_INITIAL_BYTES = 2 << 20;
 
+    private static final byte[] DROPPED_CONTENT = new byte[0];
+
     private final Listener listener;
     private final byte[] header = new byte[HEADER_BYTES];
     private byte[] target = header;
@@ -22,7 +24,14 @@ final class FrameDecoder {
         int getMaxFrameBytes();
 
         /** Precedes the content of a frame of {@code byteCount} bytes that the input does not yet hold entirely. */
-        default void onPartialFrame(int byteCount) {}
+        default void onPartialFrame(int typeCode, int byteCount) {}
+
+        /** Once it is true, the rest of the frame is discarded, and {@link #onDroppedFrame} follows. */
+        default boolean isDroppingFrame() {
+            return false;
+        }
+
+        default void onDroppedFrame() {}
 
         /** While it is true, the decoder allocates only for the bytes that have arrived. */
         default boolean isWaitingForMemory() {
@@ -39,6 +48,10 @@ final class FrameDecoder {
     /** Consumes all of {@code input}. After a {@link MalformedDataException} the decoder must not be used again. */
     void decodeFrames(ByteBuf input) {
         while (input.isReadable() || position == targetLength) {
+            if (target != header && listener.isDroppingFrame()) {
+                dropContent(input);
+                continue;
+            }
             if (position == target.length && position < targetLength) {
                 long capacity = listener.isWaitingForMemory()
                         ? (long) position + input.readableBytes()
@@ -66,6 +79,19 @@ final class FrameDecoder {
         return target != header;
     }
 
+    private void dropContent(ByteBuf input) {
+        target = DROPPED_CONTENT;
+        int byteCount = Math.min(input.readableBytes(), targetLength - position);
+        input.skipBytes(byteCount);
+        position += byteCount;
+        if (position == targetLength) {
+            position = 0;
+            target = header;
+            targetLength = HEADER_BYTES;
+            listener.onDroppedFrame();
+        }
+    }
+
     private void startContent(int availableBytes) {
         targetLength = LittleEndian.getInt(header, 0);
         if (targetLength < 0 || targetLength > listener.getMaxFrameBytes()) {
@@ -73,8 +99,9 @@ final class FrameDecoder {
                     + " bytes; the limit is " + listener.getMaxFrameBytes());
         }
         if (targetLength > availableBytes) {
-            listener.onPartialFrame(targetLength);
+            listener.onPartialFrame(header[Integer.BYTES] & 0xff, targetLength);
         }
-        target = new byte[Math.min(targetLength, listener.isWaitingForMemory() ? availableBytes : MAX_INITIAL_BYTES)];
+        boolean hasMemory = !listener.isWaitingForMemory() && !listener.isDroppingFrame();
+        target = new byte[Math.min(targetLength, hasMemory ? MAX_INITIAL_BYTES : availableBytes)];
     }
 }

@@ -32,6 +32,7 @@ public final class Transport implements AutoCloseable {
     private static final int MAX_UNBUDGETED_FRAME_BYTES = 8 << 10;
 
     private static final int MAX_SMALL_FRAME_BYTES = 256 << 10;
+    private static final int MAX_MEDIUM_FRAME_BYTES = 2 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
 
@@ -47,6 +48,8 @@ public final class Transport implements AutoCloseable {
     volatile @Nullable LongConsumer responseListener;
     private final FrameBudget smallFrameBudget =
             new FrameBudget(Runtime.getRuntime().maxMemory() / 32);
+    private final FrameBudget mediumFrameBudget =
+            new FrameBudget(Runtime.getRuntime().maxMemory() / 16);
     private final FrameBudget largeFrameBudget =
             new FrameBudget(Runtime.getRuntime().maxMemory() / 8);
     private @Nullable EventLoopGroup acceptor;
@@ -130,12 +133,14 @@ public final class Transport implements AutoCloseable {
         responseListener = listener;
     }
 
-    /** Batches of small messages have their own budget, so that they do not wait for slow uploads. */
+    /** Batches of small messages have their own budgets, so that they do not wait for slow uploads. */
     @Nullable
     FrameBudget findFrameBudget(int byteCount) {
         return byteCount <= MAX_UNBUDGETED_FRAME_BYTES
                 ? null
-                : byteCount <= MAX_SMALL_FRAME_BYTES ? smallFrameBudget : largeFrameBudget;
+                : byteCount <= MAX_SMALL_FRAME_BYTES
+                        ? smallFrameBudget
+                        : byteCount <= MAX_MEDIUM_FRAME_BYTES ? mediumFrameBudget : largeFrameBudget;
     }
 
     public TransportLoop getLoop(int index) {

@@ -34,8 +34,8 @@ class FrameAdmissionTest {
 
     @Test
     void frameWaitsForASlowUploadAndReportsProgress() {
-        first.admission.startFrame(budget, 150);
-        second.admission.startFrame(budget, 10);
+        first.admission.startFrame(budget, 150, false);
+        second.admission.startFrame(budget, 10, false);
         first.runSeconds(30, first.admission::recordProgress);
         second.runSeconds(30, () -> {});
 
@@ -47,12 +47,31 @@ class FrameAdmissionTest {
     }
 
     @Test
+    void frameIsDroppedAfterAShortPauseAndTheNextOneAtOnce() {
+        first.admission.startFrame(budget, 100, true);
+        second.admission.startFrame(budget, 10, true);
+        second.runSeconds(1, () -> {});
+        assertThat(second.isPaused).isTrue();
+
+        second.runSeconds(1, () -> {});
+        assertThat(second.admission.isDropping() && !second.isPaused).isTrue();
+        second.admission.endFrame();
+        second.admission.startFrame(budget, 10, true);
+        assertThat(second.admission.isDropping() && !second.isPaused).isTrue();
+
+        second.admission.endFrame();
+        first.admission.endFrame();
+        second.admission.startFrame(budget, 100, true);
+        assertThat(second.admission.isDropping() || second.isPaused).isFalse();
+    }
+
+    @Test
     void silentClientIsClosedOnlyWhenAnotherWaits() {
-        first.admission.startFrame(budget, 60);
+        first.admission.startFrame(budget, 60, false);
         first.runSeconds(30, () -> {});
         assertThat(first.isClosed).isFalse();
 
-        second.admission.startFrame(budget, 60);
+        second.admission.startFrame(budget, 60, false);
         first.runSeconds(1, () -> {});
 
         assertThat(first.isClosed).isTrue();
@@ -61,14 +80,14 @@ class FrameAdmissionTest {
 
     @Test
     void endedWaitLeavesTheBudgetUnchanged() {
-        first.admission.startFrame(budget, 60);
-        second.admission.startFrame(budget, 60);
+        first.admission.startFrame(budget, 60, false);
+        second.admission.startFrame(budget, 60, false);
         second.admission.endFrame();
 
-        second.admission.startFrame(budget, 41);
+        second.admission.startFrame(budget, 41, false);
         assertThat(second.isPaused).isTrue();
         second.admission.endFrame();
-        second.admission.startFrame(budget, 40);
+        second.admission.startFrame(budget, 40, false);
         assertThat(second.isPaused).isFalse();
     }
 }

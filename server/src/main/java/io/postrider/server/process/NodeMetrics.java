@@ -55,7 +55,10 @@ final class NodeMetrics {
         addGauge("page_file_bytes", "Message pages in scratch files.", pages.getUsedFileBytes());
         addCounter("network_sent_bytes", "Bytes sent in the wire format.", network.sentBytes());
         addCounter("network_received_bytes", "Bytes received in the wire format.", network.receivedBytes());
-        addCounter("dropped_frames", "Frames dropped at a full or closed send queue.", network.droppedFrames());
+        addCounter(
+                "dropped_frames",
+                "Frames dropped at a full or closed send queue, or for lack of memory.",
+                network.droppedFrames());
         addCounter("rejected_connections", "Handshakes that this node refused.", network.rejectedConnections());
         addGauge("connections", "Open connections in the wire format.", network.openConnections());
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();

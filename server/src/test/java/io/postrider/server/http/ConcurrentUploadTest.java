@@ -23,7 +23,7 @@ class ConcurrentUploadTest {
                     Target.ofMachine(cluster.local.listNodes().getFirst().machine());
             for (int index = 0; index < CLIENT_COUNT; index++) {
                 cluster.client.createMailbox("rig/" + index, target).join();
-                clients.add(PostriderClient.connect(cluster.file));
+                clients.add(PostriderClient.connect(cluster.file, 180_000));
                 clients.getLast().sendMessage("rig/" + index, 0).join();
             }
 

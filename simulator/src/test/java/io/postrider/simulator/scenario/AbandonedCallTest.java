@@ -141,41 +141,45 @@ class AbandonedCallTest {
     }
 
     @Test
-void copyThatOutlastsItsTicketDoesNotApplyWithoutALaterChange() {
-MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
-RequestFrame copy = abandonChange(client -> client.detachGroup(Selector.of("rig"), "check", true));
-scenario.scheduler.runFor(TimeUnit.MINUTES.toMillis(11));
+    void copyThatOutlastsItsTicketDoesNotApplyWithoutALaterChange() {
+        MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        RequestFrame copy = abandonChange(client -> client.detachGroup(Selector.of("rig"), "check", true));
+        scenario.scheduler.runFor(TimeUnit.MINUTES.toMillis(11));
 
-deliverCopy(copy);
+        deliverCopy(copy);
 
-assertThat(mailbox.state.groups).hasSize(1);
-}
+        assertThat(mailbox.state.groups).hasSize(1);
+    }
 
-@Test
-void lateMoveCannotFollowAnotherKindOfChangeByItsClient() {
-MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
-Target target = Target.ofMachine(scenario.getMachine(1).getName());
-RequestFrame copy = abandonChange(client -> client.moveMailbox(Selector.of("rig"), target));
-scenario.cluster.await(scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "1")));
+    @Test
+    void lateMoveCannotFollowAnotherKindOfChangeByItsClient() {
+        MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        Target target = Target.ofMachine(scenario.getMachine(1).getName());
+        RequestFrame copy = abandonChange(client -> client.moveMailbox(Selector.of("rig"), target));
+        scenario.cluster.await(
+                scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "1")));
 
-deliverCopy(copy);
-scenario.scheduler.runFor(1000);
+        deliverCopy(copy);
+        scenario.scheduler.runFor(1000);
 
-assertThat(mailbox.locations).hasSize(1);
-}
+        assertThat(mailbox.locations).hasSize(1);
+    }
 
-/** Returns the transmission that has the ticket, which the network has held until the call's timeout. */
-private RequestFrame abandonChange(Function<ClusterClient, CompletableFuture<?>> change) {
-List<RequestFrame> frames = new ArrayList<>();
-SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) ->
-!Transmissions.hasTicket(type, frame) || !frames.add(RequestFrame.CODEC.decode(frame));
-scenario.cluster.getNetwork().addFilter(filter);
-scenario.assertFailure(change.apply(scenario.operator.withOptions(CallOptions.DEFAULT.withTimeoutMs(300))), ErrorCode.TIMEOUT, "");
-scenario.cluster.getNetwork().removeFilter(filter);
-return frames.getFirst();
-}
+    /** Returns the transmission that has the ticket, which the network has held until the call's timeout. */
+    private RequestFrame abandonChange(Function<ClusterClient, CompletableFuture<?>> change) {
+        List<RequestFrame> frames = new ArrayList<>();
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) ->
+                !Transmissions.hasTicket(type, frame) || !frames.add(RequestFrame.CODEC.decode(frame));
+        scenario.cluster.getNetwork().addFilter(filter);
+        scenario.assertFailure(
+                change.apply(scenario.operator.withOptions(CallOptions.DEFAULT.withTimeoutMs(300))),
+                ErrorCode.TIMEOUT,
+                "");
+        scenario.cluster.getNetwork().removeFilter(filter);
+        return frames.getFirst();
+    }
 
-private void deliverCopy(RequestFrame copy) {
+    private void deliverCopy(RequestFrame copy) {
         CompletableFuture<Response> response = new CompletableFuture<>();
         scenario.cluster
                 .addClient(Role.OPERATOR)

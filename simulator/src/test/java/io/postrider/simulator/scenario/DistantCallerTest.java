@@ -48,18 +48,18 @@ class DistantCallerTest {
     }
 
     @Test
-void changeAppliesAmongFrequentChangesOfOtherMailboxes() {
-for (String prefix : List.of("local/", "distant/")) {
-for (int index = 0; index < 100; index++) {
-scenario.createMailbox(prefix + index, scenario.getMachine(0), "check");
-}
-}
-repeatChange("local/*");
+    void changeAppliesAmongFrequentChangesOfOtherMailboxes() {
+        for (String prefix : List.of("local/", "distant/")) {
+            for (int index = 0; index < 100; index++) {
+                scenario.createMailbox(prefix + index, scenario.getMachine(0), "check");
+            }
+        }
+        repeatChange("local/*");
 
-assertDistantChangeApplies("distant/*");
-}
+        assertDistantChangeApplies("distant/*");
+    }
 
-private void repeatChange(String glob) {
+    private void repeatChange(String glob) {
         var _ = scenario.operator
                 .replaceGroup(Selector.of(glob), HandlerRuntime.defineGroup("check", "version " + changeCount++ % 2))
                 .thenRun(() -> repeatChange(glob));

@@ -44,10 +44,10 @@ final class ChangeTickets {
     private final long startNs;
 
     /** The time of the latest logged ticket of each subject, least recently changed first. */
-private final Long2LongLinkedOpenHashMap loggedMicros = new Long2LongLinkedOpenHashMap();
+    private final Long2LongLinkedOpenHashMap loggedMicros = new Long2LongLinkedOpenHashMap();
 
-/** Stands for the subjects that were evicted. */
-private long evictedMicros;
+    /** Stands for the subjects that were evicted. */
+    private long evictedMicros;
 
     private long lastIssuedMicros;
 
@@ -105,10 +105,10 @@ private long evictedMicros;
     void recordChange(Item item) {
         if (needsTicket(item)) {
             long subject = hashSubject(item);
-loggedMicros.putAndMoveToLast(subject, Math.max(loggedMicros.get(subject), decodeTime(item)));
-if (loggedMicros.size() > MAX_SUBJECT_COUNT) {
-evictedMicros = Math.max(evictedMicros, loggedMicros.removeFirstLong());
-}
+            loggedMicros.putAndMoveToLast(subject, Math.max(loggedMicros.get(subject), decodeTime(item)));
+            if (loggedMicros.size() > MAX_SUBJECT_COUNT) {
+                evictedMicros = Math.max(evictedMicros, loggedMicros.removeFirstLong());
+            }
             reservations.computeIfPresent(
                     item.request.mailboxId(),
                     (_, reservation) -> reservation.requestId().equals(item.request.requestId()) ? null : reservation);
