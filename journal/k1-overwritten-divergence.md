@@ -12,10 +12,12 @@ loss.
 **Second fix.** Sixteen terms pass quickly while a member is away and the others keep failing. The list now also keeps every term that some member
 may lack, up to 4,096, and shrinks again when all have caught up.
 
-**Limits.** It misses histories that split within one term, which needs a leader that is restored with its memory. A replica that was replaced meanwhile is
-deleted without a comparison. Both need faults outside the fault model, and neither was attempted. `SnapshotDivergenceTest.divergenceWithinOneTermIsDetected` shows the first,
-and is expected to fail. It builds the two logs directly, because the simulator cannot restore the memory of a process.
+**Third fix.** Histories can also split within one term, if a leader is restored with its memory. A snapshot now keeps the digests of some entries (`DigestSamples`): for each power of two, the first multiple after the index that all members
+have, and the last multiple of all. The leader and a returning member therefore have an index in common, even if both have compacted their logs. `SnapshotDivergenceTest` builds the two logs directly, because the simulator cannot restore
+the memory of a process.
+
+**Limits.** The common index can precede the split if the member had more common entries than the leader knew, and few others. A replica that was replaced meanwhile is deleted without a comparison. Both need faults outside the fault model.
 
 **Test.** The cases of `DivergenceTest` with 2,000 entries, and `replicasStopIfTheirHistoriesDivergedMoreThan16TermsAgo`.
 
-**Cost.** About 200 bytes in each saved replica state, and about 12 more for each election that a member has missed.
+**Cost.** About 400 bytes in each saved replica state, and about 12 more for each election that a member has missed.

@@ -1,5 +1,6 @@
 package io.postrider.replication.snapshot;
 
+import io.postrider.replication.store.DigestSample;
 import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
@@ -27,6 +28,7 @@ final class SnapshotWriter implements Cancellable {
     private final LogPosition logPosition;
     private final int digest;
     private final List<TermStart> termStarts;
+    private final List<DigestSample> samples;
     private final Consumer<@Nullable SnapshotInfo> onFinished;
     private final long fileId;
     private final SnapshotFile file;
@@ -48,6 +50,7 @@ final class SnapshotWriter implements Cancellable {
         this.logPosition = logPosition;
         digest = context.log().getIndex().getDigest(logPosition.index());
         termStarts = context.log().listTermStarts(logPosition.index());
+        samples = context.log().selectSamples(logPosition.index());
         this.onFinished = onFinished;
         fileId = context.getLoop().getRandom().nextLong();
         file = new SnapshotFile(context, fileId);
@@ -73,7 +76,7 @@ final class SnapshotWriter implements Cancellable {
         if (bytes == null) {
             closeSource();
             SnapshotInfo snapshot =
-                    new SnapshotInfo(fileId, fileId, logPosition, byteCount, blockBytes, digest, termStarts);
+                    new SnapshotInfo(fileId, fileId, logPosition, byteCount, blockBytes, digest, termStarts, samples);
             DiskQueue.Update write = takeWrite();
             submitUpdate(
                     () -> {

@@ -151,8 +151,11 @@ public final class EntryIndex {
         if (!contains(position)) {
             return position.index() <= commitIndex;
         }
-        int ownDigest = getDigest(position.index());
-        return digest != ownDigest && digest != UNKNOWN_DIGEST && ownDigest != UNKNOWN_DIGEST;
+        return areDifferent(digest, getDigest(position.index()));
+    }
+
+    static boolean areDifferent(int digest, int otherDigest) {
+        return digest != otherDigest && digest != UNKNOWN_DIGEST && otherDigest != UNKNOWN_DIGEST;
     }
 
     /** The terms of format 1 start without a payload, and so have no digests. */

@@ -300,8 +300,20 @@ public final class ShardLog {
         return List.copyOf(starts.subList((int) Math.max(0, starts.size() - count), starts.size()));
     }
 
-    /** Returns whether the terms of {@code offered}, which follows the commit index, show that it lacks a committed entry. */
+    /** Returns the samples for a snapshot at {@code lastIndex}, which must not precede the current one. */
+    public List<DigestSample> selectSamples(long lastIndex) {
+        return DigestSamples.selectSamples(getSnapshotSamples(), index, replicatedIndex, lastIndex);
+    }
+
+    private List<DigestSample> getSnapshotSamples() {
+        return snapshot == null ? List.of() : snapshot.samples();
+    }
+
+    /** Returns whether the digests of {@code offered}, which follows the commit index, show that it lacks a committed entry. */
     public boolean divergesFrom(SnapshotInfo offered) {
+        if (DigestSamples.hasConflict(offered.samples(), getSnapshotSamples(), index, commitIndex)) {
+            return true;
+        }
         List<TermStart> ownStarts = listTermStarts(commitIndex);
         if (ownStarts.isEmpty() || offered.termStarts().isEmpty()) {
             return false;

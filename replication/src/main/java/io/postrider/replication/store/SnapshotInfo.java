@@ -11,6 +11,7 @@ import java.util.List;
  * @param position the last entry that the snapshot includes
  * @param digest the {@link EntryIndex#getDigest digest} of that entry
  * @param termStarts the latest terms up to that entry, in order
+ * @param samples some digests up to that entry, in order
  */
 public record SnapshotInfo(
         long fileId,
@@ -19,7 +20,8 @@ public record SnapshotInfo(
         long byteCount,
         int blockBytes,
         int digest,
-        List<TermStart> termStarts) {
+        List<TermStart> termStarts,
+ List<DigestSample> samples) {
     static final String FILE_PREFIX = "snapshot-";
 
     public SnapshotInfo {
@@ -27,7 +29,7 @@ public record SnapshotInfo(
     }
 
     public SnapshotInfo(long fileId, long salt, LogPosition position, long byteCount, int blockBytes, int digest) {
-        this(fileId, salt, position, byteCount, blockBytes, digest, List.of());
+        this(fileId, salt, position, byteCount, blockBytes, digest, List.of(), List.of());
     }
 
     public static String getFileName(int shardId, long fileId) {

@@ -1,5 +1,6 @@
 package io.postrider.replication.store;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.codec.Slice;
@@ -8,13 +9,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower compares its committed entries with the snapshot that would overwrite them. */
 class SnapshotDivergenceTest {
     /** A leader that is restored with its memory keeps its term, and proposes other entries for the same indexes. */
     @Test
-    @ExpectedToFail(value = "K1", withExceptions = AssertionError.class)
     void divergenceWithinOneTermIsDetected(@TempDir Path followerDirectory, @TempDir Path leaderDirectory)
             throws IOException {
         try (StoreFixture follower = new StoreFixture(followerDirectory, ReplicationSettings.TINY);
@@ -32,9 +31,24 @@ class SnapshotDivergenceTest {
                     0,
                     ReplicationSettings.TINY.blockBytes(),
                     index.getDigest(10),
-                    leaderLog.listTermStarts(10));
+                    leaderLog.listTermStarts(10), leaderLog.selectSamples(10));
 
             assertThat(followerLog.divergesFrom(snapshot)).isTrue();
+        }
+    }
+
+    @Test
+    void samplesOfTwoCompactedLogsShareAnIndexAfterEveryFork(@TempDir Path directory) throws IOException {
+        try (StoreFixture fixture = new StoreFixture(directory, ReplicationSettings.TINY)) {
+            EntryIndex index = createCommittedLog(fixture, 100, (byte) 1).getIndex();
+            for (long forkIndex = 1; forkIndex < 100; forkIndex++) {
+                List<DigestSample> offered = DigestSamples.selectSamples(List.of(), index, forkIndex, 100);
+                for (long commitIndex = forkIndex + 1; commitIndex <= 100; commitIndex++) {
+                    long minIndex = forkIndex + 1;
+                    assertThat(DigestSamples.selectSamples(List.of(), index, commitIndex, commitIndex))
+                            .anyMatch(sample -> sample.index() >= minIndex && offered.contains(sample));
+                }
+            }
         }
     }
 
