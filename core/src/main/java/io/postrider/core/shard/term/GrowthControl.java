@@ -80,6 +80,9 @@ public final class GrowthControl {
                             "mailbox '" + mailbox.name + "' has " + count + " subscriptions; the limit is "
                                     + MAX_SUBSCRIPTION_COUNT);
         }
+        if (leadership.log.isReserveLow() && onlyAddsState(mailbox, operation)) {
+            return new Failure(ErrorCode.DISK_FULL, "mailbox '" + mailbox.name + "' is on a node whose disk is full");
+        }
         return switch (operation) {
             case Operation.AttachGroups attach -> checkAttachment(mailbox, attach.groups());
             case Operation.ReplaceGroup replace ->
@@ -88,6 +91,15 @@ public final class GrowthControl {
             case Operation.SetParams set -> checkReplacement(mailbox, set.group(), set.params().length);
             case Operation.SetController(String source) when source != null -> reserveValue(mailbox, source.length());
             default -> null;
+        };
+    }
+
+    /** A new or repaired group may drain a backlog, and so free the disk. */
+    private static boolean onlyAddsState(Mailbox mailbox, Operation operation) {
+        return switch (operation) {
+            case Operation.AttachGroups _ -> mailbox.inbox.getEventCount() == 0;
+            case Operation.ReplaceGroup _, Operation.SetParams _ -> mailbox.findSuspendedGroup() == null;
+            default -> false;
         };
     }
 
