@@ -21,9 +21,8 @@ stayed full.
 there, and so did a restart of the other follower, which released all withheld entries. A download may now use half of whatever is free, and entries that cannot fit stay withheld even if the quorum needs them.
 The shard then waits for the other follower or for space. Two more cases of the same test show both.
 
-**Still open.** On real processes, the case with the restart then passed once and failed once: the follower went from 45 MiB to no free byte within 2 s, and stayed full after the drain. The cause was not traced, and no
-test shows it. The check counts compressed bytes of log, whereas message pages are not compressed, and a new leader streams until its first tick. Restarting the full node ended that state in an earlier run.
+**Message pages.** On real processes, the case with the restart still failed in 4 of 5 runs: the follower went from 45 MiB to no free byte, and stayed full after the drain. About 100 simulated variants had not shown it, because
+pages take no space on a simulated disk. The check counted compressed bytes of log, and the pages of those entries are up to four times as large. It now counts five times the log. Page files also leave the last half of the reserve alone
+until twice the memory budget is used (`NodePageAllocatorTest.usesTwiceTheBudgetBeforeTheLastFreeBytesOfTheDisk`). The cost is that a shard waits for its other follower in more cases.
 
-About 100 variants of the restart case of `IneligibleNodeTest`, with other message sizes, counts and free space, did not reproduce it. Message pages take no space on a simulated disk. A follower that had
-space when the other one stopped often reached 0 bytes for a moment, but none stayed there. Another trigger did leave a follower at 0 bytes 150 s after the drain: with 200 KiB free, ten messages of
-20,000 bytes filled it before the other follower stopped. That case was not traced either, and has no test.
+**Still open.** Up to a window of entries is sent regardless, so that acknowledgements can drain a backlog on three full disks. A follower from which another program has taken nearly every byte can thus reach 0, and then needs free space or a restart.

@@ -32,6 +32,11 @@ public record ReplicationSettings(
     public static final ReplicationSettings TINY =
             new ReplicationSettings(32, 4 << 10, 16 << 10, 8 << 10, 2 << 10, 2 << 10, 16 << 10, 256 << 10, 300, 1200);
 
+    /** Returns the free space below which a volume of {@code totalBytes} counts as full. */
+    public long computeReserveBytes(long totalBytes) {
+        return Math.min(reserveBytes, totalBytes / 3);
+    }
+
     public ReplicationSettings limitCache(long maxBytes) {
         return new ReplicationSettings(
                 blockBytes,

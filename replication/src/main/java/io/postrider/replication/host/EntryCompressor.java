@@ -1,5 +1,6 @@
 package io.postrider.replication.host;
 
+import io.postrider.replication.store.LogRecord;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.MalformedDataException;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryCompressor {
     /** Padding limits the ratio, so that limits on log bytes still bound the memory and time needed to apply them. */
-    static final int MAX_RATIO = 4;
+    static final int MAX_RATIO = LogRecord.MAX_COMPRESSION_RATIO;
 
     /** The int32 lengths of the entry and of its LZ4 block. */
     private static final int HEADER_BYTES = 2 * Integer.BYTES;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What a leader knows about the condition of another member. */
 public final class FollowerHealth {
     private static final int RECENT_TICK_COUNT = 3;
+    private static final int MAX_COLLECTION_TICKS = 50;
     private static final int MAX_TIMED_SEND_COUNT = 1024;
 
     private final ReplicaContext context;
@@ -181,8 +182,9 @@ public final class FollowerHealth {
         return reported != null && reported.isDiskFull();
     }
 
+    /** The report outlasts the silence of the long collections that such a heap causes. */
     public boolean isHeapCritical() {
-        return reported != null && reported.isHeapCritical() && isResponsive();
+        return reported != null && reported.isHeapCritical() && silentTickCount < MAX_COLLECTION_TICKS;
     }
 
     public boolean isReserveLow() {
@@ -198,10 +200,9 @@ public final class FollowerHealth {
         this.isPaused = isPaused;
     }
 
-    /** The restored backlog needs as much space again. */
     boolean hasSpaceFor(long byteCount) {
         Long spaceBytes = reported == null ? null : reported.snapshotSpaceBytes();
-        return spaceBytes == null || 2 * byteCount <= spaceBytes;
+        return spaceBytes == null || byteCount <= spaceBytes;
     }
 
     /** Returns whether the member can take the place of a paused one in a quorum. */

@@ -85,11 +85,11 @@ final class Replicator {
         }
     }
 
-    /** Returns whether the entries that the member lacks are still in the log, and would not exhaust its disk. */
+    /** Returns whether the entries that the member lacks are still in the log, and would not exhaust its disk together with their message pages. */
     boolean canCatchUp() {
         long byteCount = index.countBytes(sentIndex, index.getLastIndex());
         return sentIndex >= index.getBaseIndex()
-                && (byteCount <= context.getSettings().windowBytes() || health.hasSpaceFor(byteCount / 2));
+                && (byteCount <= context.getSettings().windowBytes() || health.hasSpaceFor(byteCount * (1 + LogRecord.MAX_COMPRESSION_RATIO)));
     }
 
     boolean hasUnsentEntries() {
@@ -169,7 +169,8 @@ final class Replicator {
 
     private void offerSnapshot() {
         SnapshotInfo snapshot = context.log().getSnapshot();
-        if (snapshot != null && (!health.isPaused() || health.hasSpaceFor(snapshot.byteCount()))) {
+        // The restored backlog needs as much space again.
+        if (snapshot != null && (!health.isPaused() || health.hasSpaceFor(2 * snapshot.byteCount()))) {
             listener.offerSnapshot(peer);
         }
     }

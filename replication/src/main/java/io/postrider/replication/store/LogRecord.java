@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A log entry or another checksummed unit of a file. docs/storage-format.md gives the layout. */
 public record LogRecord(RecordType type, int shardId, long index, long term, Slice payload) {
+    /** The payload of a compressed entry is padded to keep this limit. */
+    public static final int MAX_COMPRESSION_RATIO = 4;
+
     public static final int HEADER_BYTES = 29;
     static final int MAX_BLOCK_BYTES = 4096;
     private static final byte[] ZEROS = new byte[MAX_BLOCK_BYTES];

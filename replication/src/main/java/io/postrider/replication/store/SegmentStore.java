@@ -60,8 +60,7 @@ public final class SegmentStore {
                         logs.put(shardId, new ShardLog(this, state, replay.getIndex(shardId), replay.isDiskCurrent())));
         writeCheckpoint();
         deleteUnusedSnapshots();
-        reserveBytes = Math.min(
-                environment.settings().reserveBytes(), environment.disk().getTotalBytes() / 3);
+        reserveBytes = environment.settings().computeReserveBytes(environment.disk().getTotalBytes());
         freeBytes = environment.disk().getFreeBytes();
         reserveFile = new ReserveFile(environment, bulkQueue, isDiskFull());
         copyTimeMs = environment.disk().readCopyTimeMs(environment.loop().getWallClockMs(), !logs.isEmpty());

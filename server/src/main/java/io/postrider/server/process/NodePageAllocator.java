@@ -1,5 +1,6 @@
 package io.postrider.server.process;
 
+import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.script.worker.HeapGuard;
@@ -24,6 +25,7 @@ public final class NodePageAllocator implements PageAllocator {
 
     private final Path directory;
     private final long budgetBytes;
+    private final long minFreeBytes;
     private final TreeMap<Integer, SizeClass> sizeClasses = new TreeMap<>();
     private final IdentityHashMap<ByteBuffer, ScratchFile> filesByPage = new IdentityHashMap<>();
     private long usedMemoryBytes;
@@ -34,6 +36,12 @@ public final class NodePageAllocator implements PageAllocator {
     private record SizeClass(ArrayDeque<ByteBuffer> freePages, LinkedHashSet<ScratchFile> filesWithFreePages) {}
 
     NodePageAllocator(Path directory, long budgetBytes) {
+        this(directory, budgetBytes, ReplicationSettings.DEFAULT.computeReserveBytes(directory.toFile().getTotalSpace()) / 2);
+    }
+
+    /** Files take the last {@code minFreeBytes} of the disk only after twice the budget is used. */
+    NodePageAllocator(Path directory, long budgetBytes, long minFreeBytes) {
+        this.minFreeBytes = minFreeBytes;
         this.directory = directory;
         this.budgetBytes = budgetBytes;
     }
@@ -63,7 +71,7 @@ public final class NodePageAllocator implements PageAllocator {
     private synchronized @Nullable ByteBuffer takeOrReservePage(int pageBytes) {
         SizeClass sizeClass = getSizeClass(pageBytes);
         while (true) {
-            ByteBuffer page = usedMemoryBytes + pageBytes > budgetBytes ? allocateFilePage(sizeClass, pageBytes) : null;
+            ByteBuffer page = needsFilePage(pageBytes) ? allocateFilePage(sizeClass, pageBytes) : null;
             if (page != null) {
                 return page;
             }
@@ -72,6 +80,12 @@ public final class NodePageAllocator implements PageAllocator {
             }
             waitForSpace();
         }
+    }
+
+    /** A replica without a free byte cannot store the entries or the snapshot that would release its pages. */
+    private boolean needsFilePage(int pageBytes) {
+        return usedMemoryBytes + pageBytes > budgetBytes
+                && (usedMemoryBytes > 2 * budgetBytes || directory.toFile().getUsableSpace() >= minFreeBytes);
     }
 
     /** A committed entry cannot be refused. A blocked loop is like a paused node, and resumes when space returns. */

@@ -84,6 +84,18 @@ class NodePageAllocatorTest {
     }
 
     @Test
+    void usesTwiceTheBudgetBeforeTheLastFreeBytesOfTheDisk() {
+        int pageBytes = NodePageAllocator.PAGE_BYTES;
+        NodePageAllocator allocator = new NodePageAllocator(directory, 4L * pageBytes, Long.MAX_VALUE);
+
+        while (allocator.getUsedFileBytes() == 0) {
+            allocator.allocatePage(1);
+        }
+
+        assertThat(allocator.getUsedMemoryBytes()).isEqualTo(9L * pageBytes);
+    }
+
+    @Test
     void usesMemoryAndThenWaitsWhenTheDiskFails() throws Exception {
         NodePageAllocator allocator = new NodePageAllocator(directory.resolve("missing"), 0);
         assertThat(allocator.allocatePage(1).capacity()).isEqualTo(allocator.getUsedMemoryBytes());
