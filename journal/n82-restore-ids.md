@@ -23,13 +23,18 @@ at each start, and an inode that changed after the last write counts as a restor
 
 **Rejected.** A watermark that does not match the log shows the same without a new file, but also follows a damaged tail.
 
-**What remains.** If the machines also reboot around a block-level restore or that of a backup of 0.5.0, the disks are exactly those of a power loss, so no node can notice the restore
-(`BackupRestoreTest.readerSkipsNoMessageAfterABlockLevelRestore`, an expected failure). A fix exists: skip identifiers after every power loss of a whole shard. It was not
-built. Each skip uses about 6 million of a mailbox's 2^31 channel ids and adds a gap that every offset conversion visits, so a cluster that is
-switched off daily would exhaust its ids within a year. It needs wider channel ids first.
+**Third fix.** If the machines also reboot around a block-level restore, the disks are exactly those of a power loss. A backup of 0.5.0 on another path looks like an upgrade. No node can notice these, but a client's
+offset is evidence. A leader whose shard has had no entry since its replica started now logs that (`RestartGuard`):
 
-A tester (a model) also showed that a backup of 0.5.0 which is restored to another path goes unnoticed. It looks exactly like an upgrade.
+- Each subscription records the end of its mailbox. Until its reader has polled from there or earlier, or opened it again, a poll or an acknowledgement beyond that end is refused. After a real power loss no reader has such an offset.
+- Channel ids jump, so an old sender gets `SENDER_EXPIRED`. The ids wrap at 2^30 and skip those in use. That also ends their exhaustion after about 350 restores, which a `chown` at each start could cause.
+
+**Rejected.** Offsets could jump after every restart of a whole shard. That would also protect the readers below, but every upgrade and power loss would show offsets of 15 digits, and add a gap to each mailbox for good.
+
+**What remains.** After such a restore, offsets and the ids of log lines and dead letters are used again. A reader that opens its subscription again and discards offsets that it remembers skips messages. So does an old reader
+whose first call follows that of a new reader of the same subscription.
 
 **Test.** `BackupRestoreTest`, and in `FileDiskTest` `noticesThatTheDirectoryIsACopy`, `noticesARestoreThatKeepsTheInode` and `tellsABackupOfAnEarlierReleaseFromAnEmptiedDirectory`.
 
-**Cost.** Offsets can also jump when a single node starts on a copied directory. Each start has one more fsync per event loop.
+**Cost.** Offsets can also jump when a single node starts on a copied directory. Each start has one more fsync per event loop. After a restart of a whole shard, each subscription's first poll waits for one commit.
+The test that expected an old reader to continue after a block-level restore now expects the refusal, and all messages after a new open.

@@ -232,6 +232,14 @@ public final class Mailbox extends MailboxLeaderFields {
         }
     }
 
+    /** An old channel can be in the way once the ids have wrapped. */
+    public int allocateChannelId() {
+        do {
+            lastChannelId++;
+        } while (channels.findById(lastChannelId) != null);
+        return lastChannelId;
+    }
+
     /** Returns the reader offset after the last message, or 0. */
     public long getMessageEndReaderOffset() {
         return messageEndOffset == 0 ? 0 : readerOffsets.toReaderOffset(messageEndOffset - 1) + 1;

@@ -7,6 +7,7 @@ package io.postrider.core.mailbox;
  * @param openedAtOffset the end of the inbox at its creation
  * @param reader the name of the token that may open and acknowledge an operator's subscription, or empty
  * @param isMigrated whether it is from format 1 and no longer {@link #endsRetention}
+ * @param offsetLimit after a restart of the whole shard, the lowest inbox offset from which its reader cannot poll; 0 once it has polled
  */
 public record Subscription(
         String name,
@@ -16,7 +17,8 @@ public record Subscription(
         String owner,
         long openedAtOffset,
         String reader,
-        boolean isMigrated) {
+        boolean isMigrated,
+        long offsetLimit) {
     public Subscription(
             String name,
             long cursor,
@@ -25,23 +27,36 @@ public record Subscription(
             String owner,
             long openedAtOffset,
             String reader) {
-        this(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, false);
+        this(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, false, 0);
     }
 
     public Subscription toMigrated() {
-        return new Subscription(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, true);
+        return new Subscription(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, true, offsetLimit);
     }
 
     public Subscription withCursor(long newCursor, int newIdleMinutes) {
-        return new Subscription(name, newCursor, temporary, newIdleMinutes, owner, openedAtOffset, reader, isMigrated);
+        return new Subscription(
+                name, newCursor, temporary, newIdleMinutes, owner, openedAtOffset, reader, isMigrated, offsetLimit);
     }
 
     public Subscription withOwner(String newOwner) {
-        return new Subscription(name, cursor, temporary, idleMinutes, newOwner, openedAtOffset, reader, isMigrated);
+        return new Subscription(
+                name, cursor, temporary, idleMinutes, newOwner, openedAtOffset, reader, isMigrated, offsetLimit);
     }
 
     public Subscription withReader(String newReader) {
-        return new Subscription(name, cursor, temporary, idleMinutes, owner, openedAtOffset, newReader, isMigrated);
+        return new Subscription(
+                name, cursor, temporary, idleMinutes, owner, openedAtOffset, newReader, isMigrated, offsetLimit);
+    }
+
+    public Subscription withOffsetLimit(long newLimit) {
+        return new Subscription(
+                name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, isMigrated, newLimit);
+    }
+
+    /** Returns whether its reader may hold offsets that a restore has lost. */
+    public boolean isUnverified() {
+        return offsetLimit != 0;
     }
 
     /** In format 1 a subscription kept the retained messages from the first group, and its logs must replay that way. */

@@ -44,6 +44,7 @@ public final class DataShard implements ShardService {
 
     private final ShardContext context;
     private final StandbyEngine engine;
+    private final long startTimeMs;
     private CommandApplier applier;
     private @Nullable ReplicatedLog log;
     private @Nullable Leadership leadership;
@@ -63,6 +64,7 @@ public final class DataShard implements ShardService {
 
     public DataShard(ShardContext context) {
         engine = new StandbyEngine(context.engine(), context.loop());
+        startTimeMs = context.loop().getWallClockMs();
         this.context = context.withEngine(engine);
         state = new ShardState(context.shardId(), new MessageStore(context.pages()));
         applier = new CommandApplier(state, this::compareState);
@@ -137,7 +139,7 @@ public final class DataShard implements ShardService {
             recovery.recordLostHistory();
             return;
         }
-        leader = new ShardLeader(leadership, !hasLed);
+        leader = new ShardLeader(leadership, !hasLed, !hasLed && state.timeMs <= startTimeMs);
         state.listener = leader;
         hasLed = true;
     }

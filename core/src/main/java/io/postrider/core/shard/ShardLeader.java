@@ -56,10 +56,11 @@ final class ShardLeader implements ShardListener {
     private @Nullable List<Runnable> earlyOperations = new ArrayList<>();
 
     /** {@code isRestarted} means that this replica has not led since it started. */
-    ShardLeader(Leadership leadership, boolean isRestarted) {
+    ShardLeader(Leadership leadership, boolean isRestarted, boolean mayFollowRestore) {
         this.leadership = leadership;
         leadership.propose(
-                new Command.TakeOwnership(leadership.context.node(), leadership.context.getLimits(), isRestarted),
+                new Command.TakeOwnership(
+                        leadership.context.node(), leadership.context.getLimits(), isRestarted, mayFollowRestore),
                 0,
                 _ -> leadership.execute(this::onOwnershipTaken));
 

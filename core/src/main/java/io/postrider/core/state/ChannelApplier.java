@@ -44,7 +44,7 @@ final class ChannelApplier {
             long lastSequence = channel == null ? 0 : channel.getLastSequence();
             SequenceClaims claims = channel == null || channel.claims == null ? SequenceClaims.NONE : channel.claims;
             Channel predecessor = channel;
-            channel = new Channel(++mailbox.lastChannelId, interner.internSender(sender), lastSequence);
+            channel = new Channel(mailbox.allocateChannelId(), interner.internSender(sender), lastSequence);
             if (predecessor != null) {
                 channel.inheritDigest(predecessor);
                 mailbox.removeChannel(predecessor.id);

@@ -52,9 +52,14 @@ public sealed interface Command {
         long epoch();
     }
 
-    /** The first command of each leader. It carries the limits so that all replicas apply the same ones. */
+    /**
+     * The first command of each leader. It carries the limits so that all replicas apply the same ones.
+     *
+     * @param mayFollowRestore whether no leader has continued the log since this replica started
+     */
     @Tag(1)
-    record TakeOwnership(NodeInfo node, Limits limits, boolean isRestarted) implements Command {}
+    record TakeOwnership(NodeInfo node, Limits limits, boolean isRestarted, boolean mayFollowRestore)
+            implements Command {}
 
     /**
      * Offers messages to their mailboxes.
@@ -120,6 +125,10 @@ public sealed interface Command {
     /** Precedes all requests after a restore from a backup. {@code channelIdGap} is random, because a backup may be restored twice. */
     @Tag(115)
     record RecordRestore(long copyTimeMs, int channelIdGap) implements Command {}
+
+    /** Records that a reader has polled from an offset that the mailbox had when its shard restarted. */
+    @Tag(118)
+    record VerifyReader(long mailboxId, String subscription) implements Command {}
 
     /** Lets the mailboxes of a recovered shard serve again. */
     @Tag(111)

@@ -103,6 +103,7 @@ public final class CommandApplier {
             case Command.Sweep sweep -> sweepListener.accept(sweep, Sweeper.sweep(state, sweep));
             case Command.RecordRecovery recovery -> RecoveryApplier.recordRecovery(state, recovery);
             case Command.RecordRestore restore -> RecoveryApplier.recordRestore(state, restore);
+            case Command.VerifyReader verify -> RestartGuard.verifyReader(state, verify);
             case Command.FinishRecovery _ -> state.recovery.isSuspended = false;
             case Command.RecordUnnamed unnamed -> RecoveryApplier.recordUnnamedMailboxes(state, unnamed);
             case Command.ForgetDeletion forget -> {
@@ -124,8 +125,14 @@ public final class CommandApplier {
                 && (command.isRestarted() || state.owner.id() != command.node().id());
         state.owner = command.node();
         state.limits = command.limits();
+        if (command.mayFollowRestore()) {
+            RestartGuard.recordRestart(state);
+        }
         Format1Migration migration = new Format1Migration(state);
         for (Mailbox mailbox : state.getMailboxes()) {
+            if (state.formatVersion >= 3) {
+                RestartGuard.wrapChannelIds(state, mailbox);
+            }
             if (migration.migrateMailbox(mailbox)) {
                 // The leader may have started runs with the earlier definitions.
                 Arrays.stream(mailbox.groups).forEach(groups::invalidateRuns);

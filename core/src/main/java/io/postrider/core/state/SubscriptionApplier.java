@@ -59,6 +59,9 @@ public final class SubscriptionApplier {
             replaceSubscription(
                     mailbox, subscription.withOwner(Principal.OPERATOR_NAME).withReader(open.reader()));
         }
+        if (subscription.isUnverified()) {
+            RestartGuard.verifyReader(mailbox, open.name());
+        }
         return new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(subscription.cursor()), Slice.EMPTY);
     }
 
@@ -68,6 +71,7 @@ public final class SubscriptionApplier {
             return Failures.describeMissingSubscription(mailbox, acknowledge.name());
         }
         Failure refusal = checkReader(subscription, acknowledge.owner());
+        refusal = refusal == null ? RestartGuard.checkOffset(mailbox, subscription, acknowledge.offset() + 1) : refusal;
         if (refusal != null) {
             return refusal;
         }

@@ -14,6 +14,7 @@ import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,6 +162,19 @@ class ChannelApplierTest {
         shard.apply(new Command.RecordRecovery(1));
         openChannel(SenderIdentity.Kind.NAMED, 1, "device");
         assertThat(appendMessage(lostChannelId, "device")).containsExactly(Reason.UNKNOWN_CHANNEL);
+    }
+
+    @Test
+    void restartsDoNotExhaustChannelIds() {
+        Command restart =
+                new Command.TakeOwnership(Objects.requireNonNull(shard.state.owner), Limits.DEFAULT, true, true);
+        for (int count = 0; count < 1000; count++) {
+            shard.apply(restart);
+            assertThat(mailbox.lastChannelId).isNotNegative();
+        }
+        mailbox.lastChannelId = 0;
+
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 1, "device")).hasFieldOrPropertyWithValue("channelId", 2);
     }
 
     private OperationResult openChannel(SenderIdentity.Kind kind, int generation, String owner) {

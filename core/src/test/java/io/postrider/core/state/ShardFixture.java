@@ -46,7 +46,7 @@ final class ShardFixture implements PageAllocator {
         state = new ShardState(shardId, new MessageStore(this));
         applier = new CommandApplier(state);
         apply(new Command.TakeOwnership(
-                new NodeInfo(shardId, "localhost", 1, 1, "region", "site", "machine"), Limits.DEFAULT, false));
+                new NodeInfo(shardId, "localhost", 1, 1, "region", "site", "machine"), Limits.DEFAULT, false, false));
     }
 
     static GroupSpec createGroup(String name) {

@@ -1,10 +1,10 @@
 package io.postrider.replication.host;
 
-import io.postrider.replication.store.LogRecord;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.replication.store.LogRecord;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;

@@ -89,7 +89,8 @@ final class Replicator {
     boolean canCatchUp() {
         long byteCount = index.countBytes(sentIndex, index.getLastIndex());
         return sentIndex >= index.getBaseIndex()
-                && (byteCount <= context.getSettings().windowBytes() || health.hasSpaceFor(byteCount * (1 + LogRecord.MAX_COMPRESSION_RATIO)));
+                && (byteCount <= context.getSettings().windowBytes()
+                        || health.hasSpaceFor(byteCount * (1 + LogRecord.MAX_COMPRESSION_RATIO)));
     }
 
     boolean hasUnsentEntries() {

@@ -46,7 +46,8 @@ public final class SnapshotDownload implements Cancellable {
                 snapshot.byteCount(),
                 snapshot.blockBytes(),
                 snapshot.digest(),
-                snapshot.termStarts(), snapshot.samples());
+                snapshot.termStarts(),
+                snapshot.samples());
         file = new SnapshotFile(context, copy.fileId());
         onWritten(0);
     }

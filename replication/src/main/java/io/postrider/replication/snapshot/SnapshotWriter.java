@@ -1,11 +1,11 @@
 package io.postrider.replication.snapshot;
 
-import io.postrider.replication.store.DigestSample;
 import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.replication.disk.DiskQueue;
 import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.store.DigestSample;
 import io.postrider.replication.store.EntryIndex;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.LogRecord;

@@ -15,7 +15,8 @@ final class DigestSamples {
 
     private DigestSamples() {}
 
-    static List<DigestSample> selectSamples(List<DigestSample> earlier, EntryIndex index, long replicatedIndex, long lastIndex) {
+    static List<DigestSample> selectSamples(
+            List<DigestSample> earlier, EntryIndex index, long replicatedIndex, long lastIndex) {
         TreeMap<Long, DigestSample> samples = new TreeMap<>();
         earlier.forEach(sample -> samples.put(sample.index(), sample));
         for (long step = 1; step <= lastIndex; step *= 2) {
@@ -25,7 +26,9 @@ final class DigestSamples {
                 }
             }
         }
-        List<Long> earlyIndexes = samples.tailMap(replicatedIndex, false).keySet().stream().limit(MAX_EARLY_COUNT).toList();
+        List<Long> earlyIndexes = samples.tailMap(replicatedIndex, false).keySet().stream()
+                .limit(MAX_EARLY_COUNT)
+                .toList();
         return samples.values().stream()
                 .filter(sample -> earlyIndexes.contains(sample.index())
                         || lastIndex - sample.index() < Long.lowestOneBit(sample.index()))
@@ -40,7 +43,9 @@ final class DigestSamples {
                     && EntryIndex.areDifferent(sample.digest(), index.getDigest(sample.index()))) {
                 return true;
             }
-            if (own.stream().anyMatch(other -> other.index() == sample.index() && EntryIndex.areDifferent(other.digest(), sample.digest()))) {
+            if (own.stream()
+                    .anyMatch(other -> other.index() == sample.index()
+                            && EntryIndex.areDifferent(other.digest(), sample.digest()))) {
                 return true;
             }
         }

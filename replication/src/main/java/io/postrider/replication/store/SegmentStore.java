@@ -60,7 +60,8 @@ public final class SegmentStore {
                         logs.put(shardId, new ShardLog(this, state, replay.getIndex(shardId), replay.isDiskCurrent())));
         writeCheckpoint();
         deleteUnusedSnapshots();
-        reserveBytes = environment.settings().computeReserveBytes(environment.disk().getTotalBytes());
+        reserveBytes =
+                environment.settings().computeReserveBytes(environment.disk().getTotalBytes());
         freeBytes = environment.disk().getFreeBytes();
         reserveFile = new ReserveFile(environment, bulkQueue, isDiskFull());
         copyTimeMs = environment.disk().readCopyTimeMs(environment.loop().getWallClockMs(), !logs.isEmpty());

@@ -21,7 +21,7 @@ public record SnapshotInfo(
         int blockBytes,
         int digest,
         List<TermStart> termStarts,
- List<DigestSample> samples) {
+        List<DigestSample> samples) {
     static final String FILE_PREFIX = "snapshot-";
 
     public SnapshotInfo {

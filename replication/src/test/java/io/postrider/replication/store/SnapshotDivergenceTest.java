@@ -1,12 +1,12 @@
 package io.postrider.replication.store;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.codec.Slice;
 import io.postrider.replication.api.ReplicationSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,7 +31,8 @@ class SnapshotDivergenceTest {
                     0,
                     ReplicationSettings.TINY.blockBytes(),
                     index.getDigest(10),
-                    leaderLog.listTermStarts(10), leaderLog.selectSamples(10));
+                    leaderLog.listTermStarts(10),
+                    leaderLog.selectSamples(10));
 
             assertThat(followerLog.divergesFrom(snapshot)).isTrue();
         }

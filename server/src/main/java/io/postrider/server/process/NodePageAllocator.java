@@ -1,8 +1,8 @@
 package io.postrider.server.process;
 
-import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
+import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.script.worker.HeapGuard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,7 +36,12 @@ public final class NodePageAllocator implements PageAllocator {
     private record SizeClass(ArrayDeque<ByteBuffer> freePages, LinkedHashSet<ScratchFile> filesWithFreePages) {}
 
     NodePageAllocator(Path directory, long budgetBytes) {
-        this(directory, budgetBytes, ReplicationSettings.DEFAULT.computeReserveBytes(directory.toFile().getTotalSpace()) / 2);
+        this(
+                directory,
+                budgetBytes,
+                ReplicationSettings.DEFAULT.computeReserveBytes(
+                                directory.toFile().getTotalSpace())
+                        / 2);
     }
 
     /** Files take the last {@code minFreeBytes} of the disk only after twice the budget is used. */

@@ -1,12 +1,15 @@
 package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
@@ -26,7 +29,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients obtained between a backup and its restore. */
 class BackupRestoreTest {
@@ -104,11 +106,46 @@ class BackupRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N82", withExceptions = AssertionError.class)
-    void readerSkipsNoMessageAfterABlockLevelRestore() {
+    void readerOfALostHistoryIsRefusedAfterABlockLevelRestore() {
         isBlockLevelBackup = true;
+        sendMessages(5);
+        long lostOffset = fixture.await(reader.poll(60_000)).getLast().offset();
+        restoreBackup();
+        sendMessages(8);
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of("rig"), getOtherMachine()));
 
-        checkReaderAcrossRestore();
+        assertThatThrownBy(() -> fixture.await(reader.poll(60_000))).hasMessageContaining("restored from a backup");
+        assertThatThrownBy(() -> fixture.await(reader.acknowledge(lostOffset)))
+                .hasMessageContaining("restored from a backup");
+        Subscription reopened = fixture.await(fixture.getOperator().openSubscription("rig", "reader"));
+        assertThat(fixture.await(reopened.poll(60_000))).hasSize(8);
+    }
+
+    @Test
+    void readerContinuesAfterAPowerLossAndAFailover() {
+        sendMessages(5);
+        assertThat(fixture.await(reader.poll(60_000))).hasSize(5);
+        fixture.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        fixture.cluster.startMachines();
+        fixture.waitUntilSettled();
+        sendMessages(8);
+        assertThat(fixture.await(reader.poll(60_000))).hasSize(8);
+
+        getOwnerMachine().kill();
+        sendMessages(2);
+
+        fixture.await(
+                reader.acknowledge(fixture.await(reader.poll(60_000)).getLast().offset()));
+    }
+
+    @Test
+    void channelIdsDoNotRepeatAfterABlockLevelRestore() {
+        isBlockLevelBackup = true;
+        restoreBackup();
+        int lostId = openChannel("first");
+        restoreBackup();
+
+        assertThat(openChannel("second")).isNotEqualTo(lostId);
     }
 
     @Test
@@ -116,6 +153,18 @@ class BackupRestoreTest {
         restoreBackup();
 
         checkReaderAcrossRestore();
+    }
+
+    private SimulatedMachine getOwnerMachine() {
+        return fixture.cluster
+                .findLeader(fixture.describeMailbox("rig").location().shardId())
+                .getNode()
+                .getMachine();
+    }
+
+    private Target getOtherMachine() {
+        return Target.ofMachine(fixture.getMachine(getOwnerMachine() == fixture.getMachine(0) ? 1 : 0)
+                .getName());
     }
 
     private long createMailbox(String name) {

@@ -34,7 +34,8 @@ class DiskReserveTest {
         long runCount = rig.getGroup("check").countRuns(Handler.TIMER);
         scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of(backlog.state.name), true));
         scenario.cluster.removeFaults();
-        scenario.cluster.waitUntil("the timer resumes", () -> rig.getGroup("check").countRuns(Handler.TIMER) > runCount);
+        scenario.cluster.waitUntil(
+                "the timer resumes", () -> rig.getGroup("check").countRuns(Handler.TIMER) > runCount);
     }
 
     @Test
@@ -42,8 +43,8 @@ class DiskReserveTest {
         scenario.createMailbox("rig", scenario.getMachine(0), "check");
         fillDisks();
 
-        CompletableFuture<?> change = scenario.operator.setParams(
-                Selector.of("rig"), "check", _ -> Values.encode(Map.of("limit", 1)), false);
+        CompletableFuture<?> change =
+                scenario.operator.setParams(Selector.of("rig"), "check", _ -> Values.encode(Map.of("limit", 1)), false);
         scenario.scheduler.runFor(5000);
 
         assertThat(change).isNotCompleted();

@@ -14,9 +14,11 @@ import io.postrider.core.shard.outbox.DetachWait;
 import io.postrider.core.shard.report.Descriptions;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
 import io.postrider.core.state.DeletionRules;
 import io.postrider.core.state.Failures;
 import io.postrider.core.state.Ownership;
+import io.postrider.core.state.RestartGuard;
 import io.postrider.core.state.ShardState;
 import io.postrider.core.state.SubscriptionApplier;
 import io.postrider.protocol.codec.ByteWriter;
@@ -301,8 +303,14 @@ public final class OperationEvaluator {
             return Failures.describeMissingSubscription(mailbox, poll.name());
         }
         OperationResult refusal = SubscriptionApplier.checkReader(subscription, poll.owner());
+        refusal = refusal == null ? RestartGuard.checkOffset(mailbox, subscription, poll.fromOffset()) : refusal;
         if (refusal != null) {
             return refusal;
+        }
+        if (subscription.isUnverified()) {
+            // The next leader must accept the offsets that this one delivers.
+            leadership.propose(new Command.VerifyReader(mailbox.id, poll.name()));
+            return null;
         }
         Inbox inbox = mailbox.inbox;
         int maxBytes = leadership.growth.budget.limitPageBytes(Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES));

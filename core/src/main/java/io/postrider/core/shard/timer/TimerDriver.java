@@ -399,7 +399,8 @@ public final class TimerDriver {
         if (dueMs >= clock.getWatermarkMs()) {
             scheduleGroup(group, dueMs);
         } else if (mailbox.inputPauseCount != 0 || leadership.log.isReserveLow()) {
-            // The hold of a pause does not cover the timers that were due before it. On a full disk, commits of timers would
+            // The hold of a pause does not cover the timers that were due before it. On a full disk, commits of timers
+            // would
             // take the space that a deletion needs.
             scheduleGroup(group, nowMs + REFUSAL_HOLD_MS);
         } else if (dueMs + mailbox.clockOffsetMs >= tickMs) {

@@ -1,0 +1,76 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Subscription;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Protects clients after a restart of a whole shard, which its nodes cannot always tell from a restore. Channel ids jump. A reader
+ * that holds an offset beyond the end at the restart has read a lost history, and is refused. See journal/n82-restore-ids.md.
+ */
+public final class RestartGuard {
+    private static final int CHANNEL_ID_GAP = 1 << 22;
+    private static final int MAX_FIRST_CHANNEL_ID = (1 << 30) - 1;
+
+    private RestartGuard() {}
+
+    static void recordRestart(ShardState state) {
+        state.getMailboxes().forEach(mailbox -> markMailbox(state, mailbox));
+        state.departures.values().forEach(departure -> markMailbox(state, departure.mailbox()));
+        state.recovery.suspendedCopies.values().forEach(copy -> markMailbox(state, copy.mailbox()));
+    }
+
+    private static void markMailbox(ShardState state, Mailbox mailbox) {
+        if (mailbox == state.findMailbox(mailbox.id)) {
+            state.prepareUpdate(mailbox);
+        }
+        // The gap varies, because the lost history may have begun with a restart too.
+        mailbox.lastChannelId += CHANNEL_ID_GAP + ((int) HashCommon.murmurHash3(state.timeMs) & (CHANNEL_ID_GAP - 1));
+        if (!mailbox.subscriptions.isEmpty()) {
+            mailbox.subscriptions = mailbox.subscriptions.stream()
+                    .map(subscription -> subscription.isUnverified()
+                            ? subscription
+                            : subscription.withOffsetLimit(mailbox.inbox.getNextOffset() + 1))
+                    .toList();
+        }
+    }
+
+    /** Keeps the jumps from exhausting the ids. Call it only at the start of a term, within which new ids must be the highest. */
+    static void wrapChannelIds(ShardState state, Mailbox mailbox) {
+        if (Integer.compareUnsigned(mailbox.lastChannelId, MAX_FIRST_CHANNEL_ID) > 0) {
+            state.prepareUpdate(mailbox);
+            mailbox.lastChannelId &= MAX_FIRST_CHANNEL_ID;
+        }
+    }
+
+    /** Returns null if the reader of {@code subscription} can have received the events before {@code nextReaderOffset}. */
+    public static @Nullable Failure checkOffset(Mailbox mailbox, Subscription subscription, long nextReaderOffset) {
+        if (!subscription.isUnverified()
+                || mailbox.readerOffsets.toInboxOffset(nextReaderOffset) < subscription.offsetLimit()) {
+            return null;
+        }
+        return new Failure(
+                ErrorCode.INVALID_ARGUMENT,
+                "subscription '" + subscription.name() + "' of '" + mailbox.name + "' has not delivered offset "
+                        + (nextReaderOffset - 1) + ": the cluster was restored from a backup, and offsets from "
+                        + mailbox.readerOffsets.toReaderOffset(subscription.offsetLimit() - 1)
+                        + " belong to new messages; open the subscription again");
+    }
+
+    static void verifyReader(ShardState state, Command.VerifyReader command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null) {
+            verifyReader(mailbox, command.subscription());
+            state.listener.onMailboxChanged(mailbox);
+        }
+    }
+
+    static void verifyReader(Mailbox mailbox, String name) {
+        mailbox.subscriptions = mailbox.subscriptions.stream()
+                .map(subscription -> subscription.name().equals(name) ? subscription.withOffsetLimit(0) : subscription)
+                .toList();
+    }
+}
