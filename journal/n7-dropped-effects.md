@@ -44,7 +44,8 @@ behind a relay would have become a dead letter days later. Doubting all sends up
 
 **Regression: a second recovery.** Since a recovered route changes to a channel of its own (see [K2](k2-stale-copy-as-second-owner.md)), a second survivor did not see what the lost history had sent
 there. A tester (a model) showed that. A route now counts the messages on all later channels of its mailbox (`CountOtherSends`), so it no longer has to guess their ids.
-That also covers a history that opened its routes in another order.
+That also covers a history that opened its routes in another order. A route that may have left a channel behind no longer expires, because its successor would count that channel again
+(`RecoveryApplierTest.idleRouteExpiresUnlessItKnowsTheChannelsBeforeARecovery`).
 
 **"A later request of the session superseded".** The script `recover_drops_outputs.py` once stopped at this dead letter. The survivor still had a control effect queued that the
 lost history had completed, and followed by another. The target keeps only the last result, so the letter is right, but it denied that the effect had applied. It is now in doubt, and names the recovery

@@ -48,11 +48,19 @@ public final class Sweeper {
         return sampler.getHash();
     }
 
+    /** In a recovered mailbox, a new route would take the earlier channels of this one for those of a lost history. */
+    private static boolean mayHaveLeftChannel(Mailbox mailbox, Route route) {
+        return mailbox.getOrCreateOutbox().isRecovered()
+                && (route.destinationId == 0 || route.getKnownChannelId() != 0);
+    }
+
     private static void sweepMailbox(ShardState state, Mailbox mailbox, boolean keepsNumbering) {
         int maxIdleMinutes = state.limits.idleChannelMinutes();
         mailbox.sweep(state.timeMs, maxIdleMinutes, keepsNumbering);
         for (Route route : List.copyOf(mailbox.getRoutes())) {
-            if (route.entries.isEmpty() && ++route.idleMinutes > maxIdleMinutes) {
+            if (route.entries.isEmpty()
+                    && !mayHaveLeftChannel(mailbox, route)
+                    && ++route.idleMinutes > maxIdleMinutes) {
                 state.removeRoute(mailbox, route);
             }
         }

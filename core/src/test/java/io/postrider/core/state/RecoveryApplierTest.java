@@ -2,8 +2,12 @@ package io.postrider.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.runtime.CounterFloors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryApplierTest {
     private final ShardFixture shard = new ShardFixture(10);
@@ -14,6 +18,22 @@ class RecoveryApplierTest {
         shard.apply(new Command.RecordRecovery(2));
 
         assertThat(shard.state.recovery.isSuspended).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleRouteExpiresUnlessItKnowsTheChannelsBeforeARecovery(boolean isRecovered) {
+        Mailbox mailbox = shard.createMailbox(1);
+        Route route = mailbox.getOrCreateOutbox().getOrCreateRoute("sink");
+        shard.apply(new Command.BindRoute(1, mailbox.epoch, "sink", route.id, 2, 1, false));
+        if (isRecovered) {
+            shard.apply(new Command.RecordRecovery(CounterFloors.MIN_COARSE_FLOOR));
+        }
+        route.idleMinutes = shard.state.limits.idleChannelMinutes();
+
+        shard.apply(new Command.Sweep(Sweeper.getBucket(1)));
+
+        assertThat(mailbox.getRoutes()).hasSize(isRecovered ? 1 : 0);
     }
 
     @Test
