@@ -12,4 +12,7 @@
   and marks its expirations (`UncertainExpirationTest.blockedClientDoesNotHideTheSilencesOfAnother`).
 - **Incomplete at first:** Python measured a block within one call, so repeated calls with a timeout below 10 s still got the alarm. The same tester found that.
 - **Rejected without a build:** No limit at all. Short stalls add up in an idle channel, and would postpone an unrelated timer by minutes.
-- **Still open:** In a shared mailbox or behind a relay, the false alarm still comes after 30 s, as `blockedClient`. A timeout above 30 s gets only 30 s after the block. Messages inside a plain HTTP device or behind a load balancer cannot be seen.
+- **Second fix:** A device with a period above 30 s got only 30 s after its block. Both clients now add the channel's last interval (`DelayedDeviceTest.blockedDeviceWithALongPeriodRaisesNoAlarm`,
+  `test_timers_wait_for_the_send_interval_after_a_long_stall`). After a block of 10 s or more, an idle channel with long intervals can postpone a timer by the whole blocked time.
+- **Tests, expected to fail:** `blockedDeviceRaisesNoAlarmInASharedMailbox` (K62), `blockedDeviceWithALongerPeriodThanBeforeRaisesNoAlarm` (K10).
+- **Still open:** In a shared mailbox or behind a relay, the false alarm still comes after 30 s, as `blockedClient`. After a block, timers wait only for the channel's last interval plus 30 s. Messages inside a plain HTTP device or behind a load balancer cannot be seen.

@@ -22,7 +22,7 @@ Release 0.5.0 gave the same alarm if a failover repeated the run.
 | Condition | Reason |
 |---|---|
 | The client measured a pause of at least its delay plus 100 ms, and it would have been overdue without the backlog. | The alarm is true. |
-| For that long, no message's run had an effect other than a timer or a log line, and no client read a briefcase or waited for a handler. | A device may have waited for a reply, and the deadline of a request must follow every message. |
+| For that long, no run had an effect other than a timer or a log line, and no operation showed the progress of a group. | A device may have waited for a reply, and the deadline of a request must follow every message. |
 | No other timer is due first. | A tick covers all earlier timers. |
 | The mailbox is no relay of another watchdog, and has not moved since. | Its other senders are ordered by send time, and a move loses the time of the last output. |
 
@@ -31,6 +31,8 @@ The timer still has its whole delay, in which other senders can cancel it. The e
 - **Tests:** `LateRunTest`, and in `WatchdogLimitsTest` `backlogDoesNotHideASilence`, `laterMessagesInABacklogDoNotHideASilence` and `slowRunLaterInItsTaskDoesNotPostponeATimer`.
 - **Cost:** While a group with timers lags by more than the mailbox's shortest timeout, a sender with such pauses waits for that lag and the timer, up to 10 s. So do the mailbox's other timers.
   Each task that sets a timer reads one more message header. Neither was measured.
+- **Regression, fixed:** The first version counted only the outputs of messages, `getBriefcase` and `waitUntilHandled`. A tester (a model) let `onTimer` send a request, whose deadline then overtook
+  the reply (`deadlineOfARequestThatATimerSendsFollowsTheReply`), and waited with `describeMailbox` and `detachGroup`. A device that waits on `status` or the metrics is still not seen.
 
 ## Fix: a slow run no longer shares its batch with an earlier timer
 

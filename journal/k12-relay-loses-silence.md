@@ -16,3 +16,14 @@ of the simulator then stopped accepting messages. The limit also ends deadlocks 
 - A control effect can hold a relay's send behind a deferred one on another route. Excluding such sends from the round did not free that seed.
 
 A round cannot tell these waits from a fault upstream, so they would last 10 minutes. The attempt was undone.
+
+The first cause has since been [removed](n128-moves-extend-deferral.md). The attempt was not repeated: the guarantees promise that the message is accepted after 10 s, and
+`deferralOfAMessageEndsAfter10Seconds` requires that in the same history in which `longWaitForAnotherDeviceDoesNotHideASilence` requires a longer wait.
+An expiration ahead of the message is no alternative, because the undelivered messages of the other device may reset the same timer.
+
+## A new channel lost a route's silences
+
+- **Found by:** the developers (models), in the code.
+- **Cause:** A route that opens a new channel, as each does after a forced recovery, numbers its sends from 1. It discarded its silences.
+- **Fix:** It renumbers them. It still discards them if it skips the sends of a lost history.
+- **Test:** `RouteSilenceTest`. No whole cluster has shown the missed alarm.

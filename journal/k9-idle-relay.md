@@ -10,4 +10,6 @@
   Rounds in one cycle [share their queries](n28-timers-in-a-ring.md).
 - **Its cost:** Such a relay asks 4,000 sources a second, so with 200,000 the timers downstream can be 50 s late. That is computed, not measured.
 - **Still open:** Over 2,048 links that are spread over several relays (`delayBeyond2048LinksOfTwoRelaysRaisesNoAlarm`), and the limit of 4,000 queries a second.
-  Those expirations are [marked](uncertain-expirations.md). Without the limits, a mesh needs a number of queries that is quadratic in its size; that was not built.
+  Those expirations are [marked](uncertain-expirations.md). 
+- **Failed attempt:** Every relay with over 16 sources became a hub, however many a round asked. That passed the test with two relays. But each mailbox of a mesh then starts its own round:
+  one timer in a full mesh of 60 needed 196,488 queries instead of 4,216, and still expired with `queryLimit`. A round cannot tell a tree from a mesh before it has asked.

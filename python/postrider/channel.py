@@ -101,14 +101,16 @@ class Channel:
 
         An application that was blocked by the cluster sends its next message that much later, so the answer stays open
         for as long, or until that message. `deferral` is the start and end of its last wait for a deferred message.
-        Short stalls add up in an idle channel, so the answer closes 30 s after its first query or `long_stall_time`.
+        Short stalls add up in an idle channel, so the answer closes 30 s after its first query, or after the
+        message that the channel's last interval lets one expect after `long_stall_time`.
         """
         now = time.monotonic()
         blocked_seconds = total_blocked_seconds - self._covered_blocked_seconds
         has_sent = self._send_time >= self._timer_wait_start_time
         if blocked_seconds > 0 and not (has_sent and now - self._send_time < _MAX_QUERY_INTERVAL_SECONDS):
             self._timer_wait_start_time = now if has_sent else min(self._timer_wait_start_time, now)
-            limit_time = max(self._timer_wait_start_time, long_stall_time) + _MAX_BLOCKED_SECONDS
+            next_send_time = long_stall_time + (self._send_interval if long_stall_time > self._send_time else 0)
+            limit_time = max(self._timer_wait_start_time, next_send_time) + _MAX_BLOCKED_SECONDS
             if now - self._timer_wait_start_time < blocked_seconds and now < limit_time:
                 is_long = now - self._timer_wait_start_time >= _MAX_BLOCKED_SECONDS
                 return BLOCKED_SEQUENCE if is_long and not self.bodies else OPEN_SEQUENCE

@@ -44,6 +44,17 @@ class ChannelTest(unittest.TestCase):
                 stall_time = min(now, 100)
                 self.assertEqual(channel.report_sequence(200 + stall_time, long_stall_time=stall_time), expected)
 
+    def test_timers_wait_for_the_send_interval_after_a_long_stall(self) -> None:
+        channel = Channel("rig")
+        with mock.patch("time.monotonic") as get_time:
+            for send_time in (-50, 0):
+                get_time.return_value = send_time
+                channel.add_body("1", 0, blocked_seconds=0)
+            channel.bodies.clear()
+            for now, expected in [(60, OPEN_SEQUENCE), (179, BLOCKED_SEQUENCE), (180, 0)]:
+                get_time.return_value = now
+                self.assertEqual(channel.report_sequence(200, long_stall_time=100), expected)
+
     def test_unacknowledged_message_keeps_the_answer_open_during_a_long_stall(self) -> None:
         channel = Channel("rig")
         with mock.patch("time.monotonic", return_value=0) as get_time:

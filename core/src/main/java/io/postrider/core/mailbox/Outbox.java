@@ -255,7 +255,7 @@ public final class Outbox {
         if (mailbox.formatVersion >= 3) {
             route.recordKnownChannel();
         }
-        route.clearSilences();
+        route.renumberSilences();
         route.id = ++routeCount + getRequestOffset(Long.MAX_VALUE);
         route.destinationId = 0;
         route.channelId = 0;

@@ -98,8 +98,21 @@ public final class Route {
         return silences == null ? null : silences.get(sequence);
     }
 
-    void clearSilences() {
+    public void clearSilences() {
         silences = null;
+    }
+
+    /** Gives the silences of the undelivered sends the sequences of a new channel. */
+    void renumberSilences() {
+        if (silences != null) {
+            List<Silence> pending =
+                    List.copyOf(silences.tailMap(deliveredSequence, false).values());
+            silences.clear();
+            for (Silence silence : pending) {
+                long sequence = silence.sequence() - deliveredSequence;
+                silences.put(sequence, silence.withPosition(sequence, silence.endMs()));
+            }
+        }
     }
 
     /** Returns the last send whose cause may have left its client by {@code sentMs} on the mailbox's clock. */

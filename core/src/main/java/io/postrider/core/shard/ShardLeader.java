@@ -140,6 +140,7 @@ final class ShardLeader implements ShardListener {
             responder.accept(refusal);
             return;
         }
+        timers.clients.recordNewClients(request);
         switch (request) {
             case DataRequest.Append append -> {
                 sweeps.sweepIfDue();

@@ -132,6 +132,8 @@ final class OutboxApplier {
             long lostSendCount = Math.max(0, lastSequence - route.deliveredSequence) + otherSendCount;
             if (lostSendCount > 0) {
                 route.lostSendCount += lostSendCount;
+                // The remaining sends change their positions, and a misplaced silence could raise a false alarm.
+                route.clearSilences();
                 route.deliveredSequence = Math.max(route.deliveredSequence, lastSequence);
                 outbox.removeSends(
                                 route,

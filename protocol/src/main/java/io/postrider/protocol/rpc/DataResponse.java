@@ -69,9 +69,13 @@ public sealed interface DataResponse extends Response {
         public static final long MAX_ID = 1L << 53;
     }
 
-    /** The sequences of a {@link DataRequest.SequenceAnswer}, or none if the client has closed or timed out. */
+    /**
+     * The sequences of a {@link DataRequest.SequenceAnswer}, or none if the client has closed or timed out.
+     *
+     * @param absentMs a lower bound for the time since the last poll of a client that has timed out
+     */
     @Tag(31)
-    record ClientSequences(List<Long> sequences, boolean hasTimedOut) implements DataResponse {}
+    record ClientSequences(List<Long> sequences, boolean hasTimedOut, long absentMs) implements DataResponse {}
 
     /** What a shard holds of a mailbox. */
     enum Presence {

@@ -255,7 +255,9 @@ public final class SendChannel extends MailboxTracker
         if (blockedMs > 0 && !(hasSent && nowMs - lastSendMs < MAX_QUERY_INTERVAL_MS)) {
             timerWaitStartMs = hasSent ? nowMs : Math.min(timerWaitStartMs, nowMs);
             // Short stalls add up in an idle channel, so only a long one extends the limit.
-            long limitMs = Math.max(timerWaitStartMs, context.stalls.getLastLongStallMs()) + MAX_BLOCKED_MS;
+            long longStallMs = context.stalls.getLastLongStallMs();
+            long nextSendMs = longStallMs + (longStallMs > lastSendMs ? sendIntervalMs : 0);
+            long limitMs = Math.max(timerWaitStartMs, nextSendMs) + MAX_BLOCKED_MS;
             if (nowMs - timerWaitStartMs < blockedMs && nowMs < limitMs) {
                 return nowMs - timerWaitStartMs >= MAX_BLOCKED_MS && buffer.isEmpty()
                         ? DataRequest.SequenceAnswer.BLOCKED

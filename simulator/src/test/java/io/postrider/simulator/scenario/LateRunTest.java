@@ -59,6 +59,45 @@ class LateRunTest {
     }
 
     @Test
+    void deviceThatDescribesTheMailboxRaisesNoAlarm() {
+        WatchdogOracle.Device device = oracle.startDevice("rig");
+        startBacklog(_ -> {});
+        device.startSilence(5600);
+        scheduler.runFor(5400);
+        scenario.cluster.await(scenario.operator.describeMailbox("rig"));
+        scheduler.runFor(15_000);
+        assertThat(expirations).isEmpty();
+    }
+
+    @Test
+    void deadlineOfARequestThatATimerSendsFollowsTheReply() {
+        SendStream device = scenario.openSender(null).getStream("rig");
+        List<String> names = new ArrayList<>();
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                names.add(run.getInvocation().timerName());
+                scenario.history.emitMessage(run, "output", 0);
+            } else if (run.getInvocation().message() != null
+                    && run.getInvocation().mailbox().equals("output")) {
+                scheduler.scheduleMs(0, () -> device.sendMessage(20));
+            } else if (run.getInvocation().message() != null) {
+                long sequence = run.getInvocation().message().sequence();
+                run.setDurationMs(10);
+                if (sequence == 250) {
+                    run.emitEffect(new Effect.SetTimer("settle", 50, false));
+                    run.emitEffect(new Effect.SetTimer("deadline", 1000, false));
+                } else if (sequence > 250) {
+                    run.emitEffect(new Effect.CancelTimer("deadline"));
+                }
+            }
+        });
+        scheduler.runFor(3000);
+        scenario.sendMessages(device, 250);
+        scheduler.runFor(15_000);
+        assertThat(names).containsExactly("settle");
+    }
+
+    @Test
     void otherSenderHasTheWholeDelayToCancelALateTimer() {
         WatchdogOracle.Device device = oracle.startDevice("rig");
         SendStream other = startBacklog(run -> {

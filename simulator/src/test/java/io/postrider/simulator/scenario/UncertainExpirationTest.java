@@ -13,9 +13,11 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.SenderHistory;
@@ -129,6 +131,38 @@ class UncertainExpirationTest {
         }
         assertThat(other.countAlarms()).isEqualTo(3);
         assertThat(uncertainties).containsOnly(Uncertainty.BLOCKED_CLIENT);
+    }
+
+    @Test
+    void stoppedGatewayMakesExpirationsUncertainForOneMinute() {
+        WatchdogOracle.Device device = startDevice("rig");
+        SimulatedClient gateway = scenario.cluster.addClient(Role.DEVICE);
+        gateway.router().getSendContext().reporter.isGateway = true;
+        SenderHistory idle = scenario.history.openSender(gateway, "idle");
+        scenario.cluster.waitUntil("the sender is open", idle::isOpen);
+        scenario.sendMessages(idle.getStream("rig"), 1);
+        gateway.kill();
+        scheduler.runFor(10_000);
+        device.startSilence(2000);
+        scheduler.runFor(60_000);
+        device.startSilence(2000);
+        scheduler.runFor(3000);
+        assertThat(uncertainties).containsExactly(Uncertainty.CLIENT_TIMEOUT, Uncertainty.NONE);
+    }
+
+    @Test
+    void clientWhoseFirstPollFollowsItsFirstMessageIsAwaited() {
+        scheduler.runFor(10_000);
+        long firstPollMs = scheduler.getNowMs() + 3000;
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || scheduler.getNowMs() > firstPollMs
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.PollQueries));
+        WatchdogOracle.Device device = oracle.startDevice("rig");
+        device.isSending = false;
+        scheduler.runFor(8000);
+        assertThat(uncertainties).containsExactly(Uncertainty.NONE);
     }
 
     @Test

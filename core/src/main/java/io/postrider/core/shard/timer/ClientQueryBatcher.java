@@ -22,6 +22,8 @@ final class ClientQueryBatcher {
     private static final int REQUEST_INTERVAL_MS = 25;
     private static final int MAX_REQUEST_CHANNELS = 8192;
     private static final int SHARD_CHECK_DELAY_MS = 5000;
+    /** By then, a device has repeated the requests that it had in that gateway. */
+    private static final int MAX_GATEWAY_ABSENCE_MS = 60_000;
 
     private final Leadership leadership;
 
@@ -89,10 +91,15 @@ final class ClientQueryBatcher {
             call = leadership.callShard(
                     client.shardId(), new DataRequest.QueryClient(client.key(), channels), response -> {
                         if (!(response
-                                instanceof DataResponse.ClientSequences(List<Long> sequences, boolean hasTimedOut))) {
+                                instanceof
+                                DataResponse.ClientSequences(
+                                        List<Long> sequences,
+                                        boolean hasTimedOut,
+                                        long absentMs))) {
                             call = leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::sendRequest);
                         } else if (hasTimedOut) {
-                            finishRequest(sequences, Uncertainty.CLIENT_TIMEOUT);
+                            boolean isIrrelevant = client.isGateway() && absentMs >= MAX_GATEWAY_ABSENCE_MS;
+                            finishRequest(sequences, isIrrelevant ? Uncertainty.NONE : Uncertainty.CLIENT_TIMEOUT);
                         } else {
                             onAnswer(sequences);
                         }

@@ -2,10 +2,13 @@ package io.postrider.core.shard.timer;
 
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Response;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,14 +29,18 @@ public final class ClientQueryServer {
 
     private static final int MAX_CLOSED_CLIENTS = 16_384;
 
-    private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), false);
-    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientSequences(List.of(), true);
+    private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), false, 0);
+    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientSequences(List.of(), true, 0);
 
     private final Leadership leadership;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     /** The channels of named senders outlast their clients. A client that is forgotten counts as timed out. */
     private final LongLinkedOpenHashSet closedKeys = new LongLinkedOpenHashSet();
 
+    /** When the latest clients timed out, on the shard's clock. The others have been absent since the start of the term, or for longer than these. */
+    private final Long2LongLinkedOpenHashMap timeoutTimesMs = new Long2LongLinkedOpenHashMap();
+
+    private final long termStartMs;
     private long elapsedMs;
     private boolean isCheckScheduled;
 
@@ -46,6 +53,7 @@ public final class ClientQueryServer {
         Consumer<Response> poll;
 
         long lastPollMs;
+        boolean hasContact;
         boolean isClosed;
 
         void answerPoll() {
@@ -64,6 +72,7 @@ public final class ClientQueryServer {
 
     ClientQueryServer(Leadership leadership) {
         this.leadership = leadership;
+        termStartMs = leadership.clock.getNowMs();
         scheduleCheck();
     }
 
@@ -86,14 +95,36 @@ public final class ClientQueryServer {
                     return;
                 }
                 client.queries.remove(answer.queryId());
-                query.responder().accept(new DataResponse.ClientSequences(answer.sequences(), false));
+                query.responder().accept(new DataResponse.ClientSequences(answer.sequences(), false, 0));
             }
         }
         client.answerPoll();
         client.poll = responder;
         client.lastPollMs = elapsedMs;
+        client.hasContact = true;
         if (!client.queries.isEmpty()) {
             client.answerPoll();
+        }
+    }
+
+    /** Starts the timeout of the clients that {@code request} names. It can precede their first poll, which over HTTP needs another connection. */
+    public void recordNewClients(DataRequest request) {
+        if (request instanceof DataRequest.Append append) {
+            append.registrations().forEach(registration -> recordNewClient(registration.client()));
+        } else if (request instanceof DataRequest.Execute execute) {
+            for (DataRequest.OperationGroup group : execute.groups()) {
+                if (group.operation() instanceof Operation.OpenChannel open && open.client() != null) {
+                    recordNewClient(open.client());
+                }
+            }
+        }
+    }
+
+    private void recordNewClient(ClientId id) {
+        if (id.shardId() == leadership.state.shardId && !timeoutTimesMs.containsKey(id.key())) {
+            Client client = getOrCreateClient(id.key());
+            client.lastPollMs = client.hasContact ? client.lastPollMs : elapsedMs;
+            client.hasContact = true;
         }
     }
 
@@ -114,7 +145,14 @@ public final class ClientQueryServer {
         Client client = getOrCreateClient(request.clientKey());
         boolean isClosed = closedKeys.contains(request.clientKey());
         if (isClosed || hasTimedOut(client)) {
-            responder.accept(isClosed ? CLIENT_CLOSED : CLIENT_TIMED_OUT);
+            long timeoutMs = client.hasContact
+                    ? leadership.clock.getNowMs()
+                    : timeoutTimesMs.getOrDefault(request.clientKey(), termStartMs);
+            responder.accept(
+                    isClosed
+                            ? CLIENT_CLOSED
+                            : new DataResponse.ClientSequences(
+                                    List.of(), true, leadership.clock.getNowMs() - timeoutMs));
             return;
         }
         // An answer to another leader must not match.
@@ -151,6 +189,14 @@ public final class ClientQueryServer {
             if (elapsedMs - client.lastPollMs >= DataRequest.PollQueries.HOLD_MS) {
                 client.answerPoll();
             }
+        }
+        clients.forEach((key, client) -> {
+            if (client.hasContact && hasTimedOut(client)) {
+                timeoutTimesMs.putAndMoveToLast(key, leadership.clock.getNowMs());
+            }
+        });
+        while (timeoutTimesMs.size() > MAX_CLOSED_CLIENTS) {
+            timeoutTimesMs.removeFirstLong();
         }
         clients.values().removeIf(this::hasTimedOut);
         if (!clients.isEmpty() || elapsedMs < CLIENT_TIMEOUT_MS) {

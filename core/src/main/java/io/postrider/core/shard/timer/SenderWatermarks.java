@@ -92,7 +92,12 @@ final class SenderWatermarks extends WatermarkSource {
             queries.querySequence(client, key, (uncertainty, sequence) -> {
                 awaitsAnswer = false;
                 Channel channel = findChannel();
-                if (channel != null && sequence == ClientQueryBatcher.CLIENT_GONE && client.equals(channel.client)) {
+                // The uncertainty of a gateway ends by itself, so later rounds ask again.
+                boolean isTemporary = client.isGateway() && uncertainty == Uncertainty.CLIENT_TIMEOUT;
+                if (channel != null
+                        && sequence == ClientQueryBatcher.CLIENT_GONE
+                        && client.equals(channel.client)
+                        && !isTemporary) {
                     channel.ignoreClient(uncertainty);
                 }
                 // A channel that has closed meanwhile has nothing more to deliver.

@@ -201,7 +201,7 @@ public final class TimerDriver {
             } else {
                 otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
                 otherEffects.add(effect);
-                if (messageCount > 0 && !(effect instanceof Effect.Log)) {
+                if (!(effect instanceof Effect.Log)) {
                     group.mailbox.lastObservedMs = nowMs;
                 }
             }
