@@ -32,6 +32,9 @@ public final class HeapBudget {
     /** The retained events of all replicas. */
     public final SharedQuota backlogs = new SharedQuota();
 
+    /** The briefcases of all replicas, as last measured. */
+    public final SharedQuota briefcases = new SharedQuota();
+
     /** The outboxes of the mailboxes that this node leads. */
     public final SharedQuota outboxes = new SharedQuota();
 
@@ -100,17 +103,29 @@ public final class HeapBudget {
         recordRefusal(byteCount);
         return isShort
                 ? describeShortage()
-                : "the heap of a node with replicas of this node's shards is over 80% full; see 'postrider status'";
+                : "the heap of a node with replicas of this node's shards is nearly full; see 'postrider status'";
     }
 
     /** Returns whether the heap is so full that the leaders of this node's replicas must limit their growth too. */
     public boolean isCritical() {
-        return detectShortage() && liveBytes >= getCriticalBytes();
+        return hasExcessBriefcases() || (detectShortage() && liveBytes >= getCriticalBytes());
+    }
+
+    /** Returns whether the briefcases alone amount to a shortage. */
+    public boolean hasExcessBriefcases() {
+        return briefcases.getUsedBytes() > getMaxLiveBytes();
+    }
+
+    /** Returns the size of the entries after which a replica must measure its briefcases again. */
+    public long getMaxUnmeasuredBytes() {
+        return maxHeapBytes / 32;
     }
 
     /** Counts the shards that this node leads and that have a follower with a critical heap. */
-    public void addEndangeredShards(int count) {
-        endangeredShardCount.addAndGet(count);
+    public synchronized void addEndangeredShards(int count) {
+        if (endangeredShardCount.addAndGet(count) == 0 && liveBytes < getCriticalBytes()) {
+            allowanceBytes = getFullAllowanceBytes();
+        }
     }
 
     private boolean hasEndangeredShard() {

@@ -45,6 +45,7 @@ public final class DataShard implements ShardService {
     private final ShardContext context;
     private final StandbyEngine engine;
     private final long startTimeMs;
+    private final BriefcaseMeter briefcases;
     private CommandApplier applier;
     private @Nullable ReplicatedLog log;
     private @Nullable Leadership leadership;
@@ -65,6 +66,7 @@ public final class DataShard implements ShardService {
     public DataShard(ShardContext context) {
         engine = new StandbyEngine(context.engine(), context.loop());
         startTimeMs = context.loop().getWallClockMs();
+        briefcases = new BriefcaseMeter(context.loop(), context.pages().getHeapBudget());
         this.context = context.withEngine(engine);
         state = new ShardState(context.shardId(), new MessageStore(context.pages()));
         applier = new CommandApplier(state, this::compareState);
@@ -82,6 +84,7 @@ public final class DataShard implements ShardService {
                 : new EntryBuffer.Proposal(LogEntry.CODEC.decode(entry), List.of(), 0);
         long previousClockMs = state.clockMs;
         applier.applyEntry(proposal.entry(), term, proposal.callbacks());
+        briefcases.onEntryApplied(state, entry.length());
         long nowNs = context.loop().getNanoTime();
 
         // A follower applies a failed leader's last entries only after the election, and the clock must not lose that
@@ -114,6 +117,7 @@ public final class DataShard implements ShardService {
 
     @Override
     public boolean isHeapCritical() {
+        briefcases.refreshIfOverLimit(state);
         return context.pages().getHeapBudget().isCritical();
     }
 
@@ -210,6 +214,7 @@ public final class DataShard implements ShardService {
     @Override
     public SnapshotSink beginRestore() {
         lastEntryNs = context.loop().getNanoTime();
+        briefcases.releaseCharge();
         state.store.clear();
         state = new ShardState(context.shardId(), state.store);
         applier = new CommandApplier(state, this::compareState);
@@ -220,6 +225,7 @@ public final class DataShard implements ShardService {
     public void close() {
         setFollowerHeapCritical(false);
         engine.closeStandby();
+        briefcases.releaseCharge();
         state.store.clear();
     }
 }

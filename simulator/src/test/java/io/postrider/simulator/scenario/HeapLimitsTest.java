@@ -217,6 +217,20 @@ class HeapLimitsTest {
     }
 
     @Test
+    void briefcasesOfAFollowerStopGrowthBeforeACollectionShowsThem() {
+        setMessageHandler(run -> run.writeField(HEAP_BYTES / 4 * 3));
+        scenario.waitUntilAnswered(scenario.openStream("rig"));
+        scenario.waitUntilHandled("rig");
+        scenario.scheduler.runFor(1000);
+        setMessageHandler(_ -> {});
+
+        scenario.openSender(null).getStream("rig").sendMessage(20);
+        scenario.scheduler.runFor(3000);
+
+        assertThat(rig.state.channels.asList()).hasSize(1);
+    }
+
+    @Test
     void shortageOfAFollowerStopsTheGrowthOfExistingMailboxes() {
         beginFollowerShortage();
 
