@@ -4,9 +4,13 @@ All four were known from earlier work, and each has an expected-failure test.
 
 ## K21: a corrupt replica serves until a sample finds it
 
-Not attempted. `StateDivergenceTest.corruptLeaderGivesNoWrongAnswer` changes the leader's memory and then reads from it. No check on that node can catch every such change, because
+`StateDivergenceTest.corruptLeaderGivesNoWrongAnswer` changes the leader's memory and then reads from it. No check on that node can catch every such change, because
 it can also follow the check. A second replica would have to compute each answer and each handler run, and the caller compare them. That is Byzantine fault tolerance, which no document promises.
 Hashing request results, code and control effects too would only widen the sample, and was not done.
+
+**Failed attempt.** Each read other than a poll logged a hash of its mailbox, logged the leader's value for comparison, and waited until the followers had applied both. The test passed. But in the simulator a read took 123 ms
+instead of 1.3 ms, and a change of memory after the hash still reached the caller: 37 of 40 changes in the first 20 ms of a read did, against 3 of 40 without the check, because the read now lasts longer. Polls and handler runs
+were not covered at all. It was not kept.
 
 ## K30: no free byte
 
@@ -23,5 +27,8 @@ act alike in both cases. `IneligibleNodeTest.leaderKeepsItsTermDuringAShortStall
 
 ## K56: a lost link leaves two current replicas
 
-Not attempted, for the reason in [lost links](lost-links.md): a relayed follower depends on the third machine, so it adds no tolerance of that machine's loss while it would count as healthy.
+Relaying was not attempted, for the reason in [lost links](lost-links.md): a relayed follower depends on the third machine, so it adds no tolerance of that machine's loss while it would count as healthy.
 `status` reports the shard, and a spare machine replaces the follower. No document promises what `LostLinkTest.followerStaysCurrentWithoutItsLinkToTheLeader` asserts.
+
+**Failed attempt.** After 7 s of silence, the leader handed the shard to the follower that still reached both others. The test passed. But in five simulated minutes the shard changed its leader 13 times, since leadership kept returning,
+and the mailbox ran on another machine than its target for 247 s. The loss of the third machine stopped the shard all the same. It was not kept: even without the returns, it trades the requested placement for a copy that adds no availability.

@@ -10,10 +10,14 @@ follower. The change was undone.
 **Fix.** A follower reports a heap that is 80% full of live data, which is well above the start of a shortage. While one does, its leader's node gives briefcases, timers,
 channels and subscriptions only the allowance of a shortage. The allowance is that of the node, because workers check briefcases without knowing their shard.
 
-**What remains.** Creations, attachments and arrivals still follow the leader's heap alone, for the reason above, and so do backlogs. A follower whose heap is much smaller than its
-leader's can be halted by one large briefcase before it reports anything. So can fast growth in small steps, as a tester (a model) showed with half the heap
-(`shortageOfAFollowerStopsGrowthThatPrecedesItsReport`, an expected failure): the report needs a collection and a heartbeat.
+**Second fix.** A tester (a model) halted a follower with half the heap by fast growth of 50 briefcases, before a collection had shown it. Each replica now adds up its briefcases whenever it has applied a 32nd of the heap in entries
+(`BriefcaseMeter`), and a node whose briefcases fill two thirds of its heap reports that at once. The leader keeps a report through 15 s of silence, which long collections cause. Its allowance also refills when the last report ends;
+it had stayed empty until the leader's own estimate changed.
 
-**Test.** `HeapLimitsTest.shortageOfAFollowerStopsTheGrowthOfExistingMailboxes`.
+**What remains.** Creations, attachments and arrivals still follow the leader's heap alone, for the reason above, and so do backlogs. A follower whose heap is much smaller than its
+leader's can be halted by one large briefcase before it reports anything. The same holds for fast growth of other state, whose report needs a collection and a heartbeat
+(`shortageOfAFollowerStopsGrowthThatPrecedesItsReport`, an expected failure).
+
+**Test.** `HeapLimitsTest.shortageOfAFollowerStopsTheGrowthOfExistingMailboxes` and `briefcasesOfAFollowerStopGrowthBeforeACollectionShowsThem`.
 
 **Cost.** One node with a critical heap can suspend growing groups on each node whose shards it replicates.

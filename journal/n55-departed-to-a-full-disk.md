@@ -18,3 +18,6 @@ Without the bound, a new source leader, which sends the whole backlog again, cou
 mailbox back: it cannot tell a refused last chunk from one that a later leader of the destination still commits. A logged cancellation at the destination would allow
 that, and was not attempted. `IneligibleNodeTest.remainderOfOver256MibArrivesAfterHalfOfTheReserveIsUsed` shows the wait, and is expected to fail. It sets the
 transfer's byte count and the destination's free space instead of copying 256 MiB.
+
+**Failed attempt.** The destination accepted every chunk of a departed mailbox, whatever its free space. That test passed, and so did a mailbox with 2,000 dead letters, but one with 8,000 still had not arrived after 20 s (not traced).
+It only moves the limit, and lets one mailbox take the space that [deletions need](timers-use-the-reserve.md). It was not kept.
