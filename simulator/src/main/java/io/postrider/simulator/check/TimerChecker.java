@@ -32,11 +32,11 @@ final class TimerChecker extends Checker {
 
     private record MessageKey(MailboxHistory mailbox, long offset) {}
 
-    private record RunKey(String mailbox, String group, ByteBuffer body, long offset) {
+    private record RunKey(String mailbox, String group, String codeHash, ByteBuffer body, long offset) {
         static RunKey of(Run run, ReceivedMessage message) {
             return new RunKey(
                     run.getInvocation().mailbox(),
-                    run.getInvocation().definition().name(),
+                    run.getInvocation().definition().name(), run.getInvocation().definition().codeHash(),
                     ByteBuffer.wrap(message.body()),
                     message.offset());
         }
@@ -90,8 +90,7 @@ final class TimerChecker extends Checker {
     }
 
     private static boolean hasOnlyTimerEffects(Run run) {
-        return run.getEffects().stream()
-                .allMatch(effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer);
+        return !run.getEffects().isEmpty() && run.getEffects().stream().allMatch(effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer);
     }
 
     @Override
