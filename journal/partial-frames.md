@@ -8,3 +8,4 @@
 - **Cost:** Such a node receives 8 of those messages at a time.
 - **Regression:** The first fix paused a connection without a limit. A tester (a model) filled the budget with slow uploads, and a fast client's answers to the queries of timers waited behind
   its own frame, which raised a false alarm. A pause now ends after 2 s by dropping the frame, which the client repeats. Ordinary batches also have their own budgets.
+  The tester also halted nodes with 44 paused uploads of 33 MiB, probably because Netty reads a closed connection to its end. Input during a pause now drops the frame too.

@@ -365,6 +365,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
             return;
         }
         recordRead();
+        admission.recordInput(input.readableBytes());
+        fragmentAdmission.recordInput(input.readableBytes());
         loop.getTransport().getStatistics().receivedBytes().add(input.readableBytes());
         try {
             decoder.decodeFrames(input);

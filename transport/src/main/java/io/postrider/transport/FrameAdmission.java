@@ -18,6 +18,9 @@ final class FrameAdmission {
     /** After a drop, the connection is not paused again for this long. */
     private static final long PAUSE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** The pause does not hold back the rest of the input once the client has closed the connection. */
+    private static final int MAX_PAUSED_INPUT_BYTES = 256 << 10;
+
     private final EventLoop loop;
     private final Input input;
     private FrameBudget.@Nullable Reservation reservation;
@@ -26,6 +29,8 @@ final class FrameAdmission {
     private boolean isDropping;
     private long dropAtNs;
     private long nextPauseNs;
+    private boolean mayDrop;
+    private long pausedInputBytes;
     private int silentSeconds;
 
     interface Input {
@@ -52,9 +57,11 @@ final class FrameAdmission {
         return isWaiting;
     }
 
-    void startFrame(FrameBudget budget, int byteCount, boolean mayDrop) {
+    void startFrame(FrameBudget budget, int byteCount, boolean isDroppable) {
+        mayDrop = isDroppable;
+        pausedInputBytes = 0;
         long nowNs = loop.getNanoTime();
-        dropAtNs = nowNs + (!mayDrop ? Long.MAX_VALUE / 2 : nowNs - nextPauseNs < 0 ? 0 : MAX_PAUSE_NS);
+        dropAtNs = nowNs + (nowNs - nextPauseNs < 0 ? 0 : MAX_PAUSE_NS);
         FrameBudget.Reservation[] created = new FrameBudget.Reservation[1];
         created[0] = budget
         .new Reservation(
@@ -71,6 +78,18 @@ final class FrameAdmission {
 
     void recordProgress() {
         silentSeconds = 0;
+    }
+
+    void recordInput(int byteCount) {
+        if (isWaiting && mayDrop && (pausedInputBytes += byteCount) > MAX_PAUSED_INPUT_BYTES) {
+            dropFrame();
+        }
+    }
+
+    private void dropFrame() {
+        endFrame();
+        isDropping = true;
+        nextPauseNs = loop.getNanoTime() + PAUSE_INTERVAL_NS;
     }
 
     void endFrame() {
@@ -93,10 +112,8 @@ final class FrameAdmission {
 
     private void checkProgress() {
         timer = loop.schedule(1, TimeUnit.SECONDS, this::checkProgress);
-        if (isWaiting && loop.getNanoTime() - dropAtNs >= 0) {
-            endFrame();
-            isDropping = true;
-            nextPauseNs = loop.getNanoTime() + PAUSE_INTERVAL_NS;
+        if (isWaiting && mayDrop && loop.getNanoTime() - dropAtNs >= 0) {
+            dropFrame();
         } else if (isWaiting) {
             input.reportProgress();
         } else if (++silentSeconds > MAX_SILENT_SECONDS && reservation != null && reservation.isContended()) {

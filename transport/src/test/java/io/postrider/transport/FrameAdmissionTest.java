@@ -66,6 +66,16 @@ class FrameAdmissionTest {
     }
 
     @Test
+    void frameIsDroppedIfItsInputContinuesDuringThePause() {
+        first.admission.startFrame(budget, 100, true);
+        second.admission.startFrame(budget, 10, true);
+        second.admission.recordInput(200 << 10);
+        assertThat(second.admission.isDropping()).isFalse();
+        second.admission.recordInput(200 << 10);
+        assertThat(second.admission.isDropping()).isTrue();
+    }
+
+    @Test
     void silentClientIsClosedOnlyWhenAnotherWaits() {
         first.admission.startFrame(budget, 60, false);
         first.runSeconds(30, () -> {});

@@ -105,20 +105,20 @@ public final class ScriptBridge {
         try {
             return readEntries(codec, entries, options);
         } catch (LimitExceededException refusal) {
-try {
-List<GroupSpec> specs = readEntries(codec.createWrapperCodec(MAX_WRAPPER_DEPTH), entries, options);
-for (GroupSpec spec : specs) {
-if (spec.params() != null) {
-codec.encode("params", codec.decode(Slice.of(spec.params())));
-}
-}
-return specs;
-} catch (LimitExceededException _) {
-// Only the first refusal names the cluster's own limit.
-throw refusal;
-}
-}
-}
+            try {
+                List<GroupSpec> specs = readEntries(codec.createWrapperCodec(MAX_WRAPPER_DEPTH), entries, options);
+                for (GroupSpec spec : specs) {
+                    if (spec.params() != null) {
+                        codec.encode("params", codec.decode(Slice.of(spec.params())));
+                    }
+                }
+                return specs;
+            } catch (LimitExceededException _) {
+                // Only the first refusal names the cluster's own limit.
+                throw refusal;
+            }
+        }
+    }
 
     private static List<GroupSpec> readEntries(ScriptCodec entryCodec, Value entries, Value options) {
         return GroupArguments.readGroups(

@@ -235,7 +235,7 @@ public final class HeapBudget {
 
     /** Only a raised {@code maxMessageBytes} can exceed it. */
     public long getMaxMessageBytes() {
-        return Math.max(Limits.DEFAULT.maxMessageBytes(), maxHeapBytes / 8);
+        return Math.max(Limits.DEFAULT.maxMessageBytes(), maxHeapBytes / 32);
     }
 
     /** Returns the limit of the code and params of one mailbox. */

@@ -36,7 +36,8 @@ final class TimerChecker extends Checker {
         static RunKey of(Run run, ReceivedMessage message) {
             return new RunKey(
                     run.getInvocation().mailbox(),
-                    run.getInvocation().definition().name(), run.getInvocation().definition().codeHash(),
+                    run.getInvocation().definition().name(),
+                    run.getInvocation().definition().codeHash(),
                     ByteBuffer.wrap(message.body()),
                     message.offset());
         }
@@ -90,7 +91,9 @@ final class TimerChecker extends Checker {
     }
 
     private static boolean hasOnlyTimerEffects(Run run) {
-        return !run.getEffects().isEmpty() && run.getEffects().stream().allMatch(effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer);
+        return !run.getEffects().isEmpty()
+                && run.getEffects().stream()
+                        .allMatch(effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer);
     }
 
     @Override

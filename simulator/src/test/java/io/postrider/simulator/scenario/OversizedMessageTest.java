@@ -11,10 +11,12 @@ import org.junit.jupiter.api.Test;
 
 class OversizedMessageTest {
     @Test
-    void messageAboveAnEighthOfTheHeapIsRefused() {
+    void messageAboveA32ndOfTheHeapIsRefused() {
         Limits limits = new Limits(16 << 20, 64, 256, 256 << 20, 1000, 1L << 30, 64L << 20, 60);
         Scenario scenario = new Scenario(
-                1, new ClusterSpec(3, 1, 1, 3, limits, ClusterSpec.ofMachines(3).settings(), 1024, 48 << 20), Set.of());
+                1,
+                new ClusterSpec(3, 1, 1, 3, limits, ClusterSpec.ofMachines(3).settings(), 1024, 192 << 20),
+                Set.of());
         scenario.createMailbox("rig", scenario.getMachine(0));
         SendStream stream = scenario.openStream("rig");
         stream.sendMessage(5 << 20);

@@ -170,7 +170,7 @@ public final class AppendServer {
                         return new Failure(
                                 ErrorCode.LIMIT_EXCEEDED,
                                 "message has " + length + " bytes; the limit on the mailbox's node is "
-                                        + leadership.growth.budget.getMaxMessageBytes() + ", an eighth of its heap");
+                                        + leadership.growth.budget.getMaxMessageBytes() + ", a 32nd of its heap");
                     }
                     reader.skip(length);
                 }
