@@ -37,10 +37,14 @@ which 0.5.0 had dropped along with the new sends. The doubt now follows the caus
 | A timer | It is marked if it is due within the rest of the lost history's duration, so a repeating timer leaves the doubt. |
 | A send | The route announces the sequences first (`AnnounceRepeats`). A recovered destination then extends its doubt over them. |
 | A retransmission | The first batch on each channel that the survivor has is in doubt, because the lost history may have run it without acknowledging it. |
-| An attach, detach or move effect | Its recovered target extends its doubt. |
+| An attach, detach or move effect | It is announced too, and its recovered target extends its doubt. At first any effect did that, so a tester (a model) saw an alarm become a dead letter long after the recovery (`onAttachOfANewEffectIsNotInDoubt`). |
 
 We first planned to doubt every message that a recovered mailbox gets from another. That needs no announcement, but the unused count of a route lasts, so an alarm
 behind a relay would have become a dead letter days later. Doubting all sends up to the count fails `sendsOfNewMessagesReachAnIntactDestination`.
+
+**Fault of that fix.** A tester (a model) showed that a device's new message, which was in doubt as a possible retransmission, used up the route's count, so that a timer's repeated send passed.
+Only the survivor's events have a known order. Each later sender and timer now has its own count (`CommitDoubt`, `newMessageOnAnOpenChannelDoesNotHideTheRepeatedSendOfATimer`). A commit that mixes several cannot
+attribute its effects, so the first 1,000 of those do not count. Without that bound, a cycle that never becomes idle would make dead letters for ever. A repeat that follows over 1,000 such new sends can still pass.
 
 **Regression: a second recovery.** Since a recovered route changes to a channel of its own (see [K2](k2-stale-copy-as-second-owner.md)), a second survivor did not see what the lost history had sent
 there. A tester (a model) showed that. A route now counts the messages on all later channels of its mailbox (`CountOtherSends`), so it no longer has to guess their ids.

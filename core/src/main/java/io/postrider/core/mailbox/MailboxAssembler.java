@@ -146,6 +146,10 @@ public final class MailboxAssembler {
 
     private OutboxEntry internEntry(OutboxEntry entry) {
         return new OutboxEntry(
-                entry.sendIndex(), entry.causeOffset(), entry.group(), interner.internEffect(entry.effect()));
+                entry.sendIndex(),
+                entry.causeOffset(),
+                entry.group(),
+                interner.internEffect(entry.effect()),
+                entry.repeatSource());
     }
 }

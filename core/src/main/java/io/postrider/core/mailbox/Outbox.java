@@ -34,6 +34,9 @@ public final class Outbox {
     /** Whether the forced deletion of its own mailbox has let later effects pass, to wait for a detach. */
     public boolean isDeletionRequeued;
 
+    /** Whether the next control effect on this recovered mailbox may repeat one of its lost history. */
+    public boolean expectsRepeatedControl;
+
     /** The id of the mailbox on which the first control effect acts, or 0 until it is committed. */
     private long controlTargetId;
 
@@ -72,8 +75,9 @@ public final class Outbox {
             long controlTargetId,
             @Nullable RequestOffsets requestOffsets,
             List<RunningControl> backgroundControls,
-            boolean isDeletionRequeued) {
-        static final Counters EMPTY = new Counters(0, 0, 0, 0, 0, null, List.of(), false);
+            boolean isDeletionRequeued,
+            boolean expectsRepeatedControl) {
+        static final Counters EMPTY = new Counters(0, 0, 0, 0, 0, null, List.of(), false, false);
     }
 
     /**
@@ -115,6 +119,7 @@ public final class Outbox {
         controlTargetId = counters.controlTargetId();
         requestOffsets = counters.requestOffsets();
         isDeletionRequeued = counters.isDeletionRequeued();
+        expectsRepeatedControl = counters.expectsRepeatedControl();
         backgroundControls = List.copyOf(counters.backgroundControls().stream()
                 .map(control -> new RunningControl(
                         entryInterner.apply(control.entry()), control.sequence(), control.targetId()))
@@ -131,7 +136,8 @@ public final class Outbox {
                 controlTargetId,
                 requestOffsets,
                 backgroundControls,
-                isDeletionRequeued);
+                isDeletionRequeued,
+                expectsRepeatedControl);
     }
 
     Collection<OutboxEntry> getControls() {
@@ -194,7 +200,11 @@ public final class Outbox {
 
     /** Queues an effect, and returns its route if it is a send. */
     public @Nullable Route add(long causeOffset, String group, Effect effect) {
-        Route route = restore(new OutboxEntry(sendCount, causeOffset, group, effect));
+        return add(causeOffset, group, effect, RepeatCounts.SURVIVOR);
+    }
+
+    public @Nullable Route add(long causeOffset, String group, Effect effect, String repeatSource) {
+        Route route = restore(new OutboxEntry(sendCount, causeOffset, group, effect, repeatSource));
         if (route != null) {
             sendCount++;
             route.idleMinutes = 0;
@@ -367,8 +377,7 @@ public final class Outbox {
                 ? null
                 : createRequestId(
                         offsets.lastKnownSequence()
-                                + offsets.repeatedControls()
-                                        .getCount(controls.getFirst().group())
+                                + offsets.repeatedControls().countPredecessors(controls.getFirst())
                                 + 1,
                         offsets.lostOffset());
     }
@@ -477,8 +486,7 @@ public final class Outbox {
         RequestOffsets offsets = requestOffsets;
         if (offsets != null && isFirstControlRepeated(offsets)) {
             requestOffsets = offsets.withRepeats(
-                    offsets.endOffset(),
-                    offsets.repeatedControls().addEffect(controls.getFirst().group()));
+                    offsets.endOffset(), offsets.repeatedControls().addEffect(controls.getFirst()));
         }
         controls.removeFirst();
         completedControlCount++;

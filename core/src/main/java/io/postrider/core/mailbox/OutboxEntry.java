@@ -8,11 +8,16 @@ import io.postrider.core.handler.Effect;
  *
  * @param sendIndex the number of sends that the outbox received before this effect
  * @param causeOffset a lower bound for the offset of the event that caused it
+ * @param repeatSource for an effect that a lost history may have had, its source in {@link RepeatCounts}
  */
-public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect effect) {
+public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect effect, String repeatSource) {
     private static final int OVERHEAD_BYTES = 128;
 
     public record EffectTarget(String functionName, String mailbox) {}
+
+    public OutboxEntry(long sendIndex, long causeOffset, String group, Effect effect) {
+        this(sendIndex, causeOffset, group, effect, RepeatCounts.SURVIVOR);
+    }
 
     public EffectTarget getTarget() {
         return switch (effect) {

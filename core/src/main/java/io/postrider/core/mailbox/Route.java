@@ -78,13 +78,13 @@ public final class Route {
         return knownChannel != null && knownChannel.mailboxId() == destinationId ? knownChannel.channelId() : 0;
     }
 
-    /** Returns whether the lost history may have delivered the next send that {@code group} emits again, and then counts it. */
-    public boolean tryMatchLostSend(String group) {
+    /** Returns whether the lost history may have delivered {@code send}, and then counts it. */
+    public boolean tryMatchLostSend(OutboxEntry send) {
         RepeatCounts counts = matchedSends == null ? RepeatCounts.NONE : matchedSends;
-        if (counts.getCount(group) >= lostSendCount) {
+        if (counts.countPredecessors(send) >= lostSendCount) {
             return false;
         }
-        matchedSends = counts.addEffect(group);
+        matchedSends = counts.addEffect(send);
         return true;
     }
 

@@ -4,8 +4,8 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.DetachFailure;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.core.mailbox.RepeatCounts;
 import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
@@ -88,16 +88,12 @@ final class CommitApplier {
     private void applyCommit(Group group, Command.Commit commit) {
         // A lifecycle handler runs before the event at the cursor.
         long causeOffset = Math.min(group.cursor, commit.nextOffset() - 1);
-        long doubtMs = 0;
-        Outbox outbox = group.mailbox.readerOffsets.recoveryOffsets().isEmpty() ? null : group.mailbox.outbox;
-        if (outbox != null) {
-            doubtMs = outbox.isInDoubt(causeOffset)
-                    ? outbox.getLostDurationMs() + 1
-                    : TimerApplier.findExpirationDoubtMs(group, commit);
-            if (doubtMs > 0) {
-                // The routes then treat these sends like those of a message that runs again.
-                causeOffset = Math.min(causeOffset, outbox.getRecoveryEndOffset() - 1);
-            }
+        CommitDoubt doubt = CommitDoubt.findDoubt(group, commit, causeOffset);
+        String repeatSource = doubt == null ? RepeatCounts.SURVIVOR : doubt.source();
+        if (doubt != null) {
+            // The routes then treat these sends like those of a message that runs again.
+            causeOffset =
+                    Math.min(causeOffset, group.mailbox.getOrCreateOutbox().getRecoveryEndOffset() - 1);
         }
         group.cursor = commit.nextOffset();
         group.releaseRunTimes();
@@ -109,8 +105,8 @@ final class CommitApplier {
         for (int index = 0; index < commit.timers().size(); index++) {
             TimerApplier.applyChange(group, commit.timers().get(index));
         }
-        if (doubtMs > 0) {
-            TimerApplier.propagateDoubt(state, group, commit.timers(), doubtMs);
+        if (doubt != null) {
+            TimerApplier.propagateDoubt(state, group, commit.timers(), doubt.durationMs());
         }
         if (commit.handler() == Handler.TIMER) {
             TimerApplier.completeFormat1Expiration(state, group);
@@ -119,8 +115,9 @@ final class CommitApplier {
         }
         for (int index = 0; index < commit.effects().size(); index++) {
             Effect effect = commit.effects().get(index);
-            if (!(effect instanceof Effect.Send send && outboxes.tryMatchLostSend(group, causeOffset, send))) {
-                applyEffect(group, causeOffset, effect, commit.deliversLocally());
+            if (!(effect instanceof Effect.Send send
+                    && outboxes.tryMatchLostSend(group, causeOffset, send, repeatSource))) {
+                applyEffect(group, causeOffset, repeatSource, effect, commit.deliversLocally());
             }
         }
         if (commit.handler() == Handler.DETACH) {
@@ -128,7 +125,8 @@ final class CommitApplier {
         }
     }
 
-    private void applyEffect(Group group, long causeOffset, Effect effect, boolean deliversLocally) {
+    private void applyEffect(
+            Group group, long causeOffset, String repeatSource, Effect effect, boolean deliversLocally) {
         Mailbox mailbox = group.mailbox;
         switch (effect) {
             case Effect.SetTimer timer ->
@@ -144,7 +142,7 @@ final class CommitApplier {
                                 SHARD_LOG_BYTES / state.getMailboxes().size());
             default -> {
                 Route route = mailbox.getOrCreateOutbox()
-                        .add(causeOffset, group.getName(), state.interner.internEffect(effect));
+                        .add(causeOffset, group.getName(), state.interner.internEffect(effect), repeatSource);
                 if (route != null && !(deliversLocally && appends.tryDeliverLastSend(mailbox, route))) {
                     state.listener.onSendQueued(mailbox, route);
                 }

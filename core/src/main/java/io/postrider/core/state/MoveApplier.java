@@ -205,13 +205,14 @@ final class MoveApplier {
         mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
         boolean isEffect =
                 !mailbox.moves.isEmpty() && mailbox.moves.getFirst().requestId().sessionId() < 0;
-        boolean mayRepeat = isEffect || isReservationLost;
         completeSatisfiedMoves(mailbox);
         if (mailbox.needsEvent(Handler.ARRIVAL)) {
             mailbox.addOwnerEvent(Handler.ARRIVAL, state.timeMs);
-            if (mayRepeat) {
-                RecoveryApplier.extendDoubt(mailbox);
-            }
+        }
+        if (isReservationLost) {
+            RecoveryApplier.extendDoubt(mailbox);
+        } else if (isEffect) {
+            RecoveryApplier.checkRepeatedControl(mailbox);
         }
         state.addMailbox(mailbox);
         new Format2Migration(state).migrateMailbox(mailbox);

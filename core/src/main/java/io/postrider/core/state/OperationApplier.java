@@ -55,7 +55,7 @@ final class OperationApplier {
             mailbox.requests.put(requestId, null);
             if (requestId.sessionId() < 0 && !(operation instanceof Operation.Move)) {
                 // A repeated effect makes onAttach or onDetach run again.
-                RecoveryApplier.extendDoubt(mailbox);
+                RecoveryApplier.checkRepeatedControl(mailbox);
             }
             OperationResult result = applyOperation(mailbox, operation, requestId);
             if (result != null) {
@@ -90,6 +90,7 @@ final class OperationApplier {
             case Operation.Delete delete -> deleteMailbox(mailbox, delete, requestId);
             case Operation.ReleaseRoute release -> outboxes.releaseRoute(mailbox, release);
             case Operation.AnnounceRepeats repeats -> RecoveryApplier.recordRepeats(mailbox, repeats);
+            case Operation.AnnounceRepeatedControl _ -> RecoveryApplier.recordRepeatedControl(mailbox);
             case Operation.SetController controller -> {
                 mailbox.controller = state.interner.internController(controller.source());
                 yield OperationResult.COMPLETED;

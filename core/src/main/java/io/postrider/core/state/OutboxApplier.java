@@ -92,7 +92,7 @@ final class OutboxApplier {
                     OutboxEntry entry = control.entry();
                     outbox.completeControl(control);
                     outbox.removeControls(later -> isRedundant(mailbox, later));
-                    outbox.add(entry.causeOffset(), entry.group(), entry.effect());
+                    outbox.add(entry.causeOffset(), entry.group(), entry.effect(), entry.repeatSource());
                     outbox.isDeletionRequeued = true;
                 });
             case Command.CompleteControl complete ->
@@ -136,8 +136,7 @@ final class OutboxApplier {
                 route.clearSilences();
                 route.deliveredSequence = Math.max(route.deliveredSequence, lastSequence);
                 outbox.removeSends(
-                                route,
-                                entry -> outbox.isInDoubt(entry.causeOffset()) && route.tryMatchLostSend(entry.group()))
+                                route, entry -> outbox.isInDoubt(entry.causeOffset()) && route.tryMatchLostSend(entry))
                         .forEach(entry -> addDeadLetter(mailbox, entry, POSSIBLE_REPEAT));
             }
             outbox.leaveLostChannel(route);
@@ -146,14 +145,18 @@ final class OutboxApplier {
     }
 
     /** Makes a dead letter of a send that may repeat one which its route has already skipped, and returns whether it did. */
-    boolean tryMatchLostSend(Group group, long causeOffset, Effect.Send send) {
+    boolean tryMatchLostSend(Group group, long causeOffset, Effect.Send send, String repeatSource) {
         Outbox outbox = group.mailbox.outbox;
         Route route = outbox == null || !outbox.isInDoubt(causeOffset) ? null : outbox.findRoute(send.mailbox());
-        if (route == null || !route.tryMatchLostSend(group.getName())) {
+        if (route == null) {
             return false;
         }
-        addDeadLetter(group.mailbox, new OutboxEntry(0, causeOffset, group.getName(), send), POSSIBLE_REPEAT);
-        return true;
+        OutboxEntry entry = new OutboxEntry(0, causeOffset, group.getName(), send, repeatSource);
+        boolean isMatch = route.tryMatchLostSend(entry);
+        if (isMatch) {
+            addDeadLetter(group.mailbox, entry, POSSIBLE_REPEAT);
+        }
+        return isMatch;
     }
 
     /** A route without sends leads transitive waits to {@code destination}. */

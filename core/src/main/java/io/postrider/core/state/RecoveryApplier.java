@@ -95,6 +95,21 @@ final class RecoveryApplier {
         return OperationResult.COMPLETED;
     }
 
+    static OperationResult recordRepeatedControl(Mailbox mailbox) {
+        if (mailbox.outbox != null && mailbox.outbox.isRecovered()) {
+            mailbox.outbox.expectsRepeatedControl = true;
+        }
+        return OperationResult.COMPLETED;
+    }
+
+    /** Must be called when a control effect acts on {@code mailbox}. */
+    static void checkRepeatedControl(Mailbox mailbox) {
+        if (mailbox.outbox != null && mailbox.outbox.expectsRepeatedControl) {
+            mailbox.outbox.expectsRepeatedControl = false;
+            mailbox.outbox.extendDoubt();
+        }
+    }
+
     /** Puts the events that a recovered mailbox has now, and its next lifecycle handler, in doubt. */
     static void extendDoubt(Mailbox mailbox) {
         if (mailbox.outbox != null) {

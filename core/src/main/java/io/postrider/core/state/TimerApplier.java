@@ -7,6 +7,7 @@ import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Timer;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.protocol.model.Handler;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -73,26 +74,25 @@ final class TimerApplier {
         }
     }
 
-    /** Returns the largest {@link Timer#doubtMs} of the expirations in {@code commit}, which has not applied yet. */
-    static long findExpirationDoubtMs(Group group, Command.Commit commit) {
-        long doubtMs = 0;
-        long minDueMs = Long.MAX_VALUE;
+    /** Returns the timers in doubt that may expire in {@code commit}, which has not applied yet. */
+    static List<Timer> listDoubtedExpirations(Group group, Command.Commit commit) {
+        List<Timer> timers = new ArrayList<>();
         for (TimerChange change : commit.timers()) {
             Timer timer = group.findTimer(change.name());
             if (timer != null && timer.doubtMs() > 0) {
-                doubtMs = Math.max(doubtMs, timer.doubtMs());
-                minDueMs = Math.min(minDueMs, timer.dueMs());
+                timers.add(timer);
             }
         }
+        long tickMs = Long.MIN_VALUE;
         // A commit can end between two expirations of the tick at its nextOffset.
         long endOffset = Math.min(commit.nextOffset() + 1, group.mailbox.inbox.getNextOffset());
-        for (long offset = group.cursor; minDueMs != Long.MAX_VALUE && offset < endOffset; offset++) {
+        for (long offset = group.cursor; !timers.isEmpty() && offset < endOffset; offset++) {
             Event event = group.mailbox.inbox.readEvent(offset);
-            if (event.kind() == Handler.TIMER && event.sequence() >= minDueMs) {
-                return doubtMs;
-            }
+            tickMs = event.kind() == Handler.TIMER ? Math.max(tickMs, event.sequence()) : tickMs;
         }
-        return 0;
+        long lastTickMs = tickMs;
+        timers.removeIf(timer -> timer.dueMs() > lastTickMs);
+        return timers;
     }
 
     /** Completes the first expiration of the tick at the cursor without a run, and returns the timer's name. */

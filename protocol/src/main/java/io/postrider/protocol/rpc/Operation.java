@@ -93,6 +93,10 @@ public sealed interface Operation {
     @Tag(155)
     record AnnounceRepeats(int channelId, long lastSequence) implements Operation {}
 
+    /** Nodes only. Says that such a history may have had the next control effect on the mailbox. */
+    @Tag(156)
+    record AnnounceRepeatedControl() implements Operation {}
+
     /**
      * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent {@code ageMs} before the first attempt, and
      * {@code destination} has accepted the resulting sends. With an empty {@code destination} it only lists the sources.

@@ -10,10 +10,12 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.sending.SendChannel;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -120,6 +122,30 @@ class RepeatedEffectTest extends RecoveryTestBase {
     }
 
     @Test
+    void newMessageOnAnOpenChannelDoesNotHideTheRepeatedSendOfATimer() {
+        setTimer(6000);
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        SendChannel channel = openChannel(2, saved);
+        channel.send(Values.encode("old"));
+        fixture.runFor(100);
+
+        loseChanges(
+                () -> {
+                    fixture.runFor(8000);
+                    // The shard's machines are destroyed a second after this task.
+                    fixture.cluster.getScheduler().scheduleMs(1500, () -> channel.send(Values.encode("new")));
+                },
+                sourceShardId);
+        fixture.await(saved);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(2);
+        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of(NAME))))
+                .hasSize(2)
+                .allMatch(letter -> letter.inDoubt());
+    }
+
+    @Test
     void sendIsNotRepeatedIfTheLostHistoryOpenedItsRoutesInAnotherOrder() {
         fixture.await(fixture.getOperator().createMailbox("unrelated", getTarget(destinationShardId)));
         setTimer(6000);
@@ -188,6 +214,30 @@ class RepeatedEffectTest extends RecoveryTestBase {
         fixture.runFor(100_000);
 
         assertDeliveredCount(3);
+    }
+
+    @Test
+    void onAttachOfANewEffectIsNotInDoubt() {
+        setMessageHandler(run -> run.emitEffect(SEND));
+        loseChanges(() -> sendMessages(1), sourceShardId);
+        attachAndSendAt(Handler.MESSAGE);
+
+        sendMessages(1);
+        fixture.runFor(5000);
+
+        assertDeliveredCount(2);
+    }
+
+    @Test
+    void onAttachOfARepeatedEffectRepeatsNoSend() {
+        setTimer(6000);
+        attachAndSendAt(Handler.TIMER);
+
+        loseChanges(() -> fixture.runFor(8000), sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1);
+        assertOneLetterInDoubt(NAME);
     }
 
     @Test
@@ -287,6 +337,20 @@ class RepeatedEffectTest extends RecoveryTestBase {
         fixture.cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().message() != null || run.getInvocation().handler() == Handler.TIMER) {
                 run.emitEffect(SEND);
+            }
+        });
+    }
+
+    /** The first group attaches another at {@code handler}, whose onAttach sends. */
+    private void attachAndSendAt(Handler handler) {
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            boolean isAdded = run.getInvocation().definition().name().equals("added");
+            if (run.getInvocation().handler() == (isAdded ? Handler.ATTACH : handler)) {
+                run.emitEffect(
+                        isAdded
+                                ? SEND
+                                : new Effect.AttachGroups(
+                                        NAME, List.of(HandlerRuntime.defineGroup("added", "version 1"))));
             }
         });
     }

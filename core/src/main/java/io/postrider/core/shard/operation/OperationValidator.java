@@ -105,6 +105,7 @@ final class OperationValidator {
                     Operation.CheckUnapplied _,
                     Operation.CountOtherSends _,
                     Operation.AnnounceRepeats _,
+                    Operation.AnnounceRepeatedControl _,
                     Operation.ReleaseRoute _ -> Role.NODE;
             default -> Role.OPERATOR;
         };

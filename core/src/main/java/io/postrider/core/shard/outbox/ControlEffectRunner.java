@@ -260,10 +260,13 @@ final class ControlEffectRunner {
             RunningControl control,
             String target,
             boolean awaitsDetaches,
-            LongFunction<Cancellable> action,
+            LongFunction<Cancellable> call,
             Consumer<@Nullable Failure> onRefused) {
         ClusterAccess cluster = leadership.context.cluster();
         Outbox outbox = source.getOrCreateOutbox();
+        boolean mayRepeat =
+                outbox.precedesRecovery(control.sequence()) || outbox.findLostRequestId(control.sequence()) != null;
+        LongFunction<Cancellable> action = mayRepeat ? targetId -> announceRepeat(target, targetId, call) : call;
         long boundId = target.equals(source.name) ? source.id : control.targetId();
         if (boundId != 0) {
             return action.apply(boundId);
@@ -291,6 +294,18 @@ final class ControlEffectRunner {
                 bind.accept(null);
             }
         }));
+        return slot;
+    }
+
+    /** A recovered target must doubt the handlers that the effect makes it run again. If it is gone, {@code call} reports that. */
+    private Cancellable announceRepeat(String target, long targetId, LongFunction<Cancellable> call) {
+        CancellableSlot slot = new CancellableSlot();
+        slot.setStep(leadership.callMailbox(
+                target,
+                targetId,
+                RequestId.NONE,
+                new Operation.AnnounceRepeatedControl(),
+                (_, _) -> slot.setStep(call.apply(targetId))));
         return slot;
     }
 
