@@ -401,7 +401,7 @@ type TestEffect =
   | { type: 'detachGroup'; mailbox: string; group: string }
   | { type: 'deleteMailbox'; mailbox: string }
   | { type: 'deadLetter'; group: string; error: string };
-type Uncertainty = 'backlog' | 'busyCycle' | 'clientTimeout' | 'blockedClient' | 'queryLimit' | 'stalledRelay' | 'outage';
+type Uncertainty = 'busyCycle' | 'clientTimeout' | 'blockedClient' | 'queryLimit' | 'stalledRelay' | 'outage';
 interface HandlerContext {
   briefcase: any;
   readonly params: any;

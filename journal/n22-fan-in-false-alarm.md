@@ -18,7 +18,8 @@
   (`silenceDoesNotOvertakeTheHeartbeatsThatALaggingGroupForwards`), and stopping the fast group, which would end the isolation of groups.
 - **Regression, fixed:** A pause below every timeout downstream is not ordered in this way, so a repeating timer behind a lagging group merged its periods: 1 expiration where 0.5.0 had 4 to 6.
   `SilenceForwarder` now marks such a silence on the routes that the lagging groups have not used. The timer still awaits those groups, and then expires for each period (`LaggingRelayTest`).
-  The link waits for that lag, up to 10 s. If a lagging group then sends on a marked route for the first time, the timers downstream wait 11 s, until the deferral has ended.
+  The link waits for that lag, up to 10 s. If a lagging group then sends on a marked route for the first time under this leader, the deferral ends and the periods merge.
+  The first version held the timers for 11 s instead, and a tester (a model) showed that this recurred after each move.
   Release 0.5.0 did not await the lagging group, and its expirations overtook that send (`firstSendOfTheLaggingGroupPrecedesTheExpirations` fails on it).
   On a route that the lagging group uses, its sends continue during the silence, so that channel has no pause to report.
 - **Still open:** Of 100 silences of 1.2 s that begin within 3.5 s, some are missed while timers wait, as on 0.5.0 (`sharedRelayForwards100ShortSilences`).

@@ -313,13 +313,12 @@ public final class Group extends GroupExecution {
         lastTimerSenderMask = senderMask;
         lastTimerOffset = executedOffset;
         lastTimerMessageCount = messageCount;
-        lastTimerLatencyMs = taskLatencyMs;
     }
 
     private void applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
         RunTime run =
                 new RunTime(lastTimerOffset, lastTimerOffset + lastTimerMessageCount, nowMs + mailbox.clockOffsetMs);
-        target.setTimer(effect, run, lastTimerSenderMask, lastTimerLatencyMs);
+        target.setTimer(effect, run, lastTimerSenderMask);
     }
 
     public List<Timer> getTimers() {

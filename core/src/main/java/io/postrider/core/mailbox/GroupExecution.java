@@ -7,7 +7,6 @@ import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,13 +60,6 @@ public abstract class GroupExecution {
     // The first offset and the number of those runs, if they ran messages.
     long lastTimerOffset;
     int lastTimerMessageCount;
-    int lastTimerLatencyMs;
-
-    /** The time from the acceptance of the completed task's last message to the start of its timers. */
-    public int taskLatencyMs;
-
-    /** The offsets at which tasks must end, or null. */
-    private @Nullable TreeSet<Long> taskEndOffsets;
 
     /** Whether that effect was the last change of {@link #liveTimers}, and nothing has read them since. */
     boolean isTimerEffectRepeatable;
@@ -148,7 +140,6 @@ public abstract class GroupExecution {
         awaitsDetachPreview = false;
         liveTimers = null;
         runTimes = null;
-        taskEndOffsets = null;
         destinations = Set.of();
         mispredictedOffset = Long.MAX_VALUE;
         lastTimerEffect = null;
@@ -178,22 +169,6 @@ public abstract class GroupExecution {
         destinations = destinations == null || destinations.size() == MAX_DESTINATIONS
                 ? null
                 : Stream.concat(destinations.stream(), Stream.of(destination)).collect(Collectors.toUnmodifiableSet());
-    }
-
-    public void addTaskEnd(long offset) {
-        taskEndOffsets = taskEndOffsets == null ? new TreeSet<>() : taskEndOffsets;
-        taskEndOffsets.add(offset);
-    }
-
-    /** Returns the offset at which the next task must end, or {@link Long#MAX_VALUE}. */
-    public long findTaskEnd() {
-        if (taskEndOffsets == null) {
-            return Long.MAX_VALUE;
-        }
-        taskEndOffsets.headSet(proposedOffset, true).clear();
-        Long offset = taskEndOffsets.higher(executedOffset);
-        taskEndOffsets = taskEndOffsets.isEmpty() ? null : taskEndOffsets;
-        return offset == null ? Long.MAX_VALUE : offset;
     }
 
     public int getLiveTimerCount() {

@@ -216,24 +216,6 @@ public class Inbox {
         return Event.parse(store.copyHeader(getReference(offset)));
     }
 
-    public long readAcceptedAtMs(long offset) {
-        return store.readAcceptedAtMs(getReference(offset));
-    }
-
-    /** Returns the first offset from {@code fromOffset} whose event is later than {@code timeMs}, unless the wall clock has gone back. */
-    public long findFirstAcceptedAfter(long fromOffset, long timeMs) {
-        long lowOffset = fromOffset;
-        for (long highOffset = nextOffset; lowOffset < highOffset; ) {
-            long offset = (lowOffset + highOffset) >>> 1;
-            if (readAcceptedAtMs(offset) > timeMs) {
-                highOffset = offset;
-            } else {
-                lowOffset = offset + 1;
-            }
-        }
-        return lowOffset;
-    }
-
     /** Releases the events below {@code offset}. An offset past the end leaves the inbox empty at that offset. */
     public void releaseBefore(long offset) {
         for (long end = Math.min(offset, nextOffset); firstOffset < end; ) {

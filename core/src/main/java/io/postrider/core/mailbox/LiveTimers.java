@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,6 @@ public final class LiveTimers {
     private static final int MAX_PHASE_ERROR_MS = 100;
 
     private static final int MAX_CATCH_UP_PERIODS = 16;
-
-    /** The promised precision of the order of messages and expirations. */
-    private static final int TOLERANCE_MS = 100;
 
     private static final int UNSORTED_CAPACITY = 4;
 
@@ -38,26 +34,12 @@ public final class LiveTimers {
     private final TreeSet<Entry> setEntries = new TreeSet<>();
     private final List<Entry> changedEntries = new ArrayList<>(1);
 
-    /** No timer that a late run has set is due after this time. */
-    private long lastPostponedDueMs;
-
     private long expirationTimeMs;
     private long requestedTickMs = Long.MAX_VALUE;
 
     // The silence in which repeating timers expire once per period, however late.
     private long silenceStartMs;
     private long silenceEndMs;
-
-    /** A time in which a channel had no message. */
-    public record Pause(long endMs, long durationMs) {
-        /** Returns whether the timer would have been overdue at the end if its messages had run at their acceptance. */
-        private boolean exceedsTimer(Entry entry) {
-            return entry.latencyMs > 0
-                    && entry.repeatMs == 0
-                    && entry.dueMs - entry.runTimeMs + TOLERANCE_MS <= durationMs
-                    && entry.dueMs - entry.latencyMs + TOLERANCE_MS <= endMs;
-        }
-    }
 
     private static final class Entry implements Comparable<Entry> {
         final String name;
@@ -70,9 +52,6 @@ public final class LiveTimers {
         long runFirstOffset;
         long runEndOffset;
         long runTimeMs;
-        /** The time from the acceptance of those messages to {@link #runTimeMs}. */
-        int latencyMs;
-
         boolean isChanged;
 
         // The state at the last proposed commit, while isChanged.
@@ -137,37 +116,15 @@ public final class LiveTimers {
 
     /** Returns the earliest due time from {@code fromMs} and below {@code toMs} that messages of {@code senderMask} have set, or {@link Long#MAX_VALUE}. */
     public long findSenderDueMs(long fromMs, long toMs, int senderMask) {
-        return findFirstDueMs(fromMs, toMs, entry -> SenderMask.containsSenders(entry.senderMask, senderMask));
-    }
-
-    /** Returns the earliest due time of a timer of {@code senderMask} that only a late run has kept beyond {@code pause}, or {@code toMs}. */
-    public long findPostponedDueMs(Pause pause, long toMs, int senderMask) {
-        return Math.min(
-                toMs,
-                findFirstDueMs(
-                        pause.endMs() - TOLERANCE_MS,
-                        Math.min(toMs, lastPostponedDueMs + 1),
-                        entry ->
-                                pause.exceedsTimer(entry) && SenderMask.containsSenders(entry.senderMask, senderMask)));
-    }
-
-    /** Returns the earliest due time below {@code toMs} of a timer that must follow the end of {@code pause}, or {@link Long#MAX_VALUE}. */
-    public long findOvertakingDueMs(Pause pause, long toMs) {
-        return findFirstDueMs(pause.endMs() + TOLERANCE_MS, toMs, entry -> !pause.exceedsTimer(entry));
-    }
-
-    /** Considers only the timers that no proposed tick covers. */
-    private long findFirstDueMs(long fromMs, long toMs, Predicate<Entry> condition) {
-        long minDueMs = Math.max(fromMs, proposedTickMs);
         long dueMs = toMs;
-        for (Entry entry : setEntries.tailSet(new Entry("", minDueMs))) {
-            if (entry.dueMs >= toMs || condition.test(entry)) {
+        for (Entry entry : setEntries.tailSet(new Entry("", fromMs))) {
+            if (entry.dueMs >= toMs || SenderMask.containsSenders(entry.senderMask, senderMask)) {
                 dueMs = Math.min(dueMs, entry.dueMs);
                 break;
             }
         }
         for (Entry entry : unsortedEntries) {
-            if (entry.isSet && entry.dueMs >= minDueMs && condition.test(entry)) {
+            if (entry.isSet && entry.dueMs >= fromMs && SenderMask.containsSenders(entry.senderMask, senderMask)) {
                 dueMs = Math.min(dueMs, entry.dueMs);
             }
         }
@@ -265,16 +222,12 @@ public final class LiveTimers {
         return findDueMs(Long.MIN_VALUE) < reachedTickMs;
     }
 
-    public void setTimer(Effect.SetTimer effect, RunTime run, int senderMask, int latencyMs) {
+    public void setTimer(Effect.SetTimer effect, RunTime run, int senderMask) {
         Entry entry = beginChange(effect.name());
         updateEntry(entry, true, run.timeMs() + effect.delayMs(), effect.repeat() ? effect.delayMs() : 0, senderMask);
         entry.runFirstOffset = run.firstOffset();
         entry.runEndOffset = run.endOffset();
         entry.runTimeMs = run.timeMs();
-        entry.latencyMs = latencyMs;
-        if (latencyMs > TOLERANCE_MS / 2) {
-            lastPostponedDueMs = Math.max(lastPostponedDueMs, entry.dueMs);
-        }
         // A repeated run can set a timer in the past, which must still get a tick.
         proposedTickMs = Math.min(proposedTickMs, entry.dueMs);
     }
@@ -355,7 +308,6 @@ public final class LiveTimers {
         entry.repeatMs = repeatMs;
         entry.senderMask = senderMask;
         entry.runEndOffset = 0;
-        entry.latencyMs = 0;
         if (isSet && !entry.isUnsorted) {
             setEntries.add(entry);
         }

@@ -10,9 +10,6 @@ public abstract class MailboxLeaderFields extends MailboxHotFields {
     /** Null unless a recent message has ended a silence that matters downstream. */
     public @Nullable RelayedSilences relayedSilences;
 
-    /** When a run last had an output, or an operation could last see the progress of a group, on the shard's clock. */
-    public long lastObservedMs;
-
     /** The last message whose silence was forwarded ahead of a lagging group. */
     public long unorderedOffset;
 

@@ -141,10 +141,6 @@ public final class MessageStore {
         return reference >= 0;
     }
 
-    long readAcceptedAtMs(long reference) {
-        return getBuffer(reference).getLong(getPosition(reference) + EventRecord.ACCEPTED_AT_MS);
-    }
-
     /** Returns the record without its body. */
     byte[] copyHeader(long reference) {
         verifyChecksum(reference);

@@ -37,8 +37,7 @@ class LiveTimersTest {
                     expected.remove(name);
                 }
                 default -> {
-                    timers.setTimer(
-                            new Effect.SetTimer(name, timeMs, false), new RunTime(0, 0, 0), SenderMask.EMPTY, 0);
+                    timers.setTimer(new Effect.SetTimer(name, timeMs, false), new RunTime(0, 0, 0), SenderMask.EMPTY);
                     expected.put(name, timeMs);
                 }
             }

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /** Why a timer expired although messages that were sent before it was due may not have arrived. A later constant hides an earlier one. */
 public enum Uncertainty {
     NONE(null),
-    /** A handler ran late, so the timer precedes a message that ended a pause which was longer than its delay. In a silence, it means that a group of the relay lags. */
-    BACKLOG("backlog"),
+    /** Only between nodes, and never given to a handler: a lagging group of a relay may send after the end of a silence. */
+    BACKLOG(null),
     /** Messages kept circulating in a cycle upstream. */
     BUSY_CYCLE("busyCycle"),
     /** A client has stopped answering without closing. It is dead, frozen or cut off. */

@@ -21,6 +21,8 @@ class LaggingRelayTest {
     private final Set<SentMessage> cancellations = new HashSet<>();
     private boolean sendsCancellation;
     private int maxExpirationCount;
+    private long silenceStartMs;
+    private long cancellationMs;
 
     @ParameterizedTest
     @ValueSource(strings = {"rig", "middle"})
@@ -36,6 +38,8 @@ class LaggingRelayTest {
         runSilence(destination);
         assertThat(cancellations).isNotEmpty();
         assertThat(maxExpirationCount).isLessThan(2);
+        // The group has caught up 6 s after the start of the silence.
+        assertThat(cancellationMs - silenceStartMs).isLessThan(8000);
     }
 
     private void runSilence(String destination) {
@@ -46,6 +50,7 @@ class LaggingRelayTest {
         SendStream stream = scenario.openSender(null).getStream("relay");
         sendHeartbeats(stream, 100);
         scenario.sendMessages(stream, LAST_SLOW_SEQUENCE - 100);
+        silenceStartMs = scenario.scheduler.getNowMs();
         scenario.scheduler.runFor(2700);
         sendHeartbeats(stream, 250);
         scenario.finishAndCheck();
@@ -70,6 +75,7 @@ class LaggingRelayTest {
             if (sequence == 1) {
                 run.emitEffect(new Effect.SetTimer("check", 500, true));
             } else if (isCancellation || sequence == 370) {
+                cancellationMs = isCancellation ? run.getStartMs() : cancellationMs;
                 run.emitEffect(new Effect.CancelTimer("check"));
             }
         } else if (run.getInvocation().mailbox().equals("middle")) {

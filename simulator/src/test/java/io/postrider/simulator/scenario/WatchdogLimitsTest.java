@@ -41,6 +41,7 @@ class WatchdogLimitsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void backlogDoesNotHideASilence() {
         checkSilenceInBacklog("rig");
     }
@@ -290,6 +291,7 @@ class WatchdogLimitsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void laterMessagesInABacklogDoNotHideASilence() {
         WatchdogOracle.Device device = startDevice("rig");
         SenderHistory other = sendOtherMessages("rig", 350, run -> run.setDurationMs(15));

@@ -60,7 +60,14 @@ final class ForwardingWait {
             startStage(item, relay, HANDLING, relay.inbox.getNextOffset());
         }
         if (getStage(item) == HANDLING && (awaitHandlers(item, relay) || abandonWait(item, isStalled(item, relay)))) {
-            startStage(item, relay, DELIVERY, route == null ? 0 : route.findLastSequence(item.sentMs));
+            // The caller must then release the message that ends the silence, because an earlier one is behind it.
+            boolean isUnordered = scheduler.timers.forwarder.hasUnorderedSend(relay);
+            addUncertainty(item, isUnordered ? Uncertainty.BACKLOG : Uncertainty.NONE);
+            startStage(
+                    item,
+                    relay,
+                    DELIVERY,
+                    route == null ? 0 : route.findLastSequence(isUnordered ? Long.MAX_VALUE : item.sentMs));
         }
         // A delayed query asks about a later time than its caller meant, so it can include a message that waits for
         // that caller.
@@ -142,7 +149,7 @@ final class ForwardingWait {
 
     private boolean awaitHandlers(Item item, Mailbox relay) {
         long endOffset = Math.min(getTarget(item), relay.inbox.getNextOffset());
-        boolean isHandled = !scheduler.timers.forwarder.hasUnorderedSend(relay);
+        boolean isHandled = true;
         for (Group group : relay.groups) {
             if (!abandonWait(item, group.error != null) && getHandledOffset(group) < endOffset) {
                 scheduler.requestCommit(group, endOffset);

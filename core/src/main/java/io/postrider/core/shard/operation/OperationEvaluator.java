@@ -273,7 +273,6 @@ public final class OperationEvaluator {
 
     /** Returns true if the group is suspended or has committed up to {@code offset}, and otherwise asks it to commit. */
     private boolean awaitCommit(Group group, long offset) {
-        group.mailbox.lastObservedMs = leadership.clock.getNowMs();
         if (group.error != null || group.hasCommitted(offset)) {
             return true;
         }

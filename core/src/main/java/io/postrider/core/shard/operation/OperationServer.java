@@ -132,30 +132,9 @@ public final class OperationServer {
         spaceCheck.request();
     }
 
-    /** A sender's pause may be a wait for what such an operation shows, and is then no silence of its own. */
-    private void recordObservation(Item item) {
-        boolean showsProgress = switch (item.operation) {
-            case Operation.Deduplicated _,
-                    Operation.Describe _,
-                    Operation.GetBriefcase _,
-                    Operation.WaitUntilHandled _,
-                    Operation.PrepareDeletion _,
-                    Operation.AwaitDetaches _,
-                    Operation.ListDeadLetters _,
-                    Operation.ListSuspensions _,
-                    Operation.ReadLog _ -> true;
-            default -> false;
-        };
-        Mailbox mailbox = showsProgress ? leadership.state.findMailbox(item.request.mailboxId()) : null;
-        if (mailbox != null) {
-            mailbox.lastObservedMs = leadership.clock.getNowMs();
-        }
-    }
-
     private void evaluateItem(Item item) {
         checkPatterns(item);
         if (item.isOpen()) {
-            recordObservation(item);
             evaluator.evaluate(item);
         }
         if (item.isOpen() && item.requiredBytes > 0) {

@@ -333,8 +333,6 @@ public final class HandlerScheduler {
         int senderMask = task.handler == Handler.MESSAGE && TimerDriver.hasTimerEffect(effects)
                 ? SenderMask.hashRecords(lane.batch.records.getArray(), task.recordPosition, runCount)
                 : SenderMask.EMPTY;
-        group.taskLatencyMs =
-                senderMask == SenderMask.EMPTY ? 0 : leadership.timerStarts.measureLatencyMs(group, runCount, startMs);
         if (expiring != null
                 || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, startMs, senderMask, messageCount))) {
             int previousTimerCount = group.getLiveTimerCount();

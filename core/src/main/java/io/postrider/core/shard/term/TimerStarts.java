@@ -38,9 +38,8 @@ public final class TimerStarts {
         return effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer;
     }
 
-    /** Returns the offset, at most {@code maxOffset}, up to which the group's next messages have one start. */
-    public long limitTask(Group group, long maxOffset) {
-        long endOffset = Math.min(maxOffset, group.findTaskEnd());
+    /** Returns the offset, at most {@code endOffset}, up to which the group's next messages have one start. */
+    public long limitTask(Group group, long endOffset) {
         RunTime range = group.findNextRunTime();
         if (range != null && range.firstOffset() <= group.executedOffset) {
             return Math.min(endOffset, range.endOffset());
@@ -80,16 +79,6 @@ public final class TimerStarts {
                 ? range.timeMs() - group.mailbox.clockOffsetMs
                 : Math.min(
                         nowMs, estimateAcceptanceMs(group.mailbox, endOffset - 1, previousTermClock, committedUntilMs));
-    }
-
-    /** Returns the time from the acceptance of the last of the group's next {@code messageCount} messages to {@code startMs}. */
-    public int measureLatencyMs(Group group, int messageCount, long startMs) {
-        Inbox inbox = group.mailbox.inbox;
-        long offset = group.executedOffset + messageCount - 1;
-        long wallStartMs = leadership.context.loop().getWallClockMs() - leadership.clock.getNowMs() + startMs;
-        return offset < inbox.getNextOffset()
-                ? Math.clamp(wallStartMs - inbox.readAcceptedAtMs(offset), 0, Integer.MAX_VALUE)
-                : 0;
     }
 
     /** Logs the times of the uncommitted runs whose timers are due from {@code fromMs} and before {@code toMs}. */

@@ -22,7 +22,7 @@ import java.util.Set;
  */
 public final class SilenceForwarder {
     /** Outlasts the deferral of a marked send. */
-    private static final int UNORDERED_SEND_HOLD_MS = SilenceGate.MAX_DEFERRAL_MS + 1000;
+    private static final int UNORDERED_SEND_DURATION_MS = SilenceGate.MAX_DEFERRAL_MS + 1000;
 
     private final Leadership leadership;
     private final SilenceGate gate;
@@ -41,9 +41,9 @@ public final class SilenceForwarder {
         return isAdmitted;
     }
 
-    /** Returns whether a send of an earlier message may be behind a marked one, where no query would await it. */
+    /** Returns whether a send of an earlier message may be behind a marked one. */
     public boolean hasUnorderedSend(Mailbox relay) {
-        return leadership.clock.getNowMs() - relay.lastUnorderedSendMs < UNORDERED_SEND_HOLD_MS;
+        return leadership.clock.getNowMs() - relay.lastUnorderedSendMs < UNORDERED_SEND_DURATION_MS;
     }
 
     private boolean markRoutes(Mailbox relay, long firstOffset, List<Effect> effects) {

@@ -45,7 +45,6 @@ public final class SilenceGate {
     private final Function<Mailbox, Uncertainty> getSourceUncertainty;
     private final Prefetcher prefetcher = new Prefetcher();
     private final SilenceOrdering ordering;
-    private final BacklogGate backlogs;
     /** Each mailbox's deferred messages, by channel id. */
     private final Long2ObjectOpenHashMap<Int2ObjectOpenHashMap<Deferral>> deferrals = new Long2ObjectOpenHashMap<>();
     /** Since when each mailbox's messages have waited for the timers that were due then, or 0. */
@@ -56,15 +55,11 @@ public final class SilenceGate {
         /** An offset of the relay after all messages that were sent before the silence ended, once those have arrived. */
         long laterOffset = Long.MAX_VALUE;
 
-        /** The {@link BacklogGate} lets the mailbox's own timers that are due before this time precede the message. */
-        long tickLimitMs = BacklogGate.NOT_DEFERRED;
+        /** Whether the message no longer waits for timers. */
+        boolean isReleased;
 
         Deferral(Silence silence) {
             this.silence = silence;
-        }
-
-        long getEndMs(boolean isForOwnTimers) {
-            return isForOwnTimers ? Math.max(silence.endMs(), tickLimitMs) : silence.endMs();
         }
     }
 
@@ -77,7 +72,6 @@ public final class SilenceGate {
             SilenceOrdering ordering) {
         this.getSourceUncertainty = getSourceUncertainty;
         this.ordering = ordering;
-        backlogs = new BacklogGate(leadership);
         this.awaitsSenders = awaitsSenders;
         this.leadership = leadership;
         this.onDeferral = onDeferral;
@@ -114,12 +108,10 @@ public final class SilenceGate {
 
     /** Returns the silence that a deferred message of {@code channel} ends, or null. */
     @Nullable
-    Silence findDeferredSilence(Mailbox mailbox, Channel channel, boolean isForOwnTimers) {
+    Silence findDeferredSilence(Mailbox mailbox, Channel channel) {
         Int2ObjectOpenHashMap<Deferral> channels = deferrals.get(mailbox.id);
         Deferral deferral = channels == null ? null : channels.get(channel.id);
-        return deferral != null && deferral.silence.sequence() > channel.getLastSequence()
-                ? deferral.silence.withPosition(deferral.silence.sequence(), deferral.getEndMs(isForOwnTimers))
-                : null;
+        return deferral != null && deferral.silence.sequence() > channel.getLastSequence() ? deferral.silence : null;
     }
 
     /** Ignores messages that are much older than {@code maxSendMs}, which a dead client can leave behind. */
@@ -129,28 +121,26 @@ public final class SilenceGate {
 
     /** Returns the earliest send time after {@code afterMs} of a deferred message, or {@link Long#MAX_VALUE}. */
     public long findFirstDeferredSendMs(Mailbox mailbox, long afterMs) {
-        return findFirstDeferredSendMs(mailbox, afterMs, false);
-    }
-
-    long findFirstDeferredSendMs(Mailbox mailbox, long afterMs, boolean isForOwnTimers) {
         long firstMs = Long.MAX_VALUE;
         if (deferrals.containsKey(mailbox.id)) {
             for (Deferral deferral : deferrals.get(mailbox.id).values()) {
-                long endMs = deferral.getEndMs(isForOwnTimers);
+                long endMs = deferral.silence.endMs();
                 firstMs = endMs > afterMs ? Math.min(firstMs, endMs) : firstMs;
             }
         }
         return firstMs;
     }
 
-    /** Returns whether a tick at {@code tickMs} overtakes a message because of a late run. */
-    Uncertainty findUncertainty(Mailbox mailbox, long tickMs) {
-        return deferrals.containsKey(mailbox.id)
-                        && deferrals.get(mailbox.id).values().stream()
-                                .anyMatch(deferral -> tickMs <= deferral.tickLimitMs
-                                        && tickMs > deferral.silence.endMs() + ShardClock.TOLERATED_DELAY_MS)
-                ? Uncertainty.BACKLOG
-                : Uncertainty.NONE;
+    /** Ends the deferrals of silences that were forwarded ahead of a lagging group, and returns whether there were any. */
+    boolean releaseUnorderedSilences(Mailbox mailbox) {
+        boolean hasSilence = false;
+        if (deferrals.containsKey(mailbox.id)) {
+            for (Deferral deferral : deferrals.get(mailbox.id).values()) {
+                deferral.isReleased |= deferral.silence.uncertainty() == Uncertainty.BACKLOG;
+                hasSilence |= deferral.isReleased;
+            }
+        }
+        return hasSilence;
     }
 
     DeferralTimes getDeferralTimes(Mailbox mailbox) {
@@ -186,10 +176,7 @@ public final class SilenceGate {
         if (!isNext) {
             // A client's delayed message resets the timer, but the earlier messages of a link can be those of other
             // devices.
-            return !isLink
-                    || (!isRelayed
-                            && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE
-                            && backlogs.findTickLimitMs(mailbox, reported) == BacklogGate.NOT_DEFERRED);
+            return !isLink || (!isRelayed && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE);
         }
         String sender = mailbox.getSelectedSender().name();
         Deferral previous = removeDeferral(mailbox, channelId);
@@ -199,9 +186,7 @@ public final class SilenceGate {
         long previousEndMs = deferral == previous ? deferral.silence.endMs() : 0;
         // Each attempt gives a lower bound.
         Silence silence = reported.withPosition(reported.sequence(), Math.max(previousEndMs, reported.endMs()));
-        deferral.tickLimitMs = backlogs.findTickLimitMs(mailbox, silence);
-        boolean awaitsTimer = findAwaitedDueMs(mailbox, silence) != Long.MAX_VALUE
-                || deferral.tickLimitMs != BacklogGate.NOT_DEFERRED;
+        boolean awaitsTimer = !deferral.isReleased && findAwaitedDueMs(mailbox, silence) != Long.MAX_VALUE;
         if (!awaitsTimer && !isRelayed) {
             return true;
         }

@@ -201,9 +201,6 @@ public final class TimerDriver {
             } else {
                 otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
                 otherEffects.add(effect);
-                if (!(effect instanceof Effect.Log)) {
-                    group.mailbox.lastObservedMs = nowMs;
-                }
             }
         }
         if (senderMask != SenderMask.EMPTY && group.mailbox.isShorterTimeout(timeoutMs)) {
@@ -423,9 +420,6 @@ public final class TimerDriver {
         leadership.timerStarts.logRunTimes(group, group.getLiveTimers().proposedTickMs, tickMs);
         group.getLiveTimers().proposedTickMs = tickMs;
         scheduleGroup(group, findDueMs(group));
-        Mailbox mailbox = group.mailbox;
-        Uncertainty uncertainty =
-                getSourceUncertainty(mailbox).mergeWith(gate.findUncertainty(mailbox, tickMs - mailbox.clockOffsetMs));
-        leadership.proposeLazily(new Command.Tick(mailbox.id, tickMs, uncertainty));
+        leadership.proposeLazily(new Command.Tick(group.mailbox.id, tickMs, getSourceUncertainty(group.mailbox)));
     }
 }

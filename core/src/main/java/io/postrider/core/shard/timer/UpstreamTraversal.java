@@ -281,11 +281,17 @@ final class UpstreamTraversal {
             }
             if (result instanceof OperationResult.Forwarded answer) {
                 node.clockOffsetMs = answer.clockMs() - leadership.clock.getNowMs();
+                boolean isUnordered = answer.uncertainty() == Uncertainty.BACKLOG;
+                if (isUnordered && round.releaseUnorderedSilences()) {
+                    round.steps.add(
+                            leadership.schedule(TimerDriver.RETRY_DELAY_MS, () -> sendQuery(node, link, stageSize)));
+                    return;
+                }
                 if (link != null && !tryRecordAnswer(link, answer)) {
                     sendQuery(node, link, stageSize);
                     return;
                 }
-                round.addUncertainty(answer.uncertainty());
+                round.addUncertainty(isUnordered ? Uncertainty.NONE : answer.uncertainty());
                 if (node != root && answer.upstreamMailboxes().size() == QueryBudget.MAX_QUERY_COUNT) {
                     round.addUncertainty(Uncertainty.QUERY_LIMIT);
                 }

@@ -85,14 +85,10 @@ abstract class WatermarkSource {
         if (round == null || dueMs < round.blockedFromMs) {
             return true;
         }
-        long sendMs = findFirstDeferredSendMs(mailbox, dueMs);
+        long sendMs = gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs);
         return sendMs <= Math.max(round.dueMs, round.getSentMs()) - toleranceMs
                 || (getMaxQueryDelayMs() > 0
                         && sendMs < Math.min(round.firstDeferredSendMs, round.startMs + getMaxQueryDelayMs()));
-    }
-
-    private long findFirstDeferredSendMs(Mailbox mailbox, long dueMs) {
-        return gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs, toleranceMs == 0);
     }
 
     final boolean hasOpenRound(Mailbox mailbox) {
@@ -174,7 +170,7 @@ abstract class WatermarkSource {
 
         /** A deferred message waits for this round, and its send time is already its channel's watermark. */
         boolean needsQuery(Channel channel) {
-            Silence silence = gate.findDeferredSilence(mailbox, channel, toleranceMs == 0);
+            Silence silence = gate.findDeferredSilence(mailbox, channel);
             // A lagging group upstream can still send for an earlier message.
             if (silence == null
                     || silence.endMs() + toleranceMs <= dueMs
@@ -189,6 +185,10 @@ abstract class WatermarkSource {
             watermarkMs = Math.min(watermarkMs, silence.endMs() + toleranceMs);
             addUncertainty(silence.uncertainty());
             return false;
+        }
+
+        boolean releaseUnorderedSilences() {
+            return gate.releaseUnorderedSilences(mailbox);
         }
 
         /** Records that the round does not await some messages. */
@@ -235,7 +235,7 @@ abstract class WatermarkSource {
 
         private boolean tryStartRound() {
             startMs = leadership.clock.getNowMs();
-            firstDeferredSendMs = findFirstDeferredSendMs(mailbox, dueMs);
+            firstDeferredSendMs = gate.findFirstDeferredSendMs(mailbox, dueMs - toleranceMs);
             watermarkMs =
                     Math.min(startMs + ShardClock.TOLERATED_DELAY_MS - toleranceMs, firstDeferredSendMs) + toleranceMs;
             return startQueries(mailbox, this);
