@@ -28,6 +28,7 @@ public final class HandlerRuntime {
     boolean areChecksUnavailable;
     boolean vetoed;
     int longestTimeSliceMs;
+    long largestBatchParamsBytes;
 
     private final Map<ByteBuffer, Run> producers = new HashMap<>();
     private final List<Run> runs = new ArrayList<>();
@@ -74,6 +75,10 @@ public final class HandlerRuntime {
     /** Returns whether any controller has refused a request. */
     public boolean hasVetoed() {
         return vetoed;
+    }
+
+    public long getLargestBatchParamsBytes() {
+        return largestBatchParamsBytes;
     }
 
     public int getLongestTimeSliceMs() {

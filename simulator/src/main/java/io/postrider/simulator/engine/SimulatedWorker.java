@@ -86,6 +86,13 @@ final class SimulatedWorker implements HandlerWorker {
             requireContract(taskSlots.contains(load.slot()), "a load has no task");
             slots.put(load.slot(), new Slot(load, runtime));
         }
+        runtime.largestBatchParamsBytes = Math.max(
+                runtime.largestBatchParamsBytes,
+                batch.loads.stream()
+                        .map(load -> load.definition().params())
+                        .distinct()
+                        .mapToLong(params -> params == null ? 0 : params.length)
+                        .sum());
         batchDurationMs = 0;
         timeSliceMs = batch.isProbe ? WorkBatch.PROBE_MS : TIME_SLICE_MS;
         boolean timeSliceUsed = false;

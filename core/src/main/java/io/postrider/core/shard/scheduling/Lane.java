@@ -13,8 +13,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -59,6 +63,8 @@ final class Lane {
     private final Map<String, List<Group>> delayedGroupsByCodeHash = new TreeMap<>();
     private final IntArrayList freeSlots = new IntArrayList();
     private final IntArrayList pendingUnloads = new IntArrayList();
+    private final Set<GroupDefinition> batchDefinitions = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<String> batchCodeHashes = new HashSet<>();
     private @Nullable HandlerWorker worker;
     private int slotCount;
     private long loadedBytes;
@@ -134,9 +140,21 @@ final class Lane {
         loadedBytes += group.briefcase == null ? 0 : group.briefcase.getByteCount();
         int slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
         GroupDefinition previous = definition.equals(group.definition) ? null : group.definition;
+        countDefinition(definition);
+        if (previous != null) {
+            countDefinition(previous);
+        }
         batch.loads.add(
                 new WorkBatch.Load(slot, group.mailbox.name, definition, group.readProposedBriefcase(), previous));
         return slot;
+    }
+
+    /** The request for a batch may have a copy of each of its definitions. */
+    private void countDefinition(GroupDefinition definition) {
+        if (batchDefinitions.add(definition)) {
+            loadedBytes += definition.params() == null ? 0 : definition.params().length;
+            loadedBytes += batchCodeHashes.add(definition.codeHash()) ? definition.code().content().length : 0;
+        }
     }
 
     void unload(Group group) {
@@ -309,6 +327,10 @@ final class Lane {
         running = false;
         // While code is delayed, a batch may only unload its groups.
         followsPreemption = (hasPreemption || (followsPreemption && batch.getTaskCount() == 0)) && getQueuedCount() > 0;
+        if (!batch.loads.isEmpty()) {
+            batchDefinitions.clear();
+            batchCodeHashes.clear();
+        }
         batch.clear();
         // New collections are cheaper to fill; see WorkBatch.clear.
         taskGroups = new ArrayList<>(taskGroups.size());
