@@ -21,6 +21,8 @@ In a nested object, 0.5.0 accepted that expression, and it is correct if runs ig
 
 **Cost.** Each node runs the initializers of new code once more. A group of 0.5.0 that has the first or third mistake is suspended at its next commit, until its field is stored or `transient`.
 
-**Still open.** State inside an object of a jar's library, or of other JDK classes such as `Random` and `CRC32`, is not detected, and neither is an omitted field of a collection's element.
-A library's state cannot be told from its caches, so a comparison would fail every handler that keeps a JSON mapper in a constant. That was not built.
-The expected failure is `JavaJarTest.stateInAnObjectOfAJarsLibraryFailsTheCommit`.
+**A library's objects.** Their public fields are now compared (`JavaJarTest.stateInAnObjectOfAJarsLibraryFailsTheCommit`), because a cache is not public. Private fields cannot be told from caches:
+a counter of ids and a counter of cache hits change alike, and only the first affects a result. Comparing the results of repeated runs was rejected, because handlers may read the clock and random numbers.
+
+**Still open.** Private state of a library's object, or of JDK classes such as `Random` and `CRC32`, is not detected, and neither is an omitted field of a collection's element.
+The expected failure is `JavaJarTest.privateStateInAnObjectOfAJarsLibraryFailsTheCommit`.

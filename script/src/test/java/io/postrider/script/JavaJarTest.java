@@ -64,11 +64,20 @@ class JavaJarTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
     void stateInAnObjectOfAJarsLibraryFailsTheCommit() throws IOException {
+        assertLibraryCounterFails("++Totals.COUNTER.count");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void privateStateInAnObjectOfAJarsLibraryFailsTheCommit() throws IOException {
+        assertLibraryCounterFails("Totals.COUNTER.nextId()");
+    }
+
+    private void assertLibraryCounterFails(String expression) throws IOException {
         try (TestGroup group = new TestGroup(defineJar(
                 "class Totals { static final common.Library COUNTER = new common.Library(); }",
-                "state.put(\"count\", ++Totals.COUNTER.count);"))) {
+                "state.put(\"count\", " + expression + ");"))) {
             assertThat(group.handle(1)).isInstanceOf(TaskResult.Failed.class);
         }
     }
@@ -157,6 +166,8 @@ class JavaJarTest {
                     public static final String IDLE = "idle";
                     public static boolean isIdle(Object phase) { return phase == IDLE; }
                     public int count;
+                    private int lastId;
+                    public int nextId() { return ++lastId; }
                     public void run() {}
                 }""");
         Path content = directory.resolve("content");

@@ -250,8 +250,28 @@ final class Constants {
                     snapshots.add(new Snapshot(path, () -> Objects.deepEquals(object, copy)));
                 } else {
                     hasUncheckedState |= mayHaveHiddenState(object);
+                    watchPublicFields(path, object);
                 }
             }
+        }
+    }
+
+    /** A library's other fields may be its caches. */
+    private void watchPublicFields(String path, Object object) {
+        if (object.getClass().getClassLoader() != loader || loader.isOwnClass(object.getClass())) {
+            return;
+        }
+        try {
+            for (Field field : object.getClass().getFields()) {
+                if ((field.getModifiers() & (Modifier.STATIC | Modifier.FINAL | Modifier.TRANSIENT)) == 0
+                        && field.trySetAccessible()) {
+                    Object value = readField(field, object);
+                    snapshots.add(new Snapshot(
+                            path + "." + field.getName(), () -> Scalars.areIdentical(readField(field, object), value)));
+                }
+            }
+        } catch (NoClassDefFoundError _) {
+            // A field has a type of an optional dependency.
         }
     }
 
