@@ -68,12 +68,31 @@ class CommitTimingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K19", withExceptions = AssertionError.class)
     void transientExcessFailsWithEveryScheduleOfCommitsOrWithNone() {
         String source = "{ onMessage({ body }, ctx) { ctx.briefcase = new Array(body); } }";
         assertThat(ReloadComparison.countFailingSchedules(
                         Fixtures.defineGroup(source), List.of(1_000_000_000, 0), "[]"))
                 .isIn(0, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'x'.repeat(body)", "new Map([[0, { bytes: new Uint8Array(body) }]])"})
+    void transientExcessBesideALargeStringFailsWithEverySchedule(String value) {
+        assertThat(countFailingSchedules("'x'.repeat(100000)", value)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K19", withExceptions = AssertionError.class)
+    void transientExcessBesideManyValuesFailsWithEveryScheduleOrWithNone() {
+        assertThat(countFailingSchedules("new Array(2000).fill(0)", "new Array(body)"))
+                .isIn(0, 2);
+    }
+
+    private static int countFailingSchedules(String initialValue, String transientValue) {
+        String source = """
+                { createBriefcase: () => ({ initial: %s }),
+                  onMessage({ body }, ctx) { if (body === 0) ctx.briefcase = []; else ctx.briefcase.excess = %s; } }""".formatted(initialValue, transientValue);
+        return ReloadComparison.countFailingSchedules(Fixtures.defineGroup(source), List.of(300_000_000, 0), "[]");
     }
 
     /** A shard skips no message if all runs of the task completed. */

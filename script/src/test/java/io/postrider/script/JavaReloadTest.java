@@ -277,18 +277,18 @@ class JavaReloadTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            state.put("excess", new HashMap<>().keySet());
-            state.put("excess", state);
-            COUNTS[0]++;
+            state.put("excess", new HashMap<>().keySet()); | 8
+            state.put("excess", state);                    | 8
+            COUNTS[0]++;                                   | 4
             """)
-    void transientUnstorableStateGivesTheSameResultOrFailsACommit(String statement) {
+    void transientUnstorableStateGivesTheSameResultOrFailsACommit(String statement, int failingScheduleCount) {
         GroupDefinition definition = defineGroup("static final int[] COUNTS = {0};", """
                 state.merge("sum", message.getBody(), (sum, body) -> (int) sum + (int) body);
                 state.remove("excess");
                 COUNTS[0] = 0;
                 if (message.getBody().equals(2)) """ + statement);
         assertThat(ReloadComparison.countFailingSchedules(definition, List.of(1, 2, 3, 4), "{'sum':10}"))
-                .isEqualTo(4);
+                .isEqualTo(failingScheduleCount);
     }
 
     @Test

@@ -257,7 +257,7 @@ class JavaScriptReloadTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             Array.from({ length: 70 }).reduce((child) => [child], 0) | 0
-            new Array(1e9)                                           | 4
+            new Array(1e9)                                           | 8
             """)
     void transientExcessGivesTheSameResultOrFailsACommit(String expression, int expectedFailureCount) {
         GroupDefinition definition = defineGroup("""

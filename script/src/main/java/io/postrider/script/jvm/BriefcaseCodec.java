@@ -65,6 +65,11 @@ final class BriefcaseCodec {
         return TypeHint.annotateValue(value, 0, hints);
     }
 
+    /** Throws if {@code briefcase} is too large or has a value that cannot be written. */
+    int measureBriefcase(Object briefcase) {
+        return writeBriefcase(briefcase).getOutput().getSize();
+    }
+
     private BriefcaseWriter writeBriefcase(Object briefcase) {
         BriefcaseWriter writer = new BriefcaseWriter(constants, context.limits.maxBriefcaseBytes());
         handlers.writeBriefcase(briefcase, writer);

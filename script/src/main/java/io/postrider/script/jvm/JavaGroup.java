@@ -1,6 +1,7 @@
 package io.postrider.script.jvm;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.mailbox.Briefcase;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** A Java group in a slot. */
 final class JavaGroup extends LiveGroup {
     private static final Object NOT_DECODED = new Object();
+    /** A larger briefcase is checked only by commits, because a check writes all of it. */
+    private static final int MAX_CHECKED_BYTES = 512;
 
     final String mailbox;
     Object briefcase = NOT_DECODED;
@@ -27,6 +30,8 @@ final class JavaGroup extends LiveGroup {
     private final JavaRuntime runtime;
     private final JavaContext context;
     private JavaRuntime.Instance instance;
+    /** The size at the last commit or check. */
+    private long knownBytes = -1;
 
     JavaGroup(
             JavaRuntime runtime,
@@ -80,6 +85,25 @@ final class JavaGroup extends LiveGroup {
     }
 
     @Override
+    protected boolean checkAfterRun() {
+        if (knownBytes < 0) {
+            knownBytes = Briefcase.measureChange(getCommitted());
+        }
+        if (knownBytes > MAX_CHECKED_BYTES) {
+            return true;
+        }
+        RunMonitor monitor = beginRun();
+        boolean isStorable = true;
+        try {
+            knownBytes = instance.codec().measureBriefcase(briefcase);
+        } catch (RuntimeException _) {
+            isStorable = false;
+        }
+        monitor.endRun();
+        return isStorable;
+    }
+
+    @Override
     protected @Nullable BriefcaseChange commitBriefcase() {
         if (briefcase == NOT_DECODED) {
             return null;
@@ -88,6 +112,7 @@ final class JavaGroup extends LiveGroup {
         RunMonitor monitor = beginRun();
         byte[] stored = instance.codec().encode(briefcase);
         monitor.endRun();
+        knownBytes = -1;
         BriefcaseChange complete = commitComplete(stored);
         return previous instanceof BriefcaseChange.Patch before && complete instanceof BriefcaseChange.Patch after
                 ? computeDifference(before, after)

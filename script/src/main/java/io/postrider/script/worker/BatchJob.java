@@ -251,8 +251,9 @@ public final class BatchJob implements Job {
         RunContext context = workspace.getContext();
         context.getMonitor().setTimeoutMs(group.getDefinition().timeoutMs());
         context.setUncertainty(task.uncertainty);
+        boolean isStorable = true;
         if (task.handler == Handler.MESSAGE) {
-            runMessages(workspace, task, group);
+            isStorable = runMessages(workspace, task, group);
         } else if (task.handler == Handler.TIMER) {
             runExpirations(workspace, task, group);
         } else if (task.runCount > 0) {
@@ -264,6 +265,7 @@ public final class BatchJob implements Job {
             completedCount = 1;
         }
         if (task.mustCommit
+                || !isStorable
                 || completedCount < task.runCount
                 || context.getEffects().needsCommit()) {
             BriefcaseChange change = group.commitBriefcase();
@@ -292,6 +294,7 @@ public final class BatchJob implements Job {
             group.runEvent(Handler.TIMER, name);
             completedCount++;
             if (watchdog.getTickCount() - startTick >= getTaskTicks()
+                    || !group.checkAfterRun()
                     || effects.hasRunChangedTimer(laterNames)
                     || !effects.tryBeginRun(task.maxEffectBytes)) {
                 return;
@@ -299,7 +302,8 @@ public final class BatchJob implements Job {
         }
     }
 
-    private void runMessages(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
+    /** Returns false if it stopped at a briefcase that must fail its commit. */
+    private boolean runMessages(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
         RunContext context = workspace.getContext();
         Watchdog watchdog = workspace.getWatchdog();
         byte[] records = batch.records.getArray();
@@ -312,10 +316,14 @@ public final class BatchJob implements Job {
             group.runMessage(message);
             position += message.getLength();
             completedCount++;
+            if (!group.checkAfterRun()) {
+                return false;
+            }
             if (watchdog.getTickCount() - startTick >= taskTicks
                     || !context.getEffects().tryBeginRun(task.maxEffectBytes)) {
-                return;
+                break;
             }
         }
+        return true;
     }
 }

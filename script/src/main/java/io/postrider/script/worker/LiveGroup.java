@@ -47,6 +47,9 @@ public abstract class LiveGroup {
     /** Runs any handler except {@code MESSAGE}. */
     protected abstract void runEvent(Handler handler, String timerName);
 
+    /** Returns false if the last run has left a briefcase that a commit will probably refuse. It may skip the check. */
+    protected abstract boolean checkAfterRun();
+
     /** Returns the change since the previous commit, or null if there is none. */
     protected abstract @Nullable BriefcaseChange commitBriefcase();
 

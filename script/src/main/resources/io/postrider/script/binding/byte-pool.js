@@ -20,6 +20,9 @@ const pools = new WeakSet();
 /** @type {(bytes: Uint8Array) => boolean} */
 export const isPooled = (bytes) => pools.has(getBuffer.call(bytes));
 
+/** @type {(view: ArrayBufferView) => ArrayBufferLike} Also returns a pool. */
+export const getArrayBuffer = (view) => (view instanceof DataView ? view.buffer : getBuffer.call(view));
+
 /** Keeps a computed property name from reaching the bodies of other groups. */
 export function hidePools() {
   Object.defineProperty(TYPED_ARRAY_PROTOTYPE, 'buffer', {

@@ -119,6 +119,7 @@ function runTask(slot, taskPosition) {
     if (!slot.isOpen) {
       beginStep(COMMIT);
       slot.openBriefcase();
+      slot.countValues();
     }
     const position = view.getInt32(taskPosition + 12, true);
     const offsetOrTime = view.getFloat64(taskPosition + 16, true);

@@ -44,7 +44,8 @@ function endRun(endTick) {
   restoreWeakCollections();
   const { code } = task.slot.definition;
   if (code.mustRepeatRun) throw REPEAT_RUNS;
-  if (code.mayCreateUnstorableValue && code.packageSnapshot === null) checkBriefcase();
+  if ((code.mayCreateUnstorableValue && code.packageSnapshot === null) || task.slot.mayExceedSizeLimit())
+    checkBriefcase();
   words[COMPLETED_COUNT]++;
   task.runStartEffectBytes = task.effectBytes;
   if (code.hasLastingChange) {

@@ -6,6 +6,7 @@ import { findFieldLoader } from './field-prefetch.js';
 import { MAX_INLINE_BYTES, MAX_INLINE_DEPTH, PageEncoder } from './page-encoder.js';
 import { PageStore } from './page-store.js';
 import { BriefcaseForm, output } from './protocol.js';
+import { boundBriefcaseBytes } from './size-bound.js';
 
 /** @import { IdResolver } from './briefcase-decoder.js' */
 /** @import { Decoder } from './decoder.js' */
@@ -57,6 +58,8 @@ export class Slot {
   codeObject = null;
   /** Whether runs get ordinary objects instead of the much slower proxies of a paged briefcase. */
   decodesEagerly = false;
+  /** Whether the briefcase has had few decoded values since the last commit, so that each run's size is checked. */
+  hasFewValues = false;
 
   /** @param {Definition} definition @param {string} mailbox */
   constructor(definition, mailbox) {
@@ -83,6 +86,21 @@ export class Slot {
       this.briefcase = encoded === null ? {} : new BriefcaseDecoder(encoded, resolver, null).decode(0, encoded.length);
     this.encoded = null;
     this.isOpen = true;
+  }
+
+  /** Other code has its briefcase encoded after each run. */
+  countValues() {
+    const { mayCreateUnstorableValue, packageSnapshot } = this.definition.code;
+    this.hasFewValues =
+      !mayCreateUnstorableValue && packageSnapshot === null && Number.isFinite(boundBriefcaseBytes(this));
+  }
+
+  /** Returns whether the run that has just ended needs `checkBriefcase`. */
+  mayExceedSizeLimit() {
+    if (!this.hasFewValues) return false;
+    const byteCount = boundBriefcaseBytes(this);
+    this.hasFewValues = Number.isFinite(byteCount);
+    return byteCount > limits.maxBriefcaseBytes;
   }
 
   /** Returns whether paging may have caused the timeout, so that the runs must be repeated. */
@@ -144,7 +162,10 @@ export class Slot {
       this.store = null;
       this.encoded = output.bytes.slice(wholeEncoder.start, output.position);
       this.closeBriefcase();
-    } else this.loadFields ??= findFieldLoader(this.definition, this.briefcase);
+    } else {
+      this.loadFields ??= findFieldLoader(this.definition, this.briefcase);
+      if (!this.hasFewValues) this.countValues();
+    }
     return true;
   }
 

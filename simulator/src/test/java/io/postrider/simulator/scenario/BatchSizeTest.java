@@ -20,7 +20,10 @@ class BatchSizeTest {
                 .toList();
         for (MailboxHistory mailbox : mailboxes) {
             scenario.cluster.await(scenario.operator.setParams(
-                    Selector.of(mailbox.state.name), "check", name -> Values.encode(name + "x".repeat(400_000)), false));
+                    Selector.of(mailbox.state.name),
+                    "check",
+                    name -> Values.encode(name + "x".repeat(400_000)),
+                    false));
         }
         scenario.waitUntilHandled("rig/*");
 

@@ -153,7 +153,9 @@ final class Lane {
     private void countDefinition(GroupDefinition definition) {
         if (batchDefinitions.add(definition)) {
             loadedBytes += definition.params() == null ? 0 : definition.params().length;
-            loadedBytes += batchCodeHashes.add(definition.codeHash()) ? definition.code().content().length : 0;
+            loadedBytes += batchCodeHashes.add(definition.codeHash())
+                    ? definition.code().content().length
+                    : 0;
         }
     }
 
