@@ -48,7 +48,9 @@ final class OperationApplier {
     }
 
     private @Nullable OperationResult applyOnce(Mailbox mailbox, Operation operation, RequestId requestId) {
-        if (!(operation instanceof Operation.Deduplicated)) {
+        // The deletes of format 1 have no request id.
+        if (!(operation instanceof Operation.Deduplicated)
+                || (state.isFormat1Entry && operation instanceof Operation.Delete)) {
             return applyOperation(mailbox, operation, requestId);
         }
         if (mailbox.requests.find(requestId) == null && !mailbox.isBlockedByDetach(operation)) {

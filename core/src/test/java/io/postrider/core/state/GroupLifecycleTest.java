@@ -231,6 +231,17 @@ class GroupLifecycleTest {
     }
 
     @Test
+    void secondDeleteOfFormat1Applies() {
+        shard = new ShardFixture(10, 1);
+        mailbox = shard.createMailbox(1, ShardFixture.createGroup("check"));
+        shard.execute(1, RequestId.NONE, new Operation.Delete(false, true));
+
+        shard.execute(1, RequestId.NONE, new Operation.Delete(true, true));
+
+        assertThat(shard.state.findMailbox(1)).isNull();
+    }
+
+    @Test
     void returnToTheRunningCodeDoesNotMigrateAgain() {
         Group group = attachGroup();
         replaceGroup(2);

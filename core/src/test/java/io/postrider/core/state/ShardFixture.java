@@ -57,7 +57,7 @@ final class ShardFixture implements PageAllocator {
     Response apply(Command command) {
         Response[] response = {Response.DONE};
         applier.applyEntry(
-                new LogEntry(1, 1000, List.of(command), false, 1000, formatVersion),
+                new LogEntry(1, 1000, List.of(command), false, formatVersion == 1 ? 0 : 1000, formatVersion),
                 1,
                 List.of(value -> response[0] = value));
         return response[0];
