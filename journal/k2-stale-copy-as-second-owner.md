@@ -41,6 +41,9 @@ told to delete the current one (`LostHistoryTest.staleCopyWhoseMessagesTheCurren
 
 The check needs the other copy. If the operator has deleted that one while the stale copy's shard was down, and then recovers that shard a second time, the deletion applies to both copies.
 
+**Replicas could disagree.** A tester (a model) noticed that replaying a recovery of 0.5.0 recorded its time, which a snapshot of 0.5.0 lacks. One replica could then discard a copy that another kept. Only entries
+of format 3 record it now (`RecoveryApplierTest.replayedRecoveryOfFormat2DoesNotLetACopyBeDiscarded`).
+
 **What no fix can do.** Take two runs that differ only in an entry that two replicas stored while the third was down, and then destroy those two.
 All surviving disks are equal in both runs, so every recovery acts alike in both:
 

@@ -25,8 +25,11 @@ final class RecoveryApplier {
             return;
         }
         state.recoveryCount = count;
-        state.recovery.clockMs = state.clockMs;
-        state.recovery.timeMs = state.timeMs;
+        // A snapshot of an earlier format lacks these, so a replay must not set them.
+        if (state.getFormatVersion() >= 3) {
+            state.recovery.clockMs = state.clockMs;
+            state.recovery.timeMs = state.timeMs;
+        }
         state.recovery.lostDurationMs = command.maxLostDurationMs();
         state.recovery.suspendedCopies.values().forEach(copy -> skipLostIdentifiers(state, copy.mailbox()));
         for (long mailboxId : state.copyMailboxIds()) {

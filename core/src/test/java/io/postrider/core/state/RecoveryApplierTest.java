@@ -36,6 +36,20 @@ class RecoveryApplierTest {
         assertThat(mailbox.getRoutes()).hasSize(isRecovered ? 1 : 0);
     }
 
+    /** A replica that starts from a snapshot of format 2 does not know the time of the recovery, and keeps the copy. */
+    @Test
+    void replayedRecoveryOfFormat2DoesNotLetACopyBeDiscarded() {
+        ShardFixture upgraded = new ShardFixture(10, 2);
+        Mailbox mailbox = upgraded.createMailbox(1);
+        upgraded.append(1, 1, 1);
+        upgraded.apply(new Command.RecordRecovery(1));
+        upgraded.formatVersion = 3;
+
+        upgraded.apply(new Command.DiscardCopy(1, mailbox.epoch, false));
+
+        assertThat(upgraded.state.recovery.suspendedCopies).containsKey(1L);
+    }
+
     @Test
     void recoverySuspendsTheShardIfTheWallClockIsUnset() {
         shard.apply(new Command.RecordRecovery(CounterFloors.computeCoarseFloor(0)));
