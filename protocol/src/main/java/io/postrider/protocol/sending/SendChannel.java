@@ -268,7 +268,11 @@ public final class SendChannel extends MailboxTracker
         timerWaitStartMs = NOT_WAITING;
         long deferralMs =
                 buffer.isEmpty() && !wasDeferred ? context.stalls.measureDeferralMs(lastSendMs, sendIntervalMs) : 0;
-        return deferralMs > 0 ? DataRequest.SequenceAnswer.DEFERRED + deferralMs : getLastSentSequence();
+        if (deferralMs > 0) {
+            return DataRequest.SequenceAnswer.DEFERRED + deferralMs;
+        }
+        // A timer must not wait for acknowledged messages, which a forced recovery may have lost.
+        return buffer.isEmpty() ? 0 : getLastSentSequence();
     }
 
     private long getLastSentSequence() {

@@ -1,0 +1,10 @@
+# A timer waited for a message that a forced recovery had lost
+
+| | |
+|---|---|
+| Found by | A tester (a model), on real processes, also with 0.5.0 |
+| Symptom | No timer of a recovered mailbox expired while an idle client stayed connected, for up to 10 minutes. |
+| Cause | The client answered the timer's query with its last sequence, which had been acknowledged and lost. |
+| Fix | A channel without unacknowledged messages reports that nothing is to be awaited. |
+| Test | `RepeatedEffectTest.timerDoesNotWaitForAnAcknowledgedMessageThatWasLost` |
+| Cost | None |
