@@ -11,3 +11,4 @@ Without that group, the slowest of 100 seeds takes 93 ms.
 **Wrong guesses.** Proposing large commits without a delay left the slowest seed at 223 ms, and a heap with a larger window for commits at 209 ms.
 
 **Fix.** The product has no fault. `deadLettersApplyWithin200MsOfTheLastAcknowledgement` has the bound again, with the same workload, 100 seeds and the replication settings of production. The slowest takes 74 ms.
+With the original settings the bound is still missed (`deadLettersApplyWithin200MsWithATinySendWindow`, an expected failure).

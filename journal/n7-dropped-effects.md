@@ -58,6 +58,9 @@ lost history had completed, and followed by another. The target keeps only the l
 **Deleted names.** The evidence of a control effect went with its target, so a repeated delete removed a later mailbox of that name, and a repeated create revived a deleted one.
 A tombstone now keeps the last effects of four outboxes, and the directory checks those and its log of creations (`CheckRepeat`).
 
+**Open.** If the directory and the data shard have both lost a creation, the repeated effect creates a mailbox that knows of no recovery, and that repeats its sends. A tester (a model) showed this
+(`mailboxThatARepeatedRunCreatesAgainRepeatsNoSend`, an expected failure). The creation would have to carry the doubt through the directory, because `onAttach` runs before any later announcement. That was not attempted.
+
 **Limits.** That evidence ends with the tombstone, or after 16,384 creations. Two histories of a handler that decides by chance or by the clock can have different effects, of which only the number is compared.
 
 **Test.** `RepeatedEffectTest`, and in `LostHistoryTest` `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`

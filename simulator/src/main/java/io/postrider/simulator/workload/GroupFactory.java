@@ -116,6 +116,12 @@ final class GroupFactory implements HistoryListener {
             ErrorCode code = complete.failure().code();
             switch (control.entry().effect()) {
                 case Effect.CreateMailbox(MailboxSpec spec) -> recordRefusal(spec.groups(), spec.name(), code);
+                case Effect.AttachGroups attach
+                when code == ErrorCode.MISSED_MESSAGES ->
+                    checked.require(
+                            Property.OPERATIONS,
+                            attach.groups().stream().anyMatch(spec -> wasAttached(spec, attach.mailbox())),
+                            () -> "no group was attached to " + attach.mailbox() + ", although one missed messages");
                 case Effect.AttachGroups attach -> recordRefusal(attach.groups(), attach.mailbox(), code);
                 default -> {}
             }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.rpc.DataRequest;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effects of handlers that ran in a lost history and run again after the forced recovery. */
 class RepeatedEffectTest extends RecoveryTestBase {
@@ -238,6 +240,53 @@ class RepeatedEffectTest extends RecoveryTestBase {
 
         assertDeliveredCount(1);
         assertOneLetterInDoubt(NAME);
+    }
+
+    @Test
+    void timerDoesNotWaitForAnAcknowledgedMessageThatWasLost() {
+        setTimer(20_000);
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        SendChannel channel = openChannel(2, saved);
+        channel.send(Values.encode("old"));
+        emitAtExpiration(SEND);
+
+        loseChanges(
+                () -> {
+                    channel.send(Values.encode("lost"));
+                    fixture.await(saved);
+                },
+                sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
+    void mailboxThatARepeatedRunCreatesAgainRepeatsNoSend() {
+        String jobName = IntStream.range(0, 1000)
+                .mapToObj(index -> "job/" + index)
+                .filter(name -> ShardIds.getDirectoryShard(name) == DIRECTORY_SHARD_ID)
+                .findFirst()
+                .orElseThrow();
+        setTimer(6000);
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                run.emitEffect(new Effect.CreateMailbox(new MailboxSpec(
+                        jobName,
+                        getTarget(sourceShardId),
+                        List.of(HandlerRuntime.defineGroup("relay", "version 1")),
+                        null)));
+                run.emitEffect(new Effect.Send(jobName, Values.encode("input")));
+            } else if (run.getInvocation().message() != null) {
+                run.emitEffect(SEND);
+            }
+        });
+
+        loseChanges(() -> fixture.runFor(8000), DIRECTORY_SHARD_ID, sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1);
     }
 
     @Test

@@ -367,16 +367,26 @@ class FaultyGroupTest {
 
     @Test
     void deadLettersApplyWithin200MsOfTheLastAcknowledgement() {
+        checkDeadLetterDelays(new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1024, 8 << 20));
+    }
+
+    /** The other group's commit alone then takes several round trips. */
+    @Test
+    @ExpectedToFail(value = "K72", withExceptions = AssertionError.class)
+    void deadLettersApplyWithin200MsWithATinySendWindow() {
+        checkDeadLetterDelays(ClusterSpec.ofMachines(3).withHeapBytes(8 << 20));
+    }
+
+    private static void checkDeadLetterDelays(ClusterSpec spec) {
         // One round trip for each dead letter would take 1,000 ms of simulated time.
         for (int seed = 1; seed <= 100; seed++) {
-            assertThat(measureDeadLetterDelayMs(seed)).as("seed %d", seed).isLessThan(200);
+            assertThat(measureDeadLetterDelayMs(new Scenario(seed, spec)))
+                    .as("seed %d", seed)
+                    .isLessThan(200);
         }
     }
 
-    private static long measureDeadLetterDelayMs(int seed) {
-        // With the tests' usual send window, the other group's commit alone takes several round trips.
-        Scenario seeded =
-                new Scenario(seed, new ClusterSpec(3, 1, 1, 3, Limits.DEFAULT, NodeSettings.DEFAULT, 1024, 8 << 20));
+    private static long measureDeadLetterDelayMs(Scenario seeded) {
         MailboxHistory mailbox = seeded.createMailbox("rig", seeded.getMachine(0), "check");
         SendStream input = seeded.openStream("rig");
         seeded.cluster.await(seeded.operator.attachGroup(
