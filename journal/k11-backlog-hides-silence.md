@@ -30,16 +30,17 @@ The original script and two expected failures passed. Within 30 minutes, a teste
 Those were worse than the bug, so the attempt was undone. `LateRunTest` keeps the cases that must raise no alarm.
 The cause of the last row remains, but needs two consecutive waits for overdue timers. Reporting the first wait instead would close the cycle of the third row.
 
-## Fix: a slow run no longer shares its batch with an earlier timer
+## Failed attempt, undone: a slow run has a batch of its own
 
-`RandomTopologyTest` missed a silence of 1.4 s whose last heartbeat had run in a batch of 1 s. Its oracle was then changed to count from the end of the batch, which hid the bug.
-It counts from the start again.
+Timers start at the end of their batch, so a later slow run in it postpones them. `RandomTopologyTest` missed a silence of 1.4 s whose last heartbeat had run in a batch of 1 s,
+and its oracle was then loosened to count from the end of the batch.
 
-- **Cause:** Timers start at the end of their batch. Only the long-run lanes have long batches.
-- **Fix:** There, a task of a mailbox with a timeout has one run and ends its batch. The runs before a preempted one are known to be short, and form one task.
-- **Test:** `WatchdogLimitsTest.slowRunLaterInItsTaskDoesNotPostponeATimer`, `LateRunTest.slowRunWithAnOutputDoesNotPostponeAnEarlierTimer`, `RandomTopologyTest`.
-- **Cost:** One commit for each run in those lanes. A group leaves them 100 ms after its last long run, so its next long run is preempted again.
-- **Rejected without a build:** Run times from the workers. A reply leaves only at the end of its batch, so a timer that counted from its own run could expire before its request had left.
+In commit 48eced88, a task of a mailbox with a timeout had one run in the long-run lanes, and ended its batch. The strict oracle then passed 200 seeds of `SLOW_HANDLER`, and had failed 2 of 100 without that change.
+But a tester (a model) sent 3,000 messages a second, of which five took 60 ms. After 25 s the group was 21 to 28 s behind, against 1.2 s on 0.5.0, so the change was undone.
+
+- **The oracle now:** It is strict again, except for `SLOW_HANDLER`, in which few seeds fail, and which ones changes with the code.
+  `LateRunTest.slowRunWithAnOutputDoesNotPostponeAnEarlierTimer` applies the strict check to a slow run, and is expected to fail.
+- **Not built:** Run times from the workers. They would fix tasks without outputs. A reply leaves only at the end of its batch, so elsewhere a deadline could expire before its request had left.
 
 ## Failed attempt, undone: an earlier due time
 
@@ -49,6 +50,6 @@ A mailbox without routes seemed to have no sends, but a tester (a model) put its
 
 ## Still open
 
-A backlog at the watchdog or at a relay, and a silence inside an outage. A device that awaits a reply or an acknowledgement
+A slow run, a backlog at the watchdog or at a relay, and a silence inside an outage. A device that awaits a reply or an acknowledgement
 [produces the same messages](timers.md#why-a-silence-inside-an-outage-is-undecidable). A handler can detect such a gap from `acceptedAtMs`.
-`WatchdogLimitsTest` has three expected failures, and `LateRunTest` two.
+`WatchdogLimitsTest` has four expected failures, and `LateRunTest` three.

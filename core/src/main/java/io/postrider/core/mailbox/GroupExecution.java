@@ -81,11 +81,6 @@ public abstract class GroupExecution {
     /** The largest run count of the next task, or 0 for no limit. */
     public int runLimit;
 
-    /** In a mailbox with timeouts, the last message whose run was preempted. */
-    public long preemptedOffset;
-
-    public long lastLongRunMs;
-
     /** In a mailbox with several groups, the destinations of its messages' sends under this leader, or null if they are too many. */
     private @Nullable Set<String> destinations = Set.of();
 

@@ -21,6 +21,7 @@ public final class Run {
     List<BriefcaseChange.KeyChange> fields = List.of();
 
     long durationMs;
+    long batchEndMs;
     int fieldBytes;
 
     @Nullable
@@ -48,6 +49,11 @@ public final class Run {
 
     public Invocation getInvocation() {
         return invocation;
+    }
+
+    /** Returns when its result leaves the worker. All runs of a batch have the same start. */
+    public long getBatchEndMs() {
+        return batchEndMs;
     }
 
     /** Returns the simulated time of the run. */

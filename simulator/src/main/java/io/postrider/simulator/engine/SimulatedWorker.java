@@ -28,6 +28,7 @@ final class SimulatedWorker implements HandlerWorker {
     private final Scheduler scheduler;
     private final boolean preemptive;
     private final Int2ObjectOpenHashMap<Slot> slots = new Int2ObjectOpenHashMap<>();
+    private final List<Run> batchRuns = new ArrayList<>();
     private long batchDurationMs;
     private long timeSliceMs;
     private boolean running;
@@ -111,6 +112,8 @@ final class SimulatedWorker implements HandlerWorker {
             timeSliceUsed =
                     timeSliceUsed || batchDurationMs > MAX_BATCH_MS || scheduler.drawChance(runtime.faults.deferral());
         }
+        batchRuns.forEach(run -> run.batchEndMs = run.getStartMs() + batchDurationMs);
+        batchRuns.clear();
     }
 
     private @Nullable TaskResult runTask(WorkBatch batch, int taskIndex) {
@@ -197,6 +200,7 @@ final class SimulatedWorker implements HandlerWorker {
                 (slot.head == null) == (invocation.handler() == Handler.ATTACH),
                 "exactly the ATTACH task runs without a briefcase");
         Run run = runtime.createRun(slot.head, invocation);
+        batchRuns.add(run);
         runtime.behavior.executeRun(run);
         long timeoutMs = invocation.definition().timeoutMs();
         long limitMs = preemptive ? Math.min(timeSliceMs, timeoutMs) : timeoutMs;

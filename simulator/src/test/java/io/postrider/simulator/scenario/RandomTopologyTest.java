@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Target;
+import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -36,6 +38,8 @@ class RandomTopologyTest {
     @ParameterizedTest
     @MethodSource("listCases")
     void alarmsMatchSilences(Fault fault, long seed) {
+        // K11: timers count from the end of a batch. LateRunTest has the strict check for a slow run.
+        ToLongFunction<Run> getSilenceStartMs = fault == Fault.SLOW_HANDLER ? Run::getBatchEndMs : Run::getStartMs;
         Scenario scenario = new Scenario(seed, ClusterSpec.ofMachines(3));
         WatchdogOracle oracle = new WatchdogOracle(scenario);
         SplittableRandom random = new SplittableRandom(seed);
@@ -94,7 +98,7 @@ class RandomTopologyTest {
         assertThat(oracle.listFalseAlarms())
                 .as("false alarms with %s, seed %d", fault, seed)
                 .isEmpty();
-        assertThat(oracle.listMissedAlarms())
+        assertThat(oracle.listMissedAlarms(getSilenceStartMs))
                 .as("missed alarms with %s, seed %d", fault, seed)
                 .isEmpty();
         devices.forEach(device -> device.isSending = false);

@@ -53,6 +53,7 @@ class WatchdogLimitsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void slowRunLaterInItsTaskDoesNotPostponeATimer() {
         WatchdogOracle.Device device = startDevice("rig");
         // The first slow runs take the group to an isolated lane, and let the next messages gather in the inbox.

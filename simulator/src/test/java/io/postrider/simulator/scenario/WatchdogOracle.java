@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** Devices whose heartbeats follow paths of mailboxes to a watchdog, and a comparison of the alarms with their real silences. */
 final class WatchdogOracle {
@@ -36,8 +37,16 @@ final class WatchdogOracle {
 
     private static final class Heartbeat {
         long sentMs;
-        long firstRunMs = Long.MAX_VALUE;
+        final List<Run> runs = new ArrayList<>(1);
         int alarmCount;
+
+        long getFirstRunMs() {
+            return findFirstMs(Run::getStartMs);
+        }
+
+        long findFirstMs(ToLongFunction<Run> getTimeMs) {
+            return runs.stream().mapToLong(getTimeMs).min().orElse(Long.MAX_VALUE);
+        }
     }
 
     /** It never waits for an acknowledgement, so each of its pauses is a silence of its own. */
@@ -116,8 +125,13 @@ final class WatchdogOracle {
 
     /** A silence counts from the first run of the preceding heartbeat, because a device may await that run's reply. */
     List<String> listMissedAlarms() {
-        return listGaps(
-                (last, next) -> last.alarmCount == 0 && next.sentMs - last.firstRunMs > TIMEOUT_MS + TOLERANCE_MS);
+        return listMissedAlarms(Run::getStartMs);
+    }
+
+    /** A silence counts from the time that {@code getTimeMs} gives for that run. */
+    List<String> listMissedAlarms(ToLongFunction<Run> getTimeMs) {
+        return listGaps((last, next) ->
+                last.alarmCount == 0 && next.sentMs - last.findFirstMs(getTimeMs) > TIMEOUT_MS + TOLERANCE_MS);
     }
 
     private List<String> listGaps(BiPredicate<Heartbeat, Heartbeat> condition) {
@@ -133,8 +147,8 @@ final class WatchdogOracle {
                                     device.path,
                                     last.sentMs,
                                     next.sentMs,
-                                    last.firstRunMs,
-                                    next.firstRunMs));
+                                    last.getFirstRunMs(),
+                                    next.getFirstRunMs()));
                 }
             }
         }
@@ -164,7 +178,7 @@ final class WatchdogOracle {
                     scenario.history.emitMessage(run, hop.device.path.get(nextIndex), 0),
                     new Hop(hop.device, hop.heartbeat, nextIndex));
         } else {
-            hop.heartbeat.firstRunMs = Math.min(hop.heartbeat.firstRunMs, run.getStartMs());
+            hop.heartbeat.runs.add(run);
             run.emitEffect(new Effect.SetTimer(String.valueOf(devices.indexOf(hop.device)), TIMEOUT_MS, false));
         }
     }

@@ -289,8 +289,8 @@ public final class HandlerScheduler {
                     commitTimer.addGroup(group);
                 }
             }
-            case TaskResult.Preempted preempted -> {
-                LanePolicy.recordPreemption(group, task, preempted.completedCount());
+            case TaskResult.Preempted _ -> {
+                LanePolicy.halveRunLimit(group, task);
                 rollBack(group);
                 group.laneIndex = lanePolicy.selectLaneAfterPreemption(group, lane);
             }

@@ -34,7 +34,7 @@ final class Lane {
     private static final int MAX_BYTES_PER_PRIORITY = 6 << 20;
     private static final int MIN_TASKS_PER_PRIORITY = 16;
     private static final int MAX_TASKS_PER_PRIORITY = 8 << 10;
-    static final long FAST_BATCH_MS = 10;
+    private static final long FAST_BATCH_MS = 10;
     private static final int MAX_TIME_SLICE_MS = 100;
 
     /** The order of tasks in a batch. Each priority has its own budget, so none starves another. */
@@ -208,11 +208,6 @@ final class Lane {
             leadership.counters.stages.finishWait(Stage.HANDLER_WAIT, batchStartNs);
         }
         planner.startBatch();
-        if (!LanePolicy.isPreemptive(index)) {
-            // A batch may end after one task, so only a single queue is fair.
-            getQueue(Priority.NORMAL).addAll(getQueue(Priority.CONTINUING));
-            getQueue(Priority.CONTINUING).clear();
-        }
         takeGroups(getQueue(Priority.DEFERRED));
         roundRemainingCount -= takeGroups(getQueue(Priority.NORMAL));
         takeGroups(getQueue(Priority.CONTINUING));
@@ -270,8 +265,7 @@ final class Lane {
         while (!queue.isEmpty()
                 && runCount < MAX_RUNS_PER_PRIORITY
                 && loadedBytes + batch.records.getSize() < maxBytes
-                && batch.getTaskCount() < maxTaskCount
-                && (taskGroups.isEmpty() || !LanePolicy.separatesRuns(taskGroups.getLast(), index))) {
+                && batch.getTaskCount() < maxTaskCount) {
             if ((initialSize - queue.size()) % Prefetcher.BATCH_SIZE == 0) {
                 prefetcher.prefetchForTasks(queue);
             }

@@ -3,7 +3,6 @@ package io.postrider.core.shard.scheduling;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.protocol.model.Handler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,6 @@ public final class LanePolicy {
     private static final int FAULT_LANE = 6;
     private static final int MIN_RUN_LIMIT = 2;
     private static final int MAX_RUN_LIMIT = 8192;
-    private static final int LONG_RUN_STAY_MS = 100;
     private static final int MAX_UNPACED_GROUP_COUNT = 32;
     private static final int QUARANTINE_PAUSE_FACTOR = 4;
     private static final long MAX_FAULT_PAUSE_MS = 8000;
@@ -52,19 +50,6 @@ public final class LanePolicy {
         return laneIndex < FIRST_LONG_RUN_LANE;
     }
 
-    /** Timers start at the end of their batch, so a run that may set one must not share it with a later long run. */
-    static boolean separatesRuns(Group group, int laneIndex) {
-        return !isPreemptive(laneIndex) && group.mailbox.shortestTimeoutMs != 0;
-    }
-
-    /** Lets the runs before the preempted one, which are known to be short, form a task of their own. */
-    static void recordPreemption(Group group, WorkBatch.Task task, int completedCount) {
-        if (task.handler == Handler.MESSAGE && group.mailbox.shortestTimeoutMs != 0) {
-            group.preemptedOffset = group.executedOffset + completedCount;
-        }
-        halveRunLimit(group, task);
-    }
-
     static int getRunLimit(Group group) {
         return group.runLimit == 0 ? MAX_RUN_LIMIT : group.runLimit;
     }
@@ -81,7 +66,7 @@ public final class LanePolicy {
     }
 
     /** A preemption discards the task's completed runs, so a long task that is preempted repeatedly must shrink. */
-    private static void halveRunLimit(Group group, WorkBatch.Task task) {
+    static void halveRunLimit(Group group, WorkBatch.Task task) {
         if (task.runCount / 2 > MIN_RUN_LIMIT) {
             group.runLimit = task.runCount / 2;
         }
@@ -167,27 +152,10 @@ public final class LanePolicy {
         if (lane.index == QUARANTINE_LANE && group.getRunningCodeHash().equals(lastQuarantinedCodeHash)) {
             lastQuarantinedCodeHash = null;
         }
-        if (separatesRuns(group, lane.index)) {
-            return selectLaneAfterSeparateRun(group, lane);
-        }
         if (group.runLimit == MIN_RUN_LIMIT) {
             return Math.max(lane.index, SLOW_LANE);
         }
         return lane.index == SHARED_LANE || !lane.wasBatchFast() ? lane.index : adjustLane(group, SHARED_LANE);
-    }
-
-    /** A group with a backlog stays briefly, because each long run after a short one would otherwise be preempted again. */
-    private int selectLaneAfterSeparateRun(Group group, Lane lane) {
-        long nowMs = leadership.getMonotonicMs();
-        boolean wasLong = lane.batch.runTimeMs >= Lane.FAST_BATCH_MS;
-        group.lastLongRunMs = wasLong ? nowMs : group.lastLongRunMs;
-        boolean hasBacklog = group.executedOffset < group.mailbox.inbox.getNextOffset();
-        return wasLong
-                        || (hasBacklog
-                                && (group.executedOffset <= group.preemptedOffset
-                                        || nowMs - group.lastLongRunMs < LONG_RUN_STAY_MS))
-                ? lane.index
-                : adjustLane(group, group.runLimit == MIN_RUN_LIMIT ? SLOW_LANE : SHARED_LANE);
     }
 
     /** A first preemption may be an accident, and a long-run lane has to start a process, so the run gets a second try. */

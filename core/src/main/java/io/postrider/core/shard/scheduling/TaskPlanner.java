@@ -160,9 +160,6 @@ final class TaskPlanner {
         long offset = group.executedOffset;
         boolean precedesStepEnd = offset < group.stepEndOffset;
         long limit = Math.min(timerStarts.limitTask(group, endOffset) - offset, LanePolicy.getRunLimit(group));
-        if (LanePolicy.separatesRuns(group, lane.index)) {
-            limit = Math.clamp(group.preemptedOffset - offset, 1, limit);
-        }
         if (precedesStepEnd) {
             limit = Math.clamp(group.stepStartOffset - offset, 1, limit);
         }
