@@ -29,7 +29,9 @@ One earlier script is now refused although its handler was right: it imports `mo
 Members that were added below the first level no longer count, and a setter needs a parameter. Also, each function with a result and an assigning callback counted as a factory, which changed its text and the definition's hash.
 The result must now hold a function (`ClusterModulesTest.importedFunctionsAreShippedWithoutInstrumentation`).
 
-**Still open.** A setting stays unnoticed if each reader also calls its setter, as with one function for both, and the script uses the result. So does one in the `this` of a bound function, or in a closure of a factory that is no top-level function.
+`Mustache.parse(text);` as a statement was still refused, so additions inside a `_` property never count.
+
+**Still open.** Those rules miss a setter without a parameter, or one that adds below the first level, if the script uses its result (`settingWithoutAParameterOrInANestedObjectIsRefused`). A setting stays unnoticed if each reader also calls its setter, as with one function for both, and the script uses the result. So does one in the `this` of a bound function, or in a closure of a factory that is no top-level function.
 
 **Test.** In `HandlerModulesTest`: `unexportedSettingOfAPackageIsShippedOrRefused`, `settingWhoseCallReturnsAValueIsRefused`, `reorderedClosuresOfAModuleAreRefused` and `closureOfAnotherModulesFactoryIsCompared`.
 The expected failure is `settingWhoseReaderAlsoAssignsItIsRefused`.

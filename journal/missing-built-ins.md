@@ -11,5 +11,6 @@ Found by a tester (a model), also in 0.5.0.
 | An error from params was stored as `{}`, and became the error of the next params | A constant's content had only enumerable properties | It has all but `stack`; the earlier form still matches | `error-params.js` |
 | An imported controller in `ctx.createMailbox` had the free variable `__pr` | Its text had a bundle's instrumentation | The printer removes that | `imported-functions.js` |
 
-Keeping the last match for each run was rejected, because the binding's own patterns would overwrite it. `structuredClone` still throws for a regular expression.
+Keeping the last match for each run was rejected, because the binding's own patterns would overwrite it. A tester (a model) found that the first copy of an instance dropped hidden, symbol-keyed and `WeakMap` members; such an instance is now refused.
+The clone of a view now has its whole buffer, as the standard says, so a briefcase that stores such clones grows. `structuredClone` still throws for a regular expression.
 A constant that is returned as the whole briefcase is still copied with all its members: nothing says which of them runs will change.

@@ -15,7 +15,7 @@ A tester (a model) found that `/[^a-z]/iu` matched ASCII letters in text with a 
 
 `CaseFolding` also handles `\P{...}`, set operations and modifiers. No pattern can express the folding of a backreference, so a pattern with one, or with `\w`, `\b` or `\q`, matches a copy of the text in which the characters
 that V8 folds incorrectly are replaced (`folded-matching.js`). With a modifier that copy would be wrong, and the match throws. A first version threw for each such text, which failed matches that had been right.
-GraalJS misses `\b` before a letter above U+FFFF, where Node.js agrees with handlers, so the test omits that case. Each call of `exec` now passes a JavaScript wrapper; that was not measured.
+GraalJS misses `\b` before a letter above U+FFFF, where Node.js agrees with handlers, so the test omits that case. A tester (a model) found `iu` literals in a loop ten times slower, because the analysis was cached by object and each evaluation creates one. It is now cached by source; a test would be timed.
 
 **Still different.** A sign such as U+212A inside `\q{...}` does not match its letter. `Date.parse` accepts more nonstandard text than in 0.4.0.
 

@@ -1,4 +1,4 @@
-import { assertEqual, readResult } from './support.js';
+import { assertEqual, assertThrows, compileGroup, readResult } from './support.js';
 
 class Average {
   sum = 0;
@@ -29,3 +29,11 @@ const group = defineGroup('g', {
 const mailbox = createTestMailbox('m', { groups: group, params: { bytes: new Uint8Array(1) } });
 readResult(mailbox);
 assertEqual(readResult(mailbox), [[10, true, true, 2, 1], [9, 0, 1, 0, false, 3, false], [true, 'hot', true, ['code']], 5]);
+
+for (const members of [`Object.defineProperty(this, 'max', { value: 1 })`, `this[Symbol.for('max')] = 1`, 'limits.set(this, 1)']) {
+  const refused = await compileGroup(`import { DEFAULTS } from './limit.js'`, 'createBriefcase: () => DEFAULTS', {
+    'limit.js': `const limits = new WeakMap(); class Limit { constructor() { ${members}; } getMax() { return limits.get(this); } }
+      export const DEFAULTS = { limit: new Limit() };`,
+  });
+  assertThrows(() => createTestMailbox('m', { groups: refused }), 'GROUP_SUSPENDED', /value.limit: it is an instance of Limit/);
+}

@@ -22,8 +22,8 @@ for (const length of [0, 5000]) {
 // Like moment, each instance refers to a shared locale that caches patterns and formats.
 const timeGroup = await compileGroup(
   `import { Time } from 'times'; import { EPOCH } from './epoch.js'`,
-  `createBriefcase: ({ length }) => ({ time: new Time().parse('Feb'), epoch: EPOCH, text: 'x'.repeat(length) }),
-  ${formatHandler(`[b.time.parse('Mar')._locale === new Time()._locale, b.epoch === EPOCH]`)}`,
+  `createBriefcase: ({ length }) => ({ time: new Time().parse('Feb'), epoch: EPOCH, locale: new Time()._locale, text: 'x'.repeat(length) }),
+  ${formatHandler(`[b.time.parse('Mar')._locale === new Time()._locale, b.epoch === EPOCH && b.locale === EPOCH._locale]`)}`,
   {
     'epoch.js': `import { Time } from 'times'; export const EPOCH = new Time();`,
     'node_modules/times/index.js': `class Locale { _ordinal = /th/; _formats = {}; _patterns = []; }

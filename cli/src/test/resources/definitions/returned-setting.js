@@ -37,3 +37,9 @@ const caches = {
   'main.js': formatScript(`import { initialize, lookUp, render } from 'views'; const results = [render('b'), initialize()]`, `initialize() && render('a') + lookUp()`),
 };
 assertEqual(await runProject(caches), ['a1', 'a1']);
+const parsed = {
+  'node_modules/views/index.js': `const writer = { _cache: {} };
+    export const parse = (text) => (writer._cache[text] ??= text);`,
+  'main.js': formatScript(`import { parse } from 'views'; parse('b')`, `['a', 'b'].map(parse).join('')`),
+};
+assertEqual(await runProject(parsed), ['ab', 'ab']);

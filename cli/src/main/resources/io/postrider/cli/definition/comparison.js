@@ -88,10 +88,11 @@
     if (type === 'function' && isOtherFunction(live, shipped, isInModule)) return '$';
     const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listComparableMembers(object, shipped)));
     for (const expression of new Set([...liveMembers.keys(), ...shippedMembers.keys()])) {
-      if (ignoresCaches && expression.startsWith('$["_') && !shippedMembers.has(expression)) continue;
+      const mayBeCache = ignoresCaches && expression.startsWith('$["_');
+      if (mayBeCache && !shippedMembers.has(expression)) continue;
       const hasGrown = Array.isArray(live) && expression === '$["length"]' && live.length > shipped.length;
       if (additionDepth <= 0 && (hasGrown || !shippedMembers.has(expression))) continue;
-      const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule, additionDepth - 1);
+      const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule, mayBeCache ? 0 : additionDepth - 1);
       if (difference !== null) return nestExpression(difference, expression);
     }
     const inherited = findDifference(Object.getPrototypeOf(live), Object.getPrototypeOf(shipped), isInModule);

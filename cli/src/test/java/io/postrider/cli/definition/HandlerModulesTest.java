@@ -81,6 +81,12 @@ class HandlerModulesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+    void settingWithoutAParameterOrInANestedObjectIsRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("indirect-settings", directory);
+    }
+
+    @Test
     void addedPrivatePropertyOfAPackageInstanceIsStored(@TempDir Path directory) {
         scriptPassesItsAssertions("private-package-state", directory);
     }

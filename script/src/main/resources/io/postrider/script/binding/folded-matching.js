@@ -1,13 +1,15 @@
 // Backreferences, word classes and strings in sets need case folding that CaseFolding.java cannot write into a pattern, so they
 // match a copy of the text in which the characters that V8 folds incorrectly have another case. See journal/n41-unicode.md.
-import { replaceMembers } from './collections.js';
+import { NativeMap, replaceMembers } from './collections.js';
 
 const MAX_CACHED_CHARACTER_COUNT = 8192;
+/** Each entry retains its last text. */
+const MAX_CACHED_PATTERN_COUNT = 64;
 const ESCAPE = /\\./g;
 const CASE_MODIFIER = /\(\?[ms-]*i[ms-]*:/;
 /** The only characters outside ASCII that fold to a word character. */
 const FOLDED_WORD_CHARACTERS = /[\u017f\u212a]/g;
-const NOT_LATIN1 = /[^\0-\xff]/gv;
+const NOT_LATIN1 = /[\ud800-\udbff][\udc00-\udfff]|[\u0100-\uffff]/g;
 const EQUAL_PAIR = /^(.)\1$/isu;
 const NativeRegExp = RegExp;
 const { exec } = RegExp.prototype;
@@ -15,8 +17,8 @@ const getNativeSource = /** @type {() => string} */ (Object.getOwnPropertyDescri
 
 /** @typedef {{characters: RegExp, hasModifier: boolean, text: string, foldedText: string, indexed: RegExp | null}} Folding */
 
-/** @type {WeakMap<RegExp, Folding | null>} */
-const foldingsByPattern = new WeakMap([[NOT_LATIN1, null]]);
+/** @type {Map<string, Folding | null>[]} By source, without and with the flag i. Each evaluation of a literal is another object. */
+const foldingCaches = [new NativeMap(), new NativeMap()];
 /** @type {Map<string, string>} */
 const foldedCharacters = new Map();
 
@@ -29,6 +31,19 @@ function findFolding({ source, ignoreCase }) {
   return { characters, hasModifier, text: '', foldedText: '', indexed: null };
 }
 
+/** @param {RegExp} pattern */
+function getFolding(pattern) {
+  const cache = foldingCaches[pattern.ignoreCase ? 1 : 0];
+  const source = getNativeSource.call(pattern);
+  let folding = cache.get(source);
+  if (folding === undefined) {
+    folding = findFolding(pattern);
+    if (cache.size === MAX_CACHED_PATTERN_COUNT) cache.clear();
+    cache.set(source, folding);
+  }
+  return folding;
+}
+
 /** Matches the folded text, which has the same length, and takes the captures from the original. @param {RegExp} pattern @param {Folding} folding */
 function matchFoldedText(pattern, folding) {
   const { text, foldedText } = folding;
@@ -38,7 +53,8 @@ function matchFoldedText(pattern, folding) {
       `handlers cannot fold the case of '${character}' in ${pattern}; use the flag i for the whole pattern`,
     );
   }
-  folding.indexed ??= new NativeRegExp(getNativeSource.call(pattern), pattern.flags + (pattern.hasIndices ? '' : 'd'));
+  const flags = (pattern.hasIndices ? '' : 'd') + pattern.flags;
+  if (folding.indexed?.flags !== flags) folding.indexed = new NativeRegExp(getNativeSource.call(pattern), flags);
   folding.indexed.lastIndex = pattern.lastIndex;
   const match = /** @type {any} */ (exec.call(folding.indexed, foldedText));
   if (pattern.global || pattern.sticky) pattern.lastIndex = folding.indexed.lastIndex;
@@ -68,13 +84,14 @@ export function replaceMatching(listCases) {
   replaceMembers(RegExp.prototype, {
     exec(/** @type {any} */ input) {
       if (!this.unicode && !this.unicodeSets) return exec.call(this, input);
-      if (!foldingsByPattern.has(this)) foldingsByPattern.set(this, findFolding(this));
-      const folding = foldingsByPattern.get(this);
+      const folding = getFolding(this);
       if (!folding) return exec.call(this, input);
       const text = `${input}`;
       // A global search passes the same text for each match.
       if (folding.text !== text) {
-        const foldedText = text.replace(folding.characters, foldCharacter);
+        folding.characters.lastIndex = 0;
+        const isAffected = exec.call(folding.characters, text) !== null;
+        const foldedText = isAffected ? text.replace(folding.characters, foldCharacter) : text;
         folding.foldedText = foldedText === text ? text : foldedText;
         folding.text = text;
       }

@@ -68,6 +68,8 @@ export class PackageSnapshot {
   caches = new Map();
   /** @type {Map<object, object[]>} The caches in the `_` properties of each instance. */
   cacheMembers = new Map();
+  /** @type {Set<object>} The instances that keep code in `_` properties, and their members. They are caches for any holder. */
+  permanentCaches = new Set();
 
   /** @param {object[]} mutableObjects */
   constructor(mutableObjects) {
@@ -90,6 +92,8 @@ export class PackageSnapshot {
         else if (Object.getPrototypeOf(member) === Object.prototype)
           this.addCache(member, (_, value) => typeof value === 'string' || isCode(value));
       }
+      if (listProperties(owner).some(([key, member]) => key.startsWith('_') && isCode(member)))
+        for (const cache of [owner, ...members]) this.permanentCaches.add(cache);
     }
   }
 
@@ -142,7 +146,10 @@ export class PackageSnapshot {
       this.mutablePartsByConstant.set(constant, parts);
     }
     const { all, exposed } = parts;
-    return this.hasChangedObject(all, (part) => isPrivate || !exposed.has(part) || this.lazyObjects.has(part));
+    return this.hasChangedObject(
+      all,
+      (part) => isPrivate || !exposed.has(part) || this.lazyObjects.has(part) || this.permanentCaches.has(part),
+    );
   }
 
   /** Returns the mutable objects below `constant`. @param {object} constant @param {boolean} includesPrivate */

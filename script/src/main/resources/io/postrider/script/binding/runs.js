@@ -6,6 +6,7 @@ import { cloneValue } from './clone.js';
 import { context as sharedContext, taskState } from './context.js';
 import { beginStep, controlWords, Phase, Word } from './control.js';
 import { Handler, Refusal } from './definitions.js';
+import { InvalidValue } from './encoder.js';
 import { describeValue, isObject } from './format.js';
 import { builtInObjects, checkIntrinsics, isCloneable } from './intrinsics.js';
 import { restoreWeakCollections } from './package-state.js';
@@ -14,6 +15,7 @@ import { decodeUtf8 } from './text-encoding.js';
 
 /** @import { BodyReader } from './body-reader.js' */
 /** @import { Decoder } from './decoder.js' */
+/** @import { Code } from './definitions.js' */
 /** @import { Slot } from './slot.js' */
 
 // The layout of EventRecord.java.
@@ -101,12 +103,25 @@ export function runExpirations(slot, names, endTick) {
   }
 }
 
-/** Returns a writable copy. What no copy could hold stays a constant. @param {object} constant */
-function copyConstant(constant) {
+/** Returns a writable copy. What no copy could hold stays a constant. @param {object} constant @param {Code} code */
+function copyConstant(constant, code) {
+  const weakCollections = [...(code.moduleObjects?.keys() ?? [])].filter((object) =>
+    [WeakMap.prototype, WeakSet.prototype].includes(Object.getPrototypeOf(object)),
+  );
   /** @param {object} object */
-  const classify = (object) =>
-    isCloneable(object) && !(PRIVATE_FIELDS in object) && !builtInObjects.has(object) ? 'copy' : 'share';
-  if (classify(constant) === 'share')
+  function classify(object) {
+    if (!isCloneable(object) || PRIVATE_FIELDS in object || builtInObjects.has(object)) return 'share';
+    const prototype = Object.getPrototypeOf(object);
+    if (prototype === null || builtInObjects.has(prototype) || object instanceof Error) return 'copy';
+    const hasHiddenKey = Reflect.ownKeys(object).some((key) => {
+      const { enumerable, get } = Object.getOwnPropertyDescriptor(object, key) ?? {};
+      return typeof key === 'symbol' || get !== undefined || (!enumerable && key !== 'length');
+    });
+    if (hasHiddenKey || weakCollections.some((/** @type {any} */ collection) => collection.has(object)))
+      throw new InvalidValue(`it is ${describeValue(object)}, whose hidden members a copy would lack`);
+    return 'copy';
+  }
+  if (!isCloneable(constant) || PRIVATE_FIELDS in constant || builtInObjects.has(constant))
     throw new Refusal(`createBriefcase returned ${describeValue(constant)}, which has no writable copy`);
   return cloneValue(constant, { classify, keepsClasses: true });
 }
@@ -123,7 +138,9 @@ export function runEvent(slot, handlerIndex) {
     }
     // A briefcase that is itself a constant could never change.
     slot.replaceBriefcase(
-      isObject(briefcase) && definition.findTableOfObject(briefcase) ? copyConstant(briefcase) : briefcase,
+      isObject(briefcase) && definition.findTableOfObject(briefcase)
+        ? copyConstant(briefcase, definition.code)
+        : briefcase,
     );
   }
   if (handlerIndex === Handler.REPLACE) {
