@@ -7,4 +7,6 @@
 | Cause | The client answered the timer's query with its last sequence, which had been acknowledged and lost. |
 | Fix | A channel without unacknowledged messages reports that nothing is to be awaited. |
 | Test | `RepeatedEffectTest.timerDoesNotWaitForAnAcknowledgedMessageThatWasLost` |
-| Cost | None |
+| Cost | Up to 9 more bytes in such an answer |
+
+The first fix answered 0, which also means that the client no longer has the channel. A device could then take the name of an idle operator (`SenderNameTest`).

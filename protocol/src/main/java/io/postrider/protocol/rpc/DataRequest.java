@@ -51,8 +51,11 @@ public sealed interface DataRequest extends Request {
         public static final int HOLD_MS = 1000;
     }
 
-    /** For each channel of a query, the last sequence that the application has sent, or 0 if all are acknowledged. */
+    /** For each channel of a query, the last sequence that the application has sent, or 0 if the client does not have it. */
     record SequenceAnswer(long queryId, List<Long> sequences) {
+        /** Replaces a sequence that is acknowledged. It is below all sequences, so no timer waits for it. */
+        public static final long ACKNOWLEDGED = -2;
+
         /** Replaces a sequence while timers must wait for messages that have none yet. The owner asks again. */
         public static final long OPEN = (1L << 53) - 1;
 

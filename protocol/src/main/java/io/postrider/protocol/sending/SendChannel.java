@@ -272,7 +272,9 @@ public final class SendChannel extends MailboxTracker
             return DataRequest.SequenceAnswer.DEFERRED + deferralMs;
         }
         // A timer must not wait for acknowledged messages, which a forced recovery may have lost.
-        return buffer.isEmpty() ? 0 : getLastSentSequence();
+        return buffer.isEmpty() && acknowledgedSequence > 0
+                ? DataRequest.SequenceAnswer.ACKNOWLEDGED
+                : getLastSentSequence();
     }
 
     private long getLastSentSequence() {

@@ -90,7 +90,7 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
                 new DataRequest.QueryClient(client.key(), List.of(new ChannelKey(mailboxId, channel.id))),
                 response -> callback.accept(
                         response instanceof DataResponse.ClientSequences(List<Long> sequences, boolean _, long _)
-                                ? !sequences.isEmpty() && (isRecent || sequences.getFirst() > 0)
+                                ? !sequences.isEmpty() && (isRecent || sequences.getFirst() != 0)
                                 : isRecent));
     }
 
