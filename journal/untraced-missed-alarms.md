@@ -8,4 +8,5 @@ Testers (models) had seen 44 missed alarms in load runs of 0.5.0, and 10 of 36 i
 | | The same while timers wait after a fault | `RandomTopologyTest` missed alarms in 3 of 12 seeds of `KILL` and of `PAUSE`. |
 | The 10: no fault, but shared cores | [A short stall hid a silence](n76-stall-hides-silence.md). | Its script has no alarm for a silence of 4.2 s. |
 
+With the fixes, the run with dead clients missed none of 119 silences.
 A [backlog](k11-backlog-hides-silence.md) can explain some of them too, and remains open.
