@@ -24,6 +24,7 @@ added objects and the values of lazy getters now count as a cache (`definitions/
 An instance that the briefcase holds itself now has no cache: it is stored as a copy, or the run fails with the path of what no copy can hold. An object with an accessor drops only added functions; its copy had turned a getter into a value, and is now refused.
 Copying every instance with a storable addition was rejected, because later runs add patterns to the copy of a locale, which fails them. The test is the same, and the real moment and zod still work.
 A tester (a model) found that this suspended a group that stores moment's `creationData()`, whose `locale` has no underscore. An instance that keeps code in a `_` property when it loads therefore has a cache for any holder.
+A stored schema of zod 3 had become a copy at its first use, unlike in 0.5.0, so a `_cached` that starts as null is a cache too.
 
-**Still open.** The same tester saw a stored schema of zod 3 become a copy at its first use, which has no test. Strings that a run adds to such an instance, or to one behind a `_` property, are dropped as in 0.5.0 (`addedStringsOfAPrivatelyHeldPackageInstanceAreStored`, an expected failure). A stored cache of another shape that gains a function or regular expression fails the run,
+**Still open.** Strings that a run adds to such an instance, or to one behind a `_` property, are dropped as in 0.5.0 (`addedStringsOfAPrivatelyHeldPackageInstanceAreStored`, an expected failure). A stored cache of another shape that gains a function or regular expression fails the run,
 as does a stored moment after a format with an era (`N`), which rewrites the locale.

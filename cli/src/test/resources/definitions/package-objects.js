@@ -44,3 +44,11 @@ for (const length of [0, 5000]) {
   assertEqual([...readResult(mailbox), ...readResult(mailbox)], [true, true, true, true]);
   assertEqual(mailbox.getBriefcase('g').epoch, { _locale: { _ordinal: '/th/', _formats: {}, _patterns: [] } });
 }
+
+// Like a schema of zod 3, the instance fills `_cached` at its first use.
+const schemaGroup = await compileGroup(`import { schema } from 'schemas'`, `createBriefcase: () => ({ schema }), ${formatHandler('b.schema.parse() && b.schema === schema')}`, {
+  'node_modules/schemas/index.js': `class Schema { _cached = null; check = () => true; parse() { return (this._cached ??= { keys: ['a'] }); } }
+    export const schema = new Schema();`,
+});
+const schemaMailbox = createTestMailbox('m', { groups: schemaGroup });
+assertEqual([readResult(schemaMailbox), readResult(schemaMailbox)], [true, true]);

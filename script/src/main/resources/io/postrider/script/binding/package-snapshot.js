@@ -68,7 +68,7 @@ export class PackageSnapshot {
   caches = new Map();
   /** @type {Map<object, object[]>} The caches in the `_` properties of each instance. */
   cacheMembers = new Map();
-  /** @type {Set<object>} The instances that keep code in `_` properties, and their members. They are caches for any holder. */
+  /** @type {Set<object>} The instances that keep code in `_` properties or have `_cached`, and their members. They are caches for any holder. */
   permanentCaches = new Set();
 
   /** @param {object[]} mutableObjects */
@@ -92,7 +92,7 @@ export class PackageSnapshot {
         else if (Object.getPrototypeOf(member) === Object.prototype)
           this.addCache(member, (_, value) => typeof value === 'string' || isCode(value));
       }
-      if (listProperties(owner).some(([key, member]) => key.startsWith('_') && isCode(member)))
+      if (listProperties(owner).some(([key, member]) => (key.startsWith('_') && isCode(member)) || key === '_cached'))
         for (const cache of [owner, ...members]) this.permanentCaches.add(cache);
     }
   }
@@ -115,6 +115,7 @@ export class PackageSnapshot {
     }
     for (const [key, value] of listProperties(object)) {
       if (!Object.hasOwn(cache.loaded, key) && cache.isCacheEntry(key, value)) Reflect.deleteProperty(copy, key);
+      else if (key === '_cached' && Reflect.get(cache.loaded, key) === null) copy[key] = null; // A schema of zod 3 fills it.
     }
     if (Array.isArray(cache.loaded))
       while (copy.length > cache.loaded.length && !(copy.length - 1 in copy)) copy.length--;
