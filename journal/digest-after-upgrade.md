@@ -9,6 +9,6 @@ No test opened stored data of 0.5.0.
 
 **Fix.** A digest names the version of its hash function, and only equal versions are compared. That covers the directory and the data shards too.
 
-**Test.** `DigestHistoryTest`, and `FormatVersion1Test.opensDataDirectoriesOfFormat2`, whose archive 0.5.0 wrote after three minutes.
+**Test.** `DigestHistoryTest`, and `FormatVersion1Test.opensDataDirectoriesOfFormat2`, whose archive 0.5.0 wrote after 135 s. The first archive passed without the fix too. Its nodes had a small log, and probably replaced the digests with a snapshot.
 
 **Cost.** The replay of an earlier release's log is not checked against that release. The replicas still compare their results with each other.

@@ -81,7 +81,7 @@ class FormatVersion1Test {
         checkArchive(ARCHIVE, "pass the current groups or none");
     }
 
-    /** Release 0.5.0 wrote the same content, and then ran for three minutes, so that all logs contain state digests. */
+    /** Release 0.5.0 wrote the same content, and then ran for 135 s, so that all logs contain state digests. */
     @Test
     void opensDataDirectoriesOfFormat2() throws Exception {
         checkArchive(ARCHIVE.resolveSibling("format-2.zip"), "use replaceGroup");
