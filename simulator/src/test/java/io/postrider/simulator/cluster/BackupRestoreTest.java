@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients obtained between a backup and its restore. */
 class BackupRestoreTest {
@@ -119,6 +120,20 @@ class BackupRestoreTest {
                 .hasMessageContaining("restored from a backup");
         Subscription reopened = fixture.await(fixture.getOperator().openSubscription("rig", "reader"));
         assertThat(fixture.await(reopened.poll(60_000))).hasSize(8);
+    }
+
+    /** A reader that discards the offsets which it remembers would otherwise skip new messages. */
+    @Test
+    @ExpectedToFail(value = "N82", withExceptions = AssertionError.class)
+    void offsetsDoNotRepeatAfterABlockLevelRestore() {
+        isBlockLevelBackup = true;
+        sendMessages(5);
+        long lostOffset = fixture.await(reader.poll(60_000)).getLast().offset();
+        restoreBackup();
+        sendMessages(8);
+
+        Subscription reopened = fixture.await(fixture.getOperator().openSubscription("rig", "reader"));
+        assertThat(fixture.await(reopened.poll(60_000)).getFirst().offset()).isGreaterThan(lostOffset);
     }
 
     @Test
