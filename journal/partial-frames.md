@@ -9,3 +9,5 @@
 - **Regression:** The first fix paused a connection without a limit. A tester (a model) filled the budget with slow uploads, and a fast client's answers to the queries of timers waited behind
   its own frame, which raised a false alarm. A pause now ends after 2 s by dropping the frame, which the client repeats. Ordinary batches also have their own budgets.
   The tester also halted nodes with 44 paused uploads of 33 MiB, probably because Netty reads a closed connection to its end. Input during a pause now drops the frame too.
+- **Second cause:** On idle cores the test failed in 4 of 8 runs. Heap dumps showed 110 to 133 MiB of complete batches that waited for the logs, because each shard could queue 32 MiB.
+  A shard now queues a 128th of the heap, from 2 to 32 MiB, and throttles its senders above that.

@@ -233,6 +233,11 @@ public final class HeapBudget {
         return maxHeapBytes / 32;
     }
 
+    /** Returns the size of the batches that may wait for the log of one shard. A node leads several. */
+    public long getMaxQueuedAppendBytes() {
+        return Math.clamp(maxHeapBytes / 128, 2 << 20, 32 << 20);
+    }
+
     /** Only a raised {@code maxMessageBytes} can exceed it. */
     public long getMaxMessageBytes() {
         return Math.max(Limits.DEFAULT.maxMessageBytes(), maxHeapBytes / 32);

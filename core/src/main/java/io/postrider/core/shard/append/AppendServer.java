@@ -45,8 +45,6 @@ public final class AppendServer {
     /** A follower this far behind has been down or is too slow, and the shard does not wait for it. */
     private static final long IGNORED_FOLLOWER_LAG_BYTES = 64 << 20;
 
-    private static final long MAX_QUEUED_BYTES = 32 << 20;
-
     /** The key of a part of a {@link SplitBatch}. No mailbox has this id. */
     private static final long ADMITTED_PART = 0;
 
@@ -144,7 +142,7 @@ public final class AppendServer {
                 responder,
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
-        if (queuedBytes > MAX_QUEUED_BYTES) {
+        if (queuedBytes > leadership.growth.budget.getMaxQueuedAppendBytes()) {
             proposeExcept(batch, Map.of(), _ -> Reason.THROTTLED);
         } else {
             (batch.principal().role() == Role.NODE ? outboxBatches : clientBatches).add(batch);
