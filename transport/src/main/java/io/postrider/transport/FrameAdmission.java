@@ -68,7 +68,7 @@ final class FrameAdmission {
                 byteCount,
                 () -> loop.execute(() -> {
                     if (reservation == created[0]) {
-                        setWaiting(false);
+                        resumeInput();
                     }
                 }));
         reservation = created[0];
@@ -102,6 +102,12 @@ final class FrameAdmission {
         }
     }
 
+    /** The next regular report follows 2 s of input, by when the client would have repeated its frame. */
+    private void resumeInput() {
+        setWaiting(false);
+        input.reportProgress();
+    }
+
     private void setWaiting(boolean newValue) {
         silentSeconds = 0;
         if (isWaiting != newValue) {
@@ -111,7 +117,12 @@ final class FrameAdmission {
     }
 
     private void checkProgress() {
-        timer = loop.schedule(1, TimeUnit.SECONDS, this::checkProgress);
+        timer = loop.schedule(1, TimeUnit.SECONDS, () -> {
+            if (isWaiting && reservation != null && reservation.tryGrantBesideSlowFrames()) {
+                resumeInput();
+            }
+            checkProgress();
+        });
         if (isWaiting && mayDrop && loop.getNanoTime() - dropAtNs >= 0) {
             dropFrame();
         } else if (isWaiting) {

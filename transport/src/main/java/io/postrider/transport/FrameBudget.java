@@ -6,9 +6,13 @@ import java.util.List;
 
 /** Bounds the heap of the frames that clients have begun to send. Reservations are granted in order. Thread-safe. */
 final class FrameBudget {
+    /** Slow frames do not complete together, so they leave less in the queues behind this budget. */
+    private static final int SLOW_LIMIT_FACTOR = 3;
+
     private final long maxBytes;
     private final LinkedHashSet<Reservation> waiters = new LinkedHashSet<>();
     private long reservedBytes;
+    private long releaseCount;
 
     FrameBudget(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -17,6 +21,7 @@ final class FrameBudget {
     final class Reservation {
         private final int byteCount;
         private final Runnable onGranted;
+        private long releaseCountAtRequest;
 
         /** {@code onGranted} runs on any thread, and only after {@link #request} has returned false. */
         Reservation(int byteCount, Runnable onGranted) {
@@ -30,7 +35,19 @@ final class FrameBudget {
                 boolean isGranted = waiters.isEmpty() && tryReserve(byteCount);
                 if (!isGranted) {
                     waiters.add(this);
+                    releaseCountAtRequest = releaseCount;
                 }
+                return isGranted;
+            }
+        }
+
+        /** Ends the wait within a higher limit, if no frame has ended during it. Returns whether it did. */
+        boolean tryGrantBesideSlowFrames() {
+            synchronized (FrameBudget.this) {
+                boolean isGranted = releaseCount == releaseCountAtRequest
+                        && reservedBytes + byteCount <= SLOW_LIMIT_FACTOR * maxBytes
+                        && waiters.remove(this);
+                reservedBytes += isGranted ? byteCount : 0;
                 return isGranted;
             }
         }
@@ -45,7 +62,10 @@ final class FrameBudget {
         void release() {
             List<Reservation> granted = new ArrayList<>(0);
             synchronized (FrameBudget.this) {
-                reservedBytes -= waiters.remove(this) ? 0 : byteCount;
+                if (!waiters.remove(this)) {
+                    reservedBytes -= byteCount;
+                    releaseCount++;
+                }
                 while (!waiters.isEmpty() && tryReserve(waiters.getFirst().byteCount)) {
                     granted.add(waiters.removeFirst());
                 }

@@ -34,7 +34,7 @@ class FrameAdmissionTest {
 
     @Test
     void frameWaitsForASlowUploadAndReportsProgress() {
-        first.admission.startFrame(budget, 150, false);
+        first.admission.startFrame(budget, 300, false);
         second.admission.startFrame(budget, 10, false);
         first.runSeconds(30, first.admission::recordProgress);
         second.runSeconds(30, () -> {});
@@ -48,7 +48,7 @@ class FrameAdmissionTest {
 
     @Test
     void frameIsDroppedAfterAShortPauseAndTheNextOneAtOnce() {
-        first.admission.startFrame(budget, 100, true);
+        first.admission.startFrame(budget, 300, true);
         second.admission.startFrame(budget, 10, true);
         second.runSeconds(1, () -> {});
         assertThat(second.isPaused).isTrue();
@@ -73,6 +73,15 @@ class FrameAdmissionTest {
         assertThat(second.admission.isDropping()).isFalse();
         second.admission.recordInput(200 << 10);
         assertThat(second.admission.isDropping()).isTrue();
+    }
+
+    @Test
+    void frameBesideSlowUploadsGetsAHigherLimit() {
+        first.admission.startFrame(budget, 100, true);
+        second.admission.startFrame(budget, 200, true);
+        assertThat(second.isPaused).isTrue();
+        second.runSeconds(1, () -> {});
+        assertThat(second.isPaused || second.admission.isDropping()).isFalse();
     }
 
     @Test
