@@ -235,7 +235,7 @@ public final class HeapBudget {
 
     /** Returns the size of the batches that may wait for the log of one shard. A node leads several. */
     public long getMaxQueuedAppendBytes() {
-        return Math.clamp(maxHeapBytes / 128, 2 << 20, 32 << 20);
+        return Math.clamp(maxHeapBytes / 32, 2 << 20, 32 << 20);
     }
 
     /** Only a raised {@code maxMessageBytes} can exceed it. */
