@@ -6,11 +6,11 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 
 | Id | Outcome | Record |
 |---|---|---|
-| N1 | Fixed | [A cancelled detach made the next group read released events](n1-cancelled-detach.md) |
+| N1 | Fixed, except in some data of 0.5.0 | [A cancelled detach made the next group read released events](n1-cancelled-detach.md) |
 | N2 | Fixed | [A quorum on one machine](n2-quorum-on-one-machine.md) |
 | N3 | Fixed | [A failover gave a first HTTP attempt `ignoredCount`](n3-false-ignored-count.md) |
 | N4 | Fixed | [One subscription delete applied twice](n4-repeated-subscription-delete.md) |
-| N5 | Fixed | [A failed detach stayed in effect](n5-failed-detach.md) |
+| N5 | Fixed, except in some data of 0.5.0 | [A failed detach stayed in effect](n5-failed-detach.md) |
 | N6 | Fixed | [Mailbox ids repeated after a forced recovery](n6-repeated-identifiers.md) |
 | N7 | Fixed in part | [Effects were dropped after a forced recovery](n7-dropped-effects.md) |
 | N8 | Fixed | [A source discarded the only copy of a departed mailbox](n8-lost-reservation.md) |
@@ -27,7 +27,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N19 | Fixed in part | [A delete made outputs undeliverable](n19-undeliverable-outputs.md) |
 | N20 | Fixed | [A subscription of format 1 kept messages from the first group](n20-old-subscription.md) |
 | N21 | Fixed | [A rollback erased an expiration](n21-rollback-erases-alarm.md) |
-| N22 | Fixed | [The end of a silence raised another device's alarm](n22-fan-in-false-alarm.md) |
+| N22 | Fixed in part | [The end of a silence raised another device's alarm](n22-fan-in-false-alarm.md) |
 | N23 | Fixed | [A blocked client got a false alarm after two sends](n23-flush-after-two-sends.md) |
 | N24 | Fixed | [A watchdog on a reply path raised a false alarm](n24-reply-path-false-alarm.md) |
 | N25 | Fixed | [The timer of a replay expired at once or never](n25-replayed-timer.md) |
@@ -105,14 +105,14 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N97 | Fixed | [A replay repeated sends of 0.4.0](n97-old-dead-letters.md) |
 | N98 | Fixed | [a deposed leader redelivered messages and vetoed with a removed controller](n98-deposed-leader-answers.md) |
 | N99 | Fixed | [`status` was healthy while an outbox fell behind](n99-lagging-outbox.md) |
-| N100 | Fixed in part | [`status` missed a moving mailbox](n100-status-of-moving-mailbox.md) |
-| N101 | Fixed in part | [Open HTTP channels stopped in a cut-off site](n101-cut-off-http-channel.md) |
+| N100 | Fixed | [`status` missed a moving mailbox](n100-status-of-moving-mailbox.md) |
+| N101 | Fixed | [Open HTTP channels stopped in a cut-off site](n101-cut-off-http-channel.md) |
 | N102 | Fixed | [The archive did not run when unpacked over 0.4.0](n102-jars-of-earlier-release.md) |
 | N103 | Fixed in part | [A timed-out call applied after its repeat](n103-late-abandoned-call.md) |
 | N104 | Fixed | [Replacement machines took the ids of intact shards](n104-repeated-shard-ids.md) |
 | N105 | Fixed | [`status` was healthy although two followers could not reach each other](n105-link-between-followers.md) |
 | N106 | Fixed | [A failed connection made a live node count as down](n106-unrelayed-node-calls.md) |
-| N107 | Fixed in part | [Later effects overtake a detach](n107-detach-effect.md) |
+| N107 | Fixed | [Later effects overtake a detach](n107-detach-effect.md) |
 | N108 | Fixed | [An HTTP poll of a moving mailbox was empty](n108-empty-page-during-move.md) |
 | N110 | Fixed | [A `multiprocessing` child did not flush its sender](multiprocessing-exit.md) |
 | N111 | Fixed | [A cancelled `close` discarded messages without a report](cancelled-close.md) |
@@ -132,12 +132,18 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N125 | Fixed | [`deleteDeadLetters` returned 0 for unlisted letters](unlisted-dead-letters.md) |
 | N126 | Fixed in part | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
 | N127 | Changed, and not run under systemd | [systemd stopped a node when only a worker was killed](systemd-oom-policy.md) |
-| N128 | Not attempted | [Moves kept a message waiting for 112 s](n128-moves-extend-deferral.md) |
+| N128 | Fixed in part | [Moves kept a message waiting for 112 s](n128-moves-extend-deferral.md) |
+| N129 | Fixed | [A signal handler's `flush` or `close` stranded a Python message](signal-handler-in-send.md) |
+| N130 | Fixed | [Concurrent HTTP batches of small readings halted a node](dense-http-batches.md) |
+| N131 | Fixed in part | [Concurrent uploads halted two of three nodes](partial-frames.md) |
+| N132 | Fixed | [A blocked Python `flush` raised a false alarm for another sender](blocked-python-thread.md) |
+| N133 | Fixed by a refusal | [A message within a raised `maxMessageBytes` halted two nodes](oversized-message.md) |
+| N134 | Fixed | [Scripts refused params of exactly `maxNestingDepth`](depth-of-params.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |
 | K4 | Fixed | [A stale counter got status 200 for ignored bodies](k4-stale-counter.md) |
-| K5 | Attempt failed | [Open limits of deletes, retention and reruns](lifecycle-limits.md) |
+| K5 | Fixed by a refusal | [A first group missed messages, and its attach succeeded](k5-first-group.md) |
 | K6 | Impossible, by argument | [Two faults that have no fix](k6-k31-indistinguishable-faults.md) |
 | K7 | Impossible, by argument | [An expiration did not say that the timer had stopped waiting](uncertain-expirations.md) |
 | K8 | Impossible, by argument | [A suspended relay raised a false alarm](k8-suspended-relay.md) |
@@ -151,9 +157,9 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K16 | Fixed in part | [A setting in a closure or a package's variable is lost](k16-hidden-settings.md) |
 | K17 | Fixed | [Changes to a package outlasted their run](k17-lasting-package-state.md) |
 | K18 | Fixed in part | [K18: Java state outside the briefcase changed at a move](k18-undetected-java-state.md) |
-| K19 | Attempt failed | [Commit timing decides whether a transient excess fails a JavaScript group](k19-transient-briefcase-size.md) |
+| K19 | Fixed in part | [Commit timing decides whether a transient excess fails a JavaScript group](k19-transient-briefcase-size.md) |
 | K20 | Fixed in part | [A healthy backlog went to the replacement](k20-healthy-backlog.md) |
-| K21 | Not attempted | [Faults that stay: K21, K30, K55 and K56](k21-k30-k55-k56-open-faults.md) |
+| K21 | Attempt failed | [Faults that stay: K21, K30, K55 and K56](k21-k30-k55-k56-open-faults.md) |
 | K22 | Fixed | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
 | K23 | Fixed in part | [Late retries were taken for new requests](k23-late-retries.md) |
 | K24 | Fixed | [A forced delete left a handled send as a dead letter](k24-forced-delete.md) |
@@ -170,7 +176,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K35 | Fixed in part | [a follower cannot refuse its leader's state](k35-follower-shortage.md) |
 | K36 | Fixed in part | [On a saturated core, a faulty group was suspended only after a minute](k36-slow-suspension.md) |
 | K37 | Fixed in part | [K37: a healthy group waited for the loops of its code](k37-lost-probes.md) |
-| K38 | Not attempted | Throughput collapses under overload |
+| K38 | Not reproduced in the simulator | [K38 and K65: collapse under overload, and stalled outputs](k38-k65-stalls.md) |
 | K39 | Fixed in part | [A slow control effect delayed those of other groups](k52-slow-control-effect.md) |
 | K40 | Fixed | [Two copies of a node displaced each other for ever](k40-displacing-copies.md) |
 | K41 | Not attempted; [an hour of churn](k41-hour-of-churn.md) showed no leak | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
@@ -188,25 +194,25 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K53 | Not reproduced; its earlier fix has a test | [Which run a worker's end fails](worker-crashes.md) |
 | K54 | Fixed | [an interrupt reached the runs of other groups](n79-interrupt-flag.md) |
 | K55 | Impossible, by argument | [Faults that stay: K21, K30, K55 and K56](k21-k30-k55-k56-open-faults.md) |
-| K56 | Not attempted | [Faults that stay: K21, K30, K55 and K56](k21-k30-k55-k56-open-faults.md) |
+| K56 | Attempt failed | [Faults that stay: K21, K30, K55 and K56](k21-k30-k55-k56-open-faults.md) |
 | K57 | Fixed in part | [A move to a site failed if its destination failed over](k57-failover-out-of-site.md) |
 | K58 | Fixed | [A node with a shortage still got new mailboxes](k58-shortage-probe.md) |
-| K59 | Not attempted | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
+| K59 | Fixed | [A run for a send that failed left traces](k59-run-for-unsaved-send.md) |
 | K60 | Fixed | [Half-closed and deeply pipelined HTTP connections were dropped](k60-half-close.md) |
 | K61 | Fixed in part | [A kill could leave a file in shared memory](k61-orphaned-request-memory.md) |
 | K62 | Fixed in part | [A client that was blocked for over 30 s got a false alarm](k10-k62-blocked-client.md) |
 | K63 | Fixed | [A short poll returned nothing although messages were saved](k63-short-poll.md) |
 | K64 | Fixed | [Draining a disk without a free byte sometimes stopped](k64-draining-without-a-free-byte.md) |
-| K65 | Not attempted | Stalled outputs on 300 and 1,000 machines |
+| K65 | Not reproduced in the simulator | [K38 and K65: collapse under overload, and stalled outputs](k38-k65-stalls.md) |
 | K66 | Fixed in part | [A bulk delete did not know the targets of onDetach](k66-detach-order.md) |
 | K67 | Fixed in part | [A move repeated a sweep](k67-repeated-sweep.md) |
 | K68 | Traced; no bug | [Move between batches](move-between-batches.md) |
 | K69 | Not attempted | The wait of 750 ms under CPU pressure is [documented](../docs/scaling.md), and only costs time |
 | K70 | Fixed in part | The restart of a round of timer queries has only an indirect test, and old seeds do not replay their failures |
 | K71 | Fixed | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
-| K72 | Not attempted | [K72: a test lost its bound of 200 ms for dead letters](k72-dead-letter-bound.md) |
-| K73 | Not attempted | Waits that tests gained after failures |
-| K74 | Not attempted | Set-ups that changed after failures |
+| K72 | Attempt failed | [K72: a test lost its bound of 200 ms for dead letters](k72-dead-letter-bound.md) |
+| K73 | Reviewed; not restored | See [weak tests](#weak-tests) |
+| K74 | Reviewed; not restored | See [weak tests](#weak-tests) |
 | K75 | Fixed in part | `ChannelApplierTest` has its case again. The simulated operator still repairs K31 and K32 |
 | K76 | Not attempted | The benchmark gate tolerates late timers |
 | K77 | Fixed in part | [The availability check blamed the cluster for its own clients' start-up](k77-availability-check.md) |
@@ -216,6 +222,20 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | | Fixed | [A wait threw although it was asked to report](paused-group-report.md) |
 | | Fixed | [`status` missed a slow disk](slow-disk-samples.md) |
 | | Fixed | [A move of 200,000 timers halted nodes](timers-in-one-array.md) |
+| | Fixed | [Paging called the overrides of a collection's subclass](collection-subclasses.md) |
+| | Fixed | [An upgrade stopped the catalog for a false divergence](digest-after-upgrade.md) |
+| | Fixed | [A new client counted as dead](first-poll-after-first-message.md) |
+| | Fixed | [`send` refused the `$graph` that `tail --bodies` printed](graph-input.md) |
+| | Fixed in part | [Java collections from method references failed the commit](java-method-references.md) |
+| | Fixed | [A timer stopped when another group replaced its round](lost-timer-wake-up.md) |
+| | Fixed in part | [Built-in functions differed from the standard in handlers](missing-built-ins.md) |
+| | Fixed | [A failover with many distinct params halted each next leader](params-in-a-batch.md) |
+| | Fixed | [A second delete of 0.4.0 hung the upgrade](second-delete-of-format-1.md) |
+| | Fixed in part | [A node's restart made an idle device's expirations uncertain for days](stopped-gateway.md) |
+| | Fixed | [A timer waited for a message that a forced recovery had lost](timer-waits-for-lost-message.md) |
+| | Fixed | [Timers used up the reserve of a full disk](timers-use-the-reserve.md) |
+| | Traced to their kinds | [Missed alarms of earlier load runs](untraced-missed-alarms.md) |
+| | Fixed | [A failed transitive wait omitted mailboxes](wait-result-lists.md) |
 
 ## Contradictions in the manual
 
@@ -227,22 +247,36 @@ The pages now state what the code does. Thirteen places promised less than the b
 
 Most were read in the code, and not reproduced.
 
-- N1: data of 0.5.0 in which the group is gone and a slow subscription holds the events cannot be recognized. The next group repeats them.
 - N2: a shard whose reachable voters share one failure domain stops, and cannot repair itself. The single voter after a forced recovery acknowledges alone.
-- N5: a failed detach of 0.5.0 stays in effect if an effect has addressed its mailbox.
-- N7: a create or delete effect repeats after a forced recovery if the name was deleted or created again in between.
+- N7: a repeat can pass after over 1,000 new sends, or once the tombstone of its target is evicted.
+- N22: periods merge if a relay's lagging group sends to the same mailbox, or lags over 10 s.
+- N41: a sign such as U+212A inside `\q{}` is not folded.
 - N73: an equal body under a used sequence counts as a retry.
 - N86: a new `_` array or object of strings in a stored package object is dropped as a cache. A stored cache of an unknown shape that gains a function fails the run.
 - N114: a single frame that needs over 60 s requires a longer `timeoutMs`.
 - N124: after another client's `allowSender` veto, `sendMessage` passes one more message, or 1 s of them.
 - N126: an interrupted `get` on a Java poll, or a timeout on a derived stage, loses the page unless the poll is cancelled.
-- K16: two scopes on one line with the same variable name cause a false refusal.
+- N103: a change whose repeat takes over 2 s can starve behind continuous changes of the same mailbox.
+- N128: at 60 to 120 ms of one-way latency, a first message into a busy ring waits 10 to 20 s.
+- K1: a replaced replica is deleted without a comparison, and a short split can be missed.
+- K2: deleting the listed copy and then recovering the stale copy's shard again deletes both. Replicas can disagree on discarding a copy that has had no message since 0.4.0.
+- K10: two consecutive waits for overdue timers can raise an unmarked false alarm in the client's other mailbox.
+- K18: an unwritten integer beside an array of nulls or a list of maps passes, which 0.5.0 caught.
 - K23: the bounds of 1,000 batches and 16,384 creations.
+- K42: the references within a worker's pages are not checked.
+- K16: two scopes on one line with the same variable name cause a false refusal.
 - K43: holders of one token name can act as each other.
 - K45: the holder of the node key can run a false node that confirms a false list of voters.
 
 ## Weak tests
 
-- `CongestedLinkTest` passes on its seed, but [12 of 30 other seeds](slow-leaders.md) exceed its bound. Two fixes failed.
-- `WatchdogOracle` now counts a silence from the end of a batch, [after a seed failed](k11-backlog-hides-silence.md). The delay that it no longer reports is an expected failure of K11.
+Models read the changes of tests since 0.5.0, and those of K73 and K74. These are less strict than before:
+
+- `WatchdogOracle` counts from the end of a batch for [slow handlers](k11-backlog-hides-silence.md) in `RandomTopologyTest`. The strict check is an expected failure in `LateRunTest`.
+- `TimerChecker` lets a repeated run that only sets timers count from its first execution, as the manual now does.
+- Four cases of `FaultyGroupTest` allow a slower repair without `immediate`. Their earlier bounds are expected failures of K20.
+- The tests of K5 and N82 expect a refusal instead of delivery, and the simulator's operator attaches with `force`. That of K59 covers only Java groups.
+- `cluster_checks.py` does not count the time in which all senders of a mailbox restart.
+- `StaleCatalogTest` allows 21 s instead of 20, `OutboxLimitsTest` 8 s instead of 5, and `upgrade.js` 10 s for a tick.
+- `MoveFailoverTest`, `MembershipFaultsTest` and `scenario_disks.py` use other faults than before. `MoveThrottlingTest` has no case of fast traffic with a small backlog; that is throttled.
 - Two cases of `SilenceGateTest` allow the wait that [the fix of K13](k13-shared-timer.md) costs, and `WatchdogPathTest` the longer wait for [a blocked client](k10-k62-blocked-client.md).
