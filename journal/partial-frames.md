@@ -10,6 +10,7 @@
   its own frame, which raised a false alarm. A pause now ends after 2 s by dropping the frame, which the client repeats. Ordinary batches also have their own budgets.
   The tester also halted nodes with 44 paused uploads of 33 MiB, probably because Netty reads a closed connection to its end. Input during a pause now drops the frame too.
 - **Second cause:** On idle cores the test failed in 4 of 8 runs. Heap dumps showed 110 to 133 MiB of complete batches that waited for the logs, because each shard could queue 32 MiB.
-  A shard now queues a 32nd of the heap, from 2 to 32 MiB, and throttles its senders above that. With a 128th, slow uploads that ended together were throttled, and their repeats timed out.
+  A shard now queues a 32nd of the heap, from 2 to 32 MiB, and throttles its senders above that.
 - **Slow links:** Of 20 uploads at 100 KB/s, 12 then timed out, because a dropped frame is still uploaded to its end. 0.5.0 had saved all. If no frame ends for a second, the limit is now three times as high.
-  More than 25 such uploads to a node of 256 MiB can still time out.
+- **Still open:** All 20 frames then arrive, but they end together, and 13 calls still time out. By the code, the one shard's smaller queue throttles them, and the repeat takes as long again.
+  A queue of a 128th or a 32nd made little difference. One limit for all shards of a node was not tried. `OversizedMessageTest.uploadsThatEndTogetherAreNotThrottled` is expected to fail.

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SendStream;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OversizedMessageTest {
     @Test
@@ -27,5 +31,20 @@ class OversizedMessageTest {
         scenario.scheduler.runFor(5000);
 
         assertThat(stream.getFailure()).isNotNull().hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    /** On a slow link, the repeat of a throttled upload takes as long again, and exceeds its caller's timeout. */
+    @Test
+    @ExpectedToFail(value = "N131", withExceptions = AssertionError.class)
+    void uploadsThatEndTogetherAreNotThrottled() {
+        Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(256 << 20));
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        List<SendStream> streams =
+                Stream.generate(() -> scenario.openStream("rig")).limit(8).toList();
+
+        streams.forEach(stream -> stream.sendMessage(4_000_000));
+        streams.forEach(scenario::waitUntilAnswered);
+
+        assertThat(scenario.countRefusals(DataResponse.Reason.THROTTLED)).isZero();
     }
 }
