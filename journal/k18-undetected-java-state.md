@@ -16,7 +16,13 @@ A field now counts as omitted only if no method that `writeBriefcase` can reach 
 **A second regression.** That rule also passed a field of the briefcase class that the codec only validates, clamps or writes under a condition, which 0.5.0 had refused. There the rule of 0.5.0 is back, with one exception:
 an integer that affects the bytes once the briefcase's arrays and lists have distinct elements (`DistinctElements`), and not otherwise, is an index. The probe also tries each other integer as 1, for an empty ring.
 The test is `fieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`. Flipping the other fields until the lost one has an effect was rejected, because it passes `isArmed ? count : 0` even if runs use `count` while that is false.
-A tester (a model) found that rings of `BigDecimal`, of maps and of nulls were refused; an integer that is read now also passes if a container's elements cannot be varied (`indexOfARingOfOtherObjectsMayBeNormalized`).
+A tester (a model) found that rings of `BigDecimal`, of maps and of nulls were refused (`indexOfARingOfOtherObjectsMayBeNormalized`).
+
+**A third regression.** The first answer to that passed every integer that is read if some container's elements could not be varied, so an unwritten counter beside an array of nulls or a list of maps was lost silently, which 0.5.0 had refused.
+Now nothing passes without an observed effect. The probe replaces the first element, and then all elements, of each container by samples of its declared type (`SampleValues`), and compares what the codec wrote up to an exception,
+because it may reject a sample. The test is `onlyTheIndexMayBeOmittedBesideNullsOrEqualObjects`. An empty ring whose element type has no sample, such as an interface that is not sealed, is refused as in 0.5.0.
+The search restores the briefcase many times, so each worker thread remembers the indexes that it has found. A data flow analysis of the bytecode was not built: it would have to follow an index through iterators, lambdas and the JDK.
+
 In a nested object, 0.5.0 accepted that expression, and it is correct if runs ignore the stale value, so a nested field that is read still passes (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`, an expected failure).
 
 **Cost.** Each node runs the initializers of new code once more. A group of 0.5.0 that has the first or third mistake is suspended at its next commit, until its field is stored or `transient`.

@@ -377,6 +377,53 @@ class JavaReloadTest {
                 .isEqualTo("[20,20,20,20]");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Reading[] items = new Reading[4];                        | items[slot] == null ? 20 : items[slot].celsius()
+            Window[] items = new Window[4];                          | index < size ? items[slot].values[0] : 20
+            String[] items = new String[4];                          | index < size ? items[slot].length() : 20
+            Object[] items = new Object[4];                          | index < size ? ((Reading) items[slot]).celsius() : 20
+            UUID[] items = new UUID[4];                              | index < size ? items[slot].hashCode() : 20
+            List<Reading> items = Arrays.asList(new Reading[4]);     | index < size ? items.get(slot).celsius() : 20
+            List<Map<String, Integer>> items = new ArrayList<>(Collections.nCopies(4, Map.of("k", 20))); | items.get(slot).get("k")
+            Locale[] items = Collections.nCopies(4, Locale.US).toArray(Locale[]::new); | items[slot].getCountry().length() * 10
+            Object[] others = new Object[4]; String[] items = new String[4]; | others[0] == null && items[slot] != null ? 0 : 20
+            """)
+    void onlyTheIndexMayBeOmittedBesideNullsOrEqualObjects(String members, String element) {
+        String stateClass = TOP_LEVEL_STATE.replace(
+                "Window getWindow()",
+                members + " int getValue(int index) { int slot = (head + index) % 4; return isArmed ? count : "
+                        + element + "; } Window getWindow()");
+        assertThat(ReloadComparison.compareSchedules(defineWindow(stateClass, "0", "head++"), List.of(1, 2, 3)))
+                .isEqualTo("[20,20,20,20]");
+        assertCountIsReportedLost(defineWindow(stateClass, "0", "count++"));
+    }
+
+    @Test
+    void restoredBriefcaseThatTheCodecRejectsFailsTheCommit() {
+        String source = """
+                import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*;
+                public class Check implements HandlerGroup<Check.State> {
+                    static class State { int total, count; }
+                    public State createBriefcase(Object params) { return new State(); }
+                    public void writeBriefcase(State state, ValueWriter writer) {
+                        writer.writeInt(state.total == 0 ? 0 : state.total / state.count);
+                    }
+                    public State readBriefcase(ValueReader reader) {
+                        State state = new State();
+                        state.total = reader.readInt();
+                        return state;
+                    }
+                    public void onMessage(HandlerMessage message, HandlerContext<State> context) {
+                        context.getBriefcase().total++;
+                        context.getBriefcase().count++;
+                    }
+                }""";
+        try (TestGroup group = new TestGroup(defineSource(source))) {
+            assertThat(((TaskResult.Failed) group.handle(1)).message()).contains("/ by zero");
+        }
+    }
+
     @Test
     void staleFieldOfANestedObjectMayBeOmitted() {
         GroupDefinition definition = defineWindow(NESTED_STATE, "isArmed ? count : 20", "count++");

@@ -9,12 +9,15 @@ import io.postrider.protocol.value.Values;
 import io.postrider.script.worker.HeapGuard;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,6 +34,15 @@ final class BriefcaseCodec {
     private final JavaContext context;
     private final BriefcaseReader reader;
     private final Map<Class<?>, List<Field>> fieldsByClass = new HashMap<>();
+    /** The search for an index restores the briefcase many times, so each commit must not repeat it. */
+    private final Set<Field> indexFields = new HashSet<>();
+
+    /** What {@code writeBriefcase} wrote for a probe, until it returned or threw an exception of the class {@code failure}. */
+    private record Output(ByteBuffer bytes, @Nullable Class<?> failure) {}
+
+    private interface ProbeChange {
+        void apply(Object probe) throws ReflectiveOperationException;
+    }
 
     BriefcaseCodec(HandlerGroup<Object> handlers, HandlerClassLoader loader, Constants constants, JavaContext context) {
         this.handlers = handlers;
@@ -105,7 +117,13 @@ final class BriefcaseCodec {
      */
     private void checkLostField(
             List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
-        if (affectsOutput(restore.get(), ownerPath, field, expected)) {
+        if (ownerPath.isEmpty() && indexFields.contains(field)) {
+            return;
+        }
+        Object probe = restore.get();
+        writeBriefcase(
+                probe); // A restored briefcase that cannot be written fails the commit with the codec's own error.
+        if (affectsOutput(probe, ownerPath, field, expected)) {
             return;
         }
         if (!loader.getWrittenFields().hasField(field)
@@ -115,18 +133,21 @@ final class BriefcaseCodec {
                     + field.getDeclaringClass().getName()
                     + "; store it, or declare a cache or buffer as transient");
         }
+        if (ownerPath.isEmpty()) {
+            indexFields.add(field);
+        }
     }
 
     private boolean affectsOutput(Object probe, List<Field> ownerPath, Field field, @Nullable Object expected) {
-        byte[] before = writeBriefcase(probe).toByteArray();
+        Output before = writeProbe(probe);
         // An index that is written modulo a length gives the same bytes, but its successor does not.
         Object successor = switch (expected) {
             case Integer number -> (Object) (number + 1);
             case Long number -> (Object) (number + 1);
             case null, default -> expected;
         };
-        return !Arrays.equals(before, writeWithField(probe, ownerPath, field, expected))
-                || !Arrays.equals(before, writeWithField(probe, ownerPath, field, successor));
+        return !before.equals(writeWithField(probe, ownerPath, field, expected))
+                || !before.equals(writeWithField(probe, ownerPath, field, successor));
     }
 
     /** Returns whether {@code field} lacks an effect only because the elements that it selects are equal, or their count is 0. */
@@ -134,10 +155,28 @@ final class BriefcaseCodec {
         if (!(expected instanceof Integer || expected instanceof Long)) {
             return false;
         }
+        DistinctElements elements = new DistinctElements(constants, this::listFields, loader::isOwnClass);
+        Object restored = restore.get();
+        List<ProbeChange> changes = new ArrayList<>(List.of(elements::varyContainers));
+        for (Field container : elements.listContainers(restored)) {
+            // One other element shows an index even if the codec cannot write it. A codec that skips nulls needs
+            // several.
+            for (int count : List.of(1, Integer.MAX_VALUE)) {
+                changes.add(probe -> {
+                    elements.varyContainers(probe);
+                    elements.replaceElements(probe, container, count);
+                });
+            }
+        }
         // With the field itself as the count, nothing else is changed.
-        return Stream.concat(Stream.of(field), listFields(restore.get().getClass()).stream())
-                .filter(count -> count.getType() == int.class || count.getType() == long.class || count.equals(field))
-                .anyMatch(count -> {
+        List<Field> counts = Stream.concat(
+                        Stream.of(field),
+                        listFields(restored.getClass()).stream()
+                                .filter(count -> count.getType() == int.class || count.getType() == long.class))
+                .distinct()
+                .toList();
+        return changes.stream()
+                .anyMatch(change -> counts.stream().anyMatch(count -> {
                     try {
                         Object uniform = restore.get();
                         Object distinct = restore.get();
@@ -145,27 +184,37 @@ final class BriefcaseCodec {
                             count.setInt(uniform, 1);
                             count.setInt(distinct, 1);
                         }
-                        // Without distinct elements an index cannot be ruled out.
-                        return !new DistinctElements(constants, this::listFields).tryOverwriteContainers(distinct)
-                                || (affectsOutput(distinct, List.of(), field, expected)
-                                        && !affectsOutput(uniform, List.of(), field, expected));
+                        change.apply(distinct);
+                        return affectsOutput(distinct, List.of(), field, expected)
+                                && !affectsOutput(uniform, List.of(), field, expected);
                     } catch (ReflectiveOperationException | RuntimeException _) {
                         return false;
                     }
-                });
+                }));
     }
 
-    private byte @Nullable [] writeWithField(Object probe, List<Field> ownerPath, Field field, @Nullable Object value) {
+    private @Nullable Output writeWithField(Object probe, List<Field> ownerPath, Field field, @Nullable Object value) {
         try {
             Object owner = probe;
             for (Field step : ownerPath) {
                 owner = step.get(owner);
             }
             field.set(owner, value);
-            return writeBriefcase(probe).toByteArray();
+            return writeProbe(probe);
         } catch (IllegalAccessException | RuntimeException _) {
             return null;
         }
+    }
+
+    private Output writeProbe(Object probe) {
+        BriefcaseWriter writer = new BriefcaseWriter(constants, context.limits.maxBriefcaseBytes());
+        Class<?> failure = null;
+        try {
+            handlers.writeBriefcase(probe, writer);
+        } catch (RuntimeException exception) {
+            failure = exception.getClass();
+        }
+        return new Output(ByteBuffer.wrap(writer.toByteArray()), failure);
     }
 
     /** Containers are compared by size, because their elements may not define {@code equals}. */

@@ -3,14 +3,17 @@ package io.postrider.script.jvm;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Overwrites the arrays and lists of a disposable briefcase with distinct elements, so that an index into them has an effect. */
@@ -19,28 +22,66 @@ final class DistinctElements {
 
     private final Constants constants;
     private final Function<Class<?>, List<Field>> listFields;
-    private boolean hasVariedScalar;
+    private final Predicate<Class<?>> isOwnClass;
 
-    DistinctElements(Constants constants, Function<Class<?>, List<Field>> listFields) {
+    DistinctElements(Constants constants, Function<Class<?>, List<Field>> listFields, Predicate<Class<?>> isOwnClass) {
         this.constants = constants;
         this.listFields = listFields;
+        this.isOwnClass = isOwnClass;
     }
 
-    /** Returns false if a container has several elements, and none that can be varied. */
-    boolean tryOverwriteContainers(Object owner) throws ReflectiveOperationException {
-        boolean isComplete = true;
-        for (Field field : listFields.apply(owner.getClass())) {
-            Object value = field.get(owner);
-            int length = value instanceof List<?> list
-                    ? list.size()
-                    : value != null && value.getClass().isArray() ? Array.getLength(value) : 0;
-            if (length > 1 && constants.findPath(Objects.requireNonNull(value)) == null) {
-                hasVariedScalar = false;
-                varyValue(value, 0, 0);
-                isComplete &= hasVariedScalar;
+    /** Returns the fields of {@code owner} that hold an array or list with several elements. */
+    List<Field> listContainers(Object owner) {
+        return listFields.apply(owner.getClass()).stream()
+                .filter(field -> {
+                    Object value = Constants.readField(field, owner);
+                    return value != null && countElements(value) > 1 && constants.findPath(value) == null;
+                })
+                .toList();
+    }
+
+    /** Varies the scalars in the elements of all containers. */
+    void varyContainers(Object owner) throws ReflectiveOperationException {
+        for (Field field : listContainers(owner)) {
+            varyValue(field.get(owner), 0, 0);
+        }
+    }
+
+    /**
+     * Replaces up to {@code maxCount} leading elements of one container, for elements without a scalar to vary, such as nulls and maps.
+     * An element becomes null if its type has no sample.
+     */
+    @SuppressWarnings("unchecked")
+    void replaceElements(Object owner, Field field, int maxCount) throws ReflectiveOperationException {
+        Object container = field.get(owner);
+        if (container instanceof List<?> list && Constants.isImmutable(list)) {
+            container = new ArrayList<>(list);
+            field.set(owner, container);
+        }
+        Class<?> type = container instanceof List
+                ? findElementType(field)
+                : container.getClass().getComponentType();
+        for (int index = 0; index < Math.min(maxCount, countElements(container)); index++) {
+            Object sample = varyValue(SampleValues.createSample(type, index + 1, isOwnClass, 0), index + 1, 1);
+            if (container instanceof List<?> list) {
+                ((List<@Nullable Object>) list).set(index, sample);
+            } else {
+                Array.set(container, index, sample);
             }
         }
-        return isComplete;
+    }
+
+    private static int countElements(Object value) {
+        return value instanceof List<?> list ? list.size() : value.getClass().isArray() ? Array.getLength(value) : 0;
+    }
+
+    private static Class<?> findElementType(Field list) {
+        Type type = list.getGenericType() instanceof ParameterizedType generic
+                ? generic.getActualTypeArguments()[0]
+                : Object.class;
+        return (type instanceof ParameterizedType generic ? generic.getRawType() : type) instanceof Class<?> result
+                ? result
+                : Object.class;
     }
 
     /** Returns a value of the same class that depends on {@code seed}. Mutable objects other than constants change in place. */
@@ -48,7 +89,6 @@ final class DistinctElements {
             throws ReflectiveOperationException {
         Object scalar = varyScalar(value, seed);
         if (scalar != null) {
-            hasVariedScalar = true;
             return scalar;
         }
         return value != null && depth < MAX_DEPTH && constants.findPath(value) == null
@@ -56,7 +96,7 @@ final class DistinctElements {
                 : value;
     }
 
-    private static @Nullable Object varyScalar(@Nullable Object value, int seed) {
+    static @Nullable Object varyScalar(@Nullable Object value, int seed) {
         return switch (value) {
             case Boolean _ -> seed % 3 == 1;
             case Byte _ -> (byte) seed;
