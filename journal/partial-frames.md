@@ -10,7 +10,9 @@
   its own frame, which raised a false alarm. A pause now ends after 2 s by dropping the frame, which the client repeats. Ordinary batches also have their own budgets.
   The tester also halted nodes with 44 paused uploads of 33 MiB, probably because Netty reads a closed connection to its end. Input during a pause now drops the frame too.
 - **Second cause:** On idle cores the test failed in 4 of 8 runs. Heap dumps showed 110 to 133 MiB of complete batches that waited for the logs, because each shard could queue 32 MiB.
-  A shard now queues a 32nd of the heap, from 2 to 32 MiB, and throttles its senders above that.
+  The shards of a node now share a limit of an eighth of the heap, and throttle their senders above it.
 - **Slow links:** Of 20 uploads at 100 KB/s, 12 then timed out, because a dropped frame is still uploaded to its end. 0.5.0 had saved all. If no frame ends for a second, the limit is now three times as high.
-- **Still open:** All 20 frames then arrive, but they end together, and 13 calls still time out. By the code, the one shard's smaller queue throttles them, and the repeat takes as long again.
-  A queue of a 128th or a 32nd made little difference. One limit for all shards of a node was not tried. `OversizedMessageTest.uploadsThatEndTogetherAreNotThrottled` is expected to fail.
+- **Failed attempt:** A fixed queue for each shard, of a 128th or a 32nd of the heap, throttled those uploads, because they end together. The repeat takes as long again, so 13 of 20 calls timed out.
+  With the shared limit, 4 did. The first throttling of a message now also restarts its call's timeout. The script then saved all 20 in 2 of 2 runs, one of which had a repeat.
+- **Tests of that:** `OversizedMessageTest.uploadsThatEndTogetherAreNotThrottled` and `endOfATermReleasesItsQueuedBatches`, `SendChannelTest.reportsOnlyTheFirstThrottlingOfAMessage`.
+- **Limit:** Slow uploads beyond three eighths of the heap are dropped and repeated, which is no progress for `timeoutMs`. See [N114](slow-link.md).

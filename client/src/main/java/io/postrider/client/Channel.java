@@ -220,9 +220,18 @@ public final class Channel {
                     LOGGER.error("onAcknowledged threw for mailbox {}", mailbox, exception);
                 }
             }
+            recordProgress();
+            notifyWaiters();
+        }
+
+        @Override
+        public void onFirstThrottling() {
+            recordProgress();
+        }
+
+        private void recordProgress() {
             if (waiters != null) {
                 waiters.forEach(waiter -> waiter.barrier().recordProgress());
-                notifyWaiters();
             }
         }
 

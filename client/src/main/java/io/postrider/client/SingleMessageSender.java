@@ -214,6 +214,11 @@ final class SingleMessageSender {
         }
 
         @Override
+        public void onFirstThrottling() {
+            messages.forEach(message -> message.call.recordProgress());
+        }
+
+        @Override
         public void onStalled(Failure reason) {
             // While an earlier transmission is unanswered, the next refusal can give a definite outcome.
             if (!channel.isInDoubt()) {

@@ -44,6 +44,9 @@ public final class HeapBudget {
     /** The results above {@link #getLargeResultBytes}, from their admission until their commits apply. */
     public final SharedQuota largeResults = new SharedQuota();
 
+    /** The batches that wait for the logs of the shards that this node leads. */
+    public final SharedQuota queuedAppends = new SharedQuota();
+
     private final AtomicLong ordinaryResponseBytes = new AtomicLong();
     private final AtomicLong bulkResponseBytes = new AtomicLong();
     private final AtomicLong movingBytes = new AtomicLong();
@@ -233,9 +236,11 @@ public final class HeapBudget {
         return maxHeapBytes / 32;
     }
 
-    /** Returns the size of the batches that may wait for the log of one shard. A node leads several. */
+    /** Returns the size of the batches that may wait for the log of one shard. It shrinks while the node's queues are full. */
     public long getMaxQueuedAppendBytes() {
-        return Math.clamp(maxHeapBytes / 32, 2 << 20, 32 << 20);
+        long maxTotalBytes = maxHeapBytes / 8;
+        return Math.clamp(
+                queuedAppends.getUsedBytes() > maxTotalBytes ? maxHeapBytes / 128 : maxTotalBytes, 2 << 20, 32 << 20);
     }
 
     /** Only a raised {@code maxMessageBytes} can exceed it. */

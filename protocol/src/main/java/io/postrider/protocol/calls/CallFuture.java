@@ -5,7 +5,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** The future of a call. It notices a caller whose {@code get} has timed out, and who has not asked for the result since. */
+/** The future of a call. It notices a caller whose {@code get} has timed out or was interrupted, and who has not asked for the result since. */
 final class CallFuture<T> extends CompletableFuture<T> {
     private volatile boolean isAbandoned;
 
@@ -18,7 +18,7 @@ final class CallFuture<T> extends CompletableFuture<T> {
         isAbandoned = false;
         try {
             return super.get(timeout, unit);
-        } catch (TimeoutException exception) {
+        } catch (TimeoutException | InterruptedException exception) {
             isAbandoned = true;
             throw exception;
         }
@@ -27,7 +27,12 @@ final class CallFuture<T> extends CompletableFuture<T> {
     @Override
     public T get() throws InterruptedException, ExecutionException {
         isAbandoned = false;
-        return super.get();
+        try {
+            return super.get();
+        } catch (InterruptedException exception) {
+            isAbandoned = true;
+            throw exception;
+        }
     }
 
     @Override

@@ -81,6 +81,12 @@ public interface ClusterAccess {
         /** The mailbox has refused {@code attemptCount} attempts in succession, the last for an overdue timer. The channel keeps retrying. */
         default void onDeferred(int attemptCount) {}
 
+        /**
+         * The mailbox's node has received the next message for the first time, but needs it again. That restarts a
+         * caller's timeout, because the repeat takes as long on a slow link.
+         */
+        default void onFirstThrottling() {}
+
         /** All messages up to {@code sequence} are saved. */
         void onAcknowledged(long sequence);
 

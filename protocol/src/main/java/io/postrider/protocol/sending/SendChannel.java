@@ -490,7 +490,12 @@ public final class SendChannel extends MailboxTracker
             }
             case DISK_FULL ->
                 retryOrFail(createFailure(ErrorCode.DISK_FULL, "is on a node whose disk is full"), this::onLocated);
-            case THROTTLED -> pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
+            case THROTTLED -> {
+                pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
+                if (retryCount == 1) {
+                    listener.onFirstThrottling();
+                }
+            }
             case TIMER_DUE -> {
                 pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
                 if (session != null) {

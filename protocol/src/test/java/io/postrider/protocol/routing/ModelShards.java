@@ -43,6 +43,7 @@ public final class ModelShards {
         public final ArrayDeque<OperationResult> moveResults = new ArrayDeque<>();
 
         public boolean full;
+        public boolean isThrottled;
         private final Map<Integer, MailboxLocation> hints = new HashMap<>();
         private MailboxLocation directoryLocation;
         private boolean arrived = true;
@@ -148,6 +149,8 @@ public final class ModelShards {
                 if (duplicateCount < 0 || mailbox.full) {
                     Reason reason = duplicateCount < 0 ? Reason.SEQUENCE_GAP : Reason.BACKLOG_FULL;
                     refusals.add(new RunRefusal(runIndex, reason, values.size(), null));
+                } else if (mailbox.isThrottled) {
+                    refusals.add(new RunRefusal(runIndex, Reason.THROTTLED, values.size(), null));
                 } else {
                     values.addAll(run.subList(Math.min(duplicateCount, run.size()), run.size()));
                 }

@@ -74,6 +74,20 @@ class SendChannelTest {
     }
 
     @Test
+    void reportsOnlyTheFirstThrottlingOfAMessage() {
+        RecordingChannel channel = openWarmChannel("box", 1);
+        for (int expectedCount = 1; expectedCount <= 2; expectedCount++) {
+            channel.mailbox.isThrottled = true;
+            channel.sendValues(1, 4);
+            cluster.loop.runFor(1, TimeUnit.SECONDS);
+            channel.mailbox.isThrottled = false;
+            channel.awaitAcknowledgement();
+
+            assertThat(channel.throttlingCount).isEqualTo(expectedCount);
+        }
+    }
+
+    @Test
     void batchesAcrossSendersAtHighRates() {
         List<RecordingChannel> channels = IntStream.range(0, 50)
                 .mapToObj(index -> openWarmChannel("box" + index, 1))
@@ -281,6 +295,7 @@ class SendChannelTest {
         final ModelMailbox mailbox;
         final SendChannel channel;
         int sentCount;
+        int throttlingCount;
         long acknowledgedSequence;
         Failure failure;
         boolean inDoubt;
@@ -324,6 +339,11 @@ class SendChannelTest {
                     .isGreaterThan(acknowledgedSequence)
                     .isLessThanOrEqualTo(getSavedValues().size());
             acknowledgedSequence = sequence;
+        }
+
+        @Override
+        public void onFirstThrottling() {
+            throttlingCount++;
         }
 
         @Override

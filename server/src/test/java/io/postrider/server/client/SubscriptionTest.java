@@ -105,6 +105,26 @@ class SubscriptionTest extends ClientFixture {
         assertThat(next.join()).map(message -> message.body().decode()).containsExactly(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pollWhoseGetWasInterruptedLeavesItsPageToTheNextPoll(boolean hasTimeout) throws Exception {
+        createMailbox(mailbox);
+        Subscription subscription = client.openSubscription(mailbox, "reader").join();
+        var abandoned = subscription.poll(60_000);
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(hasTimeout ? () -> abandoned.get(1, TimeUnit.MINUTES) : abandoned::get)
+                .isInstanceOf(InterruptedException.class);
+        sendMessages(mailbox, 1);
+        while (!abandoned.isDone()) {
+            Thread.sleep(10);
+        }
+
+        var next = subscription.poll(10_000);
+        sendMessages(mailbox, 2);
+
+        assertThat(next.join()).map(message -> message.body().decode()).containsExactly(1);
+    }
+
     @Test
     void pollFailsWhenMailboxIsDeletedOrClientCloses() {
         List<String> names = createChildren(2);

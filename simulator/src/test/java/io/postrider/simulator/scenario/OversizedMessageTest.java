@@ -2,16 +2,17 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.heap.SharedQuota;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedNode;
 import io.postrider.simulator.history.SendStream;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OversizedMessageTest {
     @Test
@@ -35,7 +36,6 @@ class OversizedMessageTest {
 
     /** On a slow link, the repeat of a throttled upload takes as long again, and exceeds its caller's timeout. */
     @Test
-    @ExpectedToFail(value = "N131", withExceptions = AssertionError.class)
     void uploadsThatEndTogetherAreNotThrottled() {
         Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(256 << 20));
         scenario.createMailbox("rig", scenario.getMachine(0));
@@ -46,5 +46,23 @@ class OversizedMessageTest {
         streams.forEach(scenario::waitUntilAnswered);
 
         assertThat(scenario.countRefusals(DataResponse.Reason.THROTTLED)).isZero();
+    }
+
+    @Test
+    void endOfATermReleasesItsQueuedBatches() {
+        Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(256 << 20));
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        SimulatedNode leader = scenario.getMachine(0).getNodes().getFirst();
+        SharedQuota quota = leader.getPages().getHeapBudget().queuedAppends;
+        List<SendStream> streams =
+                Stream.generate(() -> scenario.openStream("rig")).limit(8).toList();
+        scenario.scheduler.runFor(1000);
+        scenario.getMachine(1).kill();
+        scenario.getMachine(2).kill();
+
+        streams.forEach(stream -> stream.sendMessage(4_000_000));
+
+        scenario.cluster.waitUntil("batches are queued", () -> quota.getUsedBytes() > 0);
+        scenario.cluster.waitUntil("the batches are released", () -> quota.getUsedBytes() == 0);
     }
 }

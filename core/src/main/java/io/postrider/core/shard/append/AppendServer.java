@@ -82,6 +82,7 @@ public final class AppendServer {
 
         this.reporter = reporter;
         admission = new DeferredTask(leadership, 1, this::admitBatches);
+        leadership.track(_ -> () -> leadership.growth.budget.queuedAppends.addUsedBytes(-queuedBytes));
     }
 
     public void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
@@ -146,8 +147,15 @@ public final class AppendServer {
             proposeExcept(batch, Map.of(), _ -> Reason.THROTTLED);
         } else {
             (batch.principal().role() == Role.NODE ? outboxBatches : clientBatches).add(batch);
-            queuedBytes += runs.length();
+            addQueuedBytes(runs.length());
             admitBatches();
+        }
+    }
+
+    private void addQueuedBytes(long byteCount) {
+        queuedBytes += byteCount;
+        if (!leadership.hasEnded()) {
+            leadership.growth.budget.queuedAppends.addUsedBytes(byteCount);
         }
     }
 
@@ -186,7 +194,7 @@ public final class AppendServer {
             if (batch == null) {
                 break;
             }
-            queuedBytes -= batch.runs().length();
+            addQueuedBytes(-batch.runs().length());
             leadership.counters.stages.startWait(
                     isFromOutbox ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING, batch.arrivalNs());
             long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
