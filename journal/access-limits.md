@@ -41,7 +41,7 @@ what no document promises. `allowSender` can restrict the names per mailbox, but
 
 ## K47: Operator, monitor and node credentials cannot be rotated
 
-The manual promises rotation and revocation only for device tokens, and states each of these limits. Each needs a new feature:
+The manual promises rotation and revocation only for device tokens, and states each of these limits. `DeviceTokenTest.monitorTokenCanBeRevoked` is expected to fail. Each needs a new feature:
 
 | Limit | Needs |
 |---|---|

@@ -16,3 +16,4 @@
 - **Failed attempt:** Refusing the shared token outright was [tried earlier](owners-and-tokens.md), and locked devices out for 7 days.
 - **Limit:** Holders of one token name look the same to a node, and so can act as each other. A name that passes to another token keeps its numbering, which a device
   needs when it changes from the shared token to its own. Revoking the shared token ends both.
+  `DeviceTokenTest.secondTokenOfOneNameCannotFenceTheFirst` is expected to fail. A fix would end rotation, in which a new token of the same name continues a sender.

@@ -12,3 +12,4 @@
   Test: `SenderTest.blockedFlushAfterSetControllerIsNoSilenceOfSendMessage`.
 - **Limit:** After another client's change, the next message, or those of one second, still pass. A check before each message would make it wait for the
   catalog's lease, and for 250 ms in a cut-off site. That was not built.
+  `MailboxOperationsTest.newVetoOfAnotherClientRefusesTheNextMessage` is expected to fail.

@@ -8,4 +8,5 @@
   neither chooses a relay nor retransmits. It still searches, so it finds a new leader as before.
 - **Test:** `SlowLinkTest`, `SlowTransferDetectorTest`. On a shaped link, the three cases above took 51, 50 and 38 s, once each. No test in the suite shapes a link.
 - **Cost:** A link that is lost during such a transfer is relayed up to 3 s later.
-- **Remains:** Only a complete frame counts as progress for `timeoutMs`, so a single frame that needs over 60 s requires a longer timeout.
+- **Remains:** Only a complete frame counts as progress for `timeoutMs`, so a single frame that needs over 60 s requires a longer timeout. `ClusterClientTest.slowTransferCountsAsProgress` is expected to fail.
+  A transfer belongs to a connection, not to a call, so counting it would keep a stuck call alive beside any other large transfer.

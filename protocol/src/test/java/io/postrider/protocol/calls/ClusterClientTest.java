@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Placement, batching, timeouts and cancellation, in virtual time. */
 class ClusterClientTest {
@@ -57,6 +58,18 @@ class ClusterClientTest {
         }
 
         assertThat(responses).containsExactly(Response.DONE, Response.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N114", withExceptions = AssertionError.class)
+    void slowTransferCountsAsProgress() {
+        cluster.loop.awaitResult(client.getTopology());
+        cluster.nodes.forEach(node -> node.frozen = node.hasSlowTransfer = true);
+
+        CompletableFuture<?> creation = client.createMailboxes(listSpecs(1, Target.ANY));
+        cluster.loop.runFor(90, TimeUnit.SECONDS);
+
+        assertThat(creation).isNotDone();
     }
 
     @Test

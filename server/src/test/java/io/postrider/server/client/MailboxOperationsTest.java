@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MailboxOperationsTest extends ClientFixture {
     @Test
@@ -232,6 +233,21 @@ class MailboxOperationsTest extends ClientFixture {
 
             client.setController(ControllerScope.ofMailbox(mailbox), null).join();
             other.sendMessage(mailbox, 3).join();
+        }
+    }
+
+    /** It tries several mailboxes, because a periodic check can happen to precede one message. */
+    @Test
+    @ExpectedToFail(value = "N124", withExceptions = AssertionError.class)
+    void newVetoOfAnotherClientRefusesTheNextMessage() {
+        try (PostriderClient other = connectClient()) {
+            for (String name : createChildren(3)) {
+                other.sendMessage(name, 1).join();
+                client.setController(ControllerScope.ofMailbox(name), "{ allowSender: () => 'closed' }")
+                        .join();
+
+                assertFailsWith(ErrorCode.VETOED, other.sendMessage(name, 2));
+            }
         }
     }
 

@@ -187,6 +187,23 @@ class DeviceTokenTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K43", withExceptions = AssertionError.class)
+    void secondTokenOfOneNameCannotFenceTheFirst() throws Exception {
+        String requestLine = "POST /v1/channels?sender=twin&mailbox=token/rig/1";
+        cluster.sendRequest(0, issueToken("twin").secret(), requestLine, "").readField("/channel");
+        assertThat(getStatus(issueToken("twin"), requestLine)).isEqualTo(403);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K47", withExceptions = AssertionError.class)
+    void monitorTokenCanBeRevoked() throws Exception {
+        tokens.revokeTokens(List.of("monitor")).exceptionally(_ -> null).join();
+        assertThat(cluster.sendRequest(0, cluster.file.deriveMonitorToken(), "GET /v1/status", "")
+                        .status())
+                .isEqualTo(401);
+    }
+
+    @Test
     void revocationCountsOnlyListedTokens() {
         List<String> ids = List.of(issueToken("counted").token().formatId(), "0123456789abcdef");
         assertThat(tokens.revokeTokens(ids).join().tokenCount()).isOne();
