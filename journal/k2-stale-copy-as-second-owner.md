@@ -39,10 +39,13 @@ of its last message. Reader offsets jump at each recovery, so the other copy has
 (`LostJoinTest.messageThatAStaleCopyAcceptedSurvivesASecondRecoveryOfItsShard`). Counting from the first recovery instead was rejected: every later stale copy of that shard would then be kept, and the operator
 told to delete the current one (`LostHistoryTest.staleCopyWhoseMessagesTheCurrentOneHasIsDiscardedAfterAnEarlierRecovery`).
 
-The check needs the other copy. If the operator has deleted that one while the stale copy's shard was down, and then recovers that shard a second time, the deletion applies to both copies.
+**Fourth fix: the other copy is deleted.** That check needs the other copy. If the operator deleted it while the stale copy's shard was down, and then recovered that shard again, the deletion applied to both.
+A copy that has accepted a message after an earlier recovery is now discarded for a deletion only if the directory remembers the deletion at this copy's location. Otherwise it gets its name back
+(`IncompleteRecoveryTest.messageOfAStaleCopySurvivesTheDeletionOfTheListedCopyAndASecondRecovery`). So a second recovery can undo a lost deletion that followed a lost move, or that is not among the last 4,096.
 
 **Replicas could disagree.** A tester (a model) noticed that replaying a recovery of 0.5.0 recorded its time, which a snapshot of 0.5.0 lacks. One replica could then discard a copy that another kept. Only entries
-of format 3 record it now (`RecoveryApplierTest.replayedRecoveryOfFormat2DoesNotLetACopyBeDiscarded`).
+of format 3 record it now (`RecoveryApplierTest.replayedRecoveryOfFormat2DoesNotLetACopyBeDiscarded`). The time of the last message had the same fault, because a snapshot of 0.4.0 lacks it.
+It now counts only for a message of format 3, and a shard without a recovery of that format keeps each copy that has had any event (`copyWithMessagesOfAnEarlierFormatIsKeptByEveryReplica`).
 
 **What no fix can do.** Take two runs that differ only in an entry that two replicas stored while the third was down, and then destroy those two.
 All surviving disks are equal in both runs, so every recovery acts alike in both:

@@ -58,10 +58,22 @@ lost history had completed, and followed by another. The target keeps only the l
 **Deleted names.** The evidence of a control effect went with its target, so a repeated delete removed a later mailbox of that name, and a repeated create revived a deleted one.
 A tombstone now keeps the last effects of four outboxes, and the directory checks those and its log of creations (`CheckRepeat`).
 
-**Open.** If the directory and the data shard have both lost a creation, the repeated effect creates a mailbox that knows of no recovery, and that repeats its sends. A tester (a model) showed this
-(`mailboxThatARepeatedRunCreatesAgainRepeatsNoSend`, an expected failure). The creation would have to carry the doubt through the directory, because `onAttach` runs before any later announcement. That was not attempted.
+**Evicted tombstones.** That evidence ended with the tombstone. Each directory shard now also keeps the last effect of 4,096 outboxes on evicted names (`EvictedEffects`, up to about 400 KB).
+It lacks the names, so a new effect that is in doubt can be refused for a lost one on another mailbox. We did not extend this to creations: their log ends soon after the tombstones.
 
-**Limits.** That evidence ends with the tombstone, or after 16,384 creations. Two histories of a handler that decides by chance or by the clock can have different effects, of which only the number is compared.
+**Fifth fix: a lost creation.** If the directory and the data shard had both lost a creation, the repeated effect created a mailbox that knew of no recovery, and that repeated its sends. A tester (a model) showed this.
+A create effect in doubt now carries the lost history's duration through the directory, because `onAttach` runs before any later announcement. The new mailbox starts as a recovered one without an offset gap, and its routes
+count the channels that its name has at each destination (`mailboxThatARepeatedRunCreatesAgainRepeatsNoSend`). A deleted mailbox closes its channels, so earlier mailboxes of that name cause no dead letter.
+
+**Open.** Each of these has an expected failure.
+
+| Case | Why it remains |
+|---|---|
+| The lost history created and deleted the mailbox (`mailboxThatTheLostHistoryCreatedAndDeletedRepeatsNoSend`). | Its channel is closed, so no surviving shard knows of it. Destinations would have to keep a channel for each finished job, or every repeated creation would have to be refused. The second fails `mailboxThatOnlyTheRecoveredHistoryCreatesDeliversItsSends`. |
+| A repeat follows over 1,000 new sends of mixed commits (`RecoveryApplierTest.repeatedSendIsMatchedAfterManyNewSendsOfMixedCommits`). | Any bound has this case. The scheduler would have to end a commit at each change of sender, which was not attempted. |
+| Over 4,096 other outboxes have addressed deleted mailboxes of the directory shard since (`DirectoryStateTest.effectIsKnownAfterTheEffectsOfManyOtherOutboxes`). | Any bounded table has this case, unless it refuses all effects in doubt. |
+
+**Limits.** The evidence of a creation ends with its tombstone. A mailbox that is created again has a new request session, so its own attach, detach, move and delete effects are not compared. Two histories of a handler that decides by chance or by the clock can have different effects, of which only the number is compared.
 
 **Test.** `RepeatedEffectTest`, and in `LostHistoryTest` `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`
 and `controlEffectOfANewMessageApplies`.

@@ -85,6 +85,9 @@ final class DirectoryState {
     @Tag(90)
     record EvictedNames(DirectoryRequest.Tombstone summary) implements Part {}
 
+    @Tag(91)
+    record EvictedEffect(RequestId effectId) implements Part {}
+
     @Tag(60)
     record Code(GroupCode code) implements Part {}
 
@@ -235,7 +238,7 @@ final class DirectoryState {
         counter++;
         createdByShard
                 .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
-                .add(new NamedId(mailbox.name(), mailboxId));
+                .add(new NamedId(mailbox.name(), mailboxId, mailbox.doubtMs()));
         return List.of();
     }
 
@@ -252,7 +255,7 @@ final class DirectoryState {
         return check.isCreation()
                 ? !tombstones.listMatches(List.of(check.name())).isEmpty()
                         && creations.hasTokenFrom(computeToken(requestId))
-                : tombstones.listEffectIds(check.name()).stream()
+                : tombstones.evictedEffects.hasEffectFrom(requestId) || tombstones.listEffectIds(check.name()).stream()
                         .anyMatch(
                                 id -> id.sessionId() == requestId.sessionId() && id.sequence() >= requestId.sequence());
     }
@@ -302,6 +305,7 @@ final class DirectoryState {
         unconfirmedByShard.forEach((dataShardId, queue) -> queue.forEach(
                 installation -> head.add(new Unconfirmed(dataShardId, referencer.mapInstallation(installation)))));
         tombstones.evicted.listEntries().forEach(summary -> head.add(new EvictedNames(summary)));
+        tombstones.evictedEffects.listEffectIds().forEach(effectId -> head.add(new EvictedEffect(effectId)));
         tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
         lostLocations.forEach((name, location) -> head.add(new LostName(new NamedLocation(name, location))));
         deletions.getLocations().forEach(location -> head.add(new Deletion(location)));
@@ -346,6 +350,7 @@ final class DirectoryState {
                     header.recentTokens().forEach(token -> creations.restoreOutcome(token, List.of()));
                 }
                 case EvictedNames evicted -> tombstones.evicted.addTombstone(evicted.summary());
+                case EvictedEffect effect -> tombstones.evictedEffects.addEffect(effect.effectId());
                 case DeletedName name -> tombstones.addTombstone(name.tombstone());
                 case Outcome outcome -> creations.restoreOutcome(outcome.token(), outcome.omissions());
             }

@@ -19,6 +19,7 @@ final class TombstoneTable {
     private static final int MAX_EMPTY_COUNT = 4096;
 
     final TombstoneSummary evicted = new TombstoneSummary();
+    final EvictedEffects evictedEffects = new EvictedEffects();
 
     private final LinkedHashMap<String, Tombstone> tombstonesByName = new LinkedHashMap<>();
     /** Those without destinations are separate, so that they evict none that a transitive wait needs. */
@@ -42,7 +43,7 @@ final class TombstoneTable {
                             List.of(),
                             mergeEffectIds(tombstone, emptyTombstonesByName.get(tombstone.name()))));
             if (emptyTombstonesByName.size() > MAX_EMPTY_COUNT) {
-                emptyTombstonesByName.pollFirstEntry();
+                emptyTombstonesByName.pollFirstEntry().getValue().effectIds().forEach(evictedEffects::addEffect);
             }
             return;
         }
@@ -61,6 +62,7 @@ final class TombstoneTable {
             Tombstone oldest = tombstonesByName.pollFirstEntry().getValue();
             destinationCount -= oldest.destinations().size();
             evicted.addTombstone(oldest);
+            oldest.effectIds().forEach(evictedEffects::addEffect);
         }
         tombstonesByName.put(
                 tombstone.name(),

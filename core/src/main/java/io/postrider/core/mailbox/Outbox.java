@@ -401,6 +401,15 @@ public final class Outbox {
         return requestOffsets != null && sequence <= requestOffsets.lastKnownSequence();
     }
 
+    /** Returns whether a lost history may have run the control effect with {@code sequence}. */
+    public boolean mayRepeatControl(long sequence) {
+        return precedesRecovery(sequence) || findLostRequestId(sequence) != null;
+    }
+
+    public boolean hasEarlierRecovery() {
+        return requestOffsets != null && requestOffsets.lostOffset() != 0;
+    }
+
     public long getLostDurationMs() {
         return requestOffsets == null ? 0 : requestOffsets.lostDurationMs();
     }

@@ -12,6 +12,9 @@ import java.util.List;
  * @param gaps the number of offsets that each recovery skipped; empty in format 2, which always skipped {@code GAP}
  */
 public record ReaderOffsets(List<Long> recoveryOffsets, List<Long> gaps) {
+    /** The offsets need no gap, because no reader knows the id of the new mailbox. */
+    public static final ReaderOffsets RECOVERED_AT_CREATION = new ReaderOffsets(List.of(0L), List.of(0L));
+
     static final ReaderOffsets IDENTITY = new ReaderOffsets(List.of(), List.of());
 
     private static final long GAP = 1_000_000_000_000L;

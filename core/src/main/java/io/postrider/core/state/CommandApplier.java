@@ -156,6 +156,9 @@ public final class CommandApplier {
                     mailbox.controller = state.interner.internController(installation.controller());
                     mailbox.specHash = installation.specHash();
                     mailbox.formatVersion = state.formatVersion >= 3 ? state.formatVersion : 0;
+                    if (item.doubtMs() != 0) {
+                        RecoveryApplier.recordRepeatedCreation(mailbox, item.doubtMs());
+                    }
                     state.addMailbox(mailbox);
                     groups.attach(mailbox, installation.groups());
                     migration.migrateMailbox(mailbox);

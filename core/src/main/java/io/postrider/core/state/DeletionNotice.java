@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.protocol.model.RequestId;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
@@ -28,6 +29,13 @@ public record DeletionNotice(
                         .sorted(Comparator.comparingInt(Source::channelId))
                         .toList(),
                 mailbox.getRoutes().stream().map(route -> route.destination).toList(),
-                mailbox.formatVersion >= 3 ? mailbox.requests.listEffectIds(Tombstone.MAX_EFFECT_COUNT) : List.of());
+                mailbox.formatVersion >= 3 ? listEffectsOfOthers(mailbox) : List.of());
+    }
+
+    /** A mailbox checks no effect on itself, and jobs that delete themselves would displace the effects that are checked. */
+    private static List<RequestId> listEffectsOfOthers(Mailbox mailbox) {
+        return mailbox.requests.listEffectIds(Tombstone.MAX_EFFECT_COUNT).stream()
+                .filter(effectId -> effectId.sessionId() != -mailbox.id)
+                .toList();
     }
 }

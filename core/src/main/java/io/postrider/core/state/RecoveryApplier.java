@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.ReaderOffsets;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
@@ -65,6 +66,12 @@ final class RecoveryApplier {
                 markRepeatableEvents(state, mailbox);
             }
         }
+    }
+
+    /** Treats a new mailbox as one that was recovered at its creation, so that its routes count the sends of the lost one. */
+    static void recordRepeatedCreation(Mailbox mailbox, long doubtMs) {
+        mailbox.readerOffsets = ReaderOffsets.RECOVERED_AT_CREATION;
+        mailbox.getOrCreateOutbox().recordRecovery(0, doubtMs);
     }
 
     static void recordUnnamedMailboxes(ShardState state, Command.RecordUnnamed command) {

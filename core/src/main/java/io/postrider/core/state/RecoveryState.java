@@ -40,7 +40,14 @@ public final class RecoveryState {
 
     /** Returns whether a served mailbox has accepted a message since the latest recovery. A move resets its monotonic time. */
     boolean hasNewMessages(Mailbox mailbox) {
-        return !isSuspended
+        if (isSuspended) {
+            return false;
+        }
+        // Replicas differ in the times of messages of format 1, which its snapshots lack.
+        if (timeMs == 0) {
+            return mailbox.inbox.getNextOffset() > 0;
+        }
+        return mailbox.messageEndOffset > 0
                 && (mailbox.lastMessageClockMs == 0
                         ? mailbox.lastMessageAtMs > timeMs
                         : mailbox.lastMessageClockMs > clockMs);

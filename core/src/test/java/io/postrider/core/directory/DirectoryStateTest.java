@@ -1,5 +1,8 @@
 package io.postrider.core.directory;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.postrider.protocol.rpc.DirectoryRequest.CheckRepeat;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.log.StateMachine;
@@ -69,6 +72,28 @@ class DirectoryStateTest {
     }
 
     @Test
+    void effectIsKnownAfterTheEvictionOfItsTombstoneAndASnapshot() {
+        addTombstone("rig", new RequestId(-9, 4));
+        IntStream.range(0, 5000).forEach(index -> addTombstone("job/" + index, new RequestId(-10, index)));
+        reserveName(state, 1, "rig");
+
+        DirectoryState restored = restoreSnapshot(state.beginSnapshot(1 << 16));
+
+        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 4), false))).isTrue();
+        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 5), false))).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
+    void effectIsKnownAfterTheEffectsOfManyOtherOutboxes() {
+        addTombstone("rig", new RequestId(-9, 4));
+        IntStream.range(0, 10_000).forEach(index -> addTombstone("job/" + index, new RequestId(-10 - index, 4)));
+        reserveName(state, 1, "rig");
+
+        assertThat(state.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 4), false))).isTrue();
+    }
+
+    @Test
     void creatingAnExistingNameChangesNothing() {
         MailboxLocation location = reserveName(state, 1, "rig");
         assertThat(reserveName(state, 2, "rig")).isEqualTo(location);
@@ -89,6 +114,11 @@ class DirectoryStateTest {
         assertThat(restored.isInstalled(unconfirmed)).isFalse();
         assertThat(reserveName(restored, 2, "third")).isNull();
         assertThat(reserveName(restored, 3, "third")).isEqualTo(later);
+    }
+
+    private void addTombstone(String name, RequestId effectId) {
+        DirectoryRequest.Tombstone tombstone = new DirectoryRequest.Tombstone(name, List.of(), List.of(effectId));
+        state.applyCommand(1, new DirectoryCommand.ChangeLocations(List.of(), List.of(), List.of(tombstone)));
     }
 
     private static MailboxLocation reserveName(DirectoryState shard, long token, String name) {

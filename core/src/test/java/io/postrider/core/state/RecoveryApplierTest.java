@@ -1,5 +1,10 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.RepeatCounts;
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.handler.Effect;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.mailbox.Mailbox;
@@ -48,6 +53,36 @@ class RecoveryApplierTest {
         upgraded.apply(new Command.DiscardCopy(1, mailbox.epoch, false));
 
         assertThat(upgraded.state.recovery.suspendedCopies).containsKey(1L);
+    }
+
+    /** A replica that starts from a snapshot of format 1 lacks the time of the last message, which a replay sets. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyWithMessagesOfAnEarlierFormatIsKeptByEveryReplica(boolean hasMessageTime) {
+        ShardFixture upgraded = new ShardFixture(10, 2);
+        Mailbox mailbox = upgraded.createMailbox(1);
+        upgraded.append(1, 1, 1);
+        if (!hasMessageTime) {
+            mailbox.lastMessageAtMs = 0;
+            mailbox.lastMessageClockMs = 0;
+        }
+        upgraded.formatVersion = 3;
+
+        upgraded.apply(new Command.DiscardCopy(1, mailbox.epoch, false));
+
+        assertThat(upgraded.state.recovery.suspendedCopies).containsKey(1L);
+    }
+
+    /** No send of a mixed commit shows that the repeat has already occurred. */
+    @Test
+    @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
+    void repeatedSendIsMatchedAfterManyNewSendsOfMixedCommits() {
+        Route route = shard.createMailbox(1).getOrCreateOutbox().getOrCreateRoute("sink");
+        route.lostSendCount = 1;
+        OutboxEntry send = new OutboxEntry(0, 0, "check", new Effect.Send("sink", new byte[1]), RepeatCounts.MIXED);
+        IntStream.range(0, 2000).forEach(_ -> route.tryMatchLostSend(send));
+
+        assertThat(route.tryMatchLostSend(send)).isTrue();
     }
 
     @Test

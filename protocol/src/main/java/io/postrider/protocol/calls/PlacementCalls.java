@@ -181,7 +181,7 @@ final class PlacementCalls {
                 spec.target(),
                 0,
                 placement ->
-                        item.setStep(creations.createMailbox(spec, placement.assignShard(), RequestId.NONE, callback)),
+                        item.setStep(creations.createMailbox(spec, placement.assignShard(), RequestId.NONE, 0, callback)),
                 failure -> item.setStep(creations.failUnlessExists(spec, failure, RequestId.NONE, callback)));
     }
 

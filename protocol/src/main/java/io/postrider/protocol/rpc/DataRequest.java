@@ -238,5 +238,10 @@ public sealed interface DataRequest extends Request {
         }
     }
 
-    record NamedId(String name, long mailboxId) {}
+    /** {@code doubtMs} is that of {@link DirectoryRequest.NewMailbox}. */
+    record NamedId(String name, long mailboxId, long doubtMs) {
+        public NamedId(String name, long mailboxId) {
+            this(name, mailboxId, 0);
+        }
+    }
 }

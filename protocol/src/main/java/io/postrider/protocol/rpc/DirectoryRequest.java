@@ -87,8 +87,16 @@ public sealed interface DirectoryRequest extends Request {
     @Tag(136)
     record ResumeDirectory() implements DirectoryRequest {}
 
-    /** An outbox passes its {@code requestId}, because after a failover it repeats the creation with another token. */
-    record NewMailbox(String name, int shardId, RequestId requestId) {
+    /**
+     * An outbox passes its {@code requestId}, because after a failover it repeats the creation with another token.
+     *
+     * @param doubtMs if not 0, a history that a forced recovery has lost may have created the mailbox too, and run it for that long
+     */
+    record NewMailbox(String name, int shardId, RequestId requestId, long doubtMs) {
+        public NewMailbox(String name, int shardId, RequestId requestId) {
+            this(name, shardId, requestId, 0);
+        }
+
         /**
          * Returns an item that waits for an existing mailbox and creates none. Format version 1 has no flag for that, so
          * it names the catalog, for which every directory refuses a new name.

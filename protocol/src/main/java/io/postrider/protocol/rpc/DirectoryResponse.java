@@ -22,7 +22,11 @@ public sealed interface DirectoryResponse extends Response {
     record ReconciledLocations(List<NameResult> results, boolean mayLackNames, List<Integer> deletedIndexes)
             implements DirectoryResponse {
         public boolean mayLackName(int index) {
-            return mayLackNames && Collections.binarySearch(deletedIndexes, index) < 0;
+            return mayLackNames && !wasDeleted(index);
+        }
+
+        public boolean wasDeleted(int index) {
+            return Collections.binarySearch(deletedIndexes, index) >= 0;
         }
     }
 

@@ -1,5 +1,7 @@
 package io.postrider.simulator.cluster;
 
+import io.postrider.protocol.rpc.DirectoryRequest;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.calls.ClusterClient;
@@ -95,6 +97,39 @@ class IncompleteRecoveryTest extends RecoveryTestBase {
         fixture.runFor(30_000);
 
         assertThat(countMailboxes()).isOne();
+    }
+
+    @Test
+    void messageOfAStaleCopySurvivesTheDeletionOfTheListedCopyAndASecondRecovery() {
+        AtomicBoolean dropsLocations = new AtomicBoolean(true);
+        fixture.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> !(dropsLocations.get()
+                        && type == FrameType.REQUEST
+                        && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.UpdateLocations));
+        ClusterClient otherClient = fixture.cluster.addClient(Role.OPERATOR).operations();
+        Subscription reader = fixture.await(fixture.getOperator().openSubscription(NAME, "reader"));
+        List<SimulatedMachine> stoppedMachines = recoverSourceWithout(destinationShardId, () -> {
+            otherClient.moveMailbox(Selector.of(NAME), getTarget(destinationShardId));
+            fixture.runFor(2000);
+        });
+        dropsLocations.set(false);
+        sendMessages(1);
+        fixture.runFor(40_000);
+        List<SimulatedMachine> sourceMachines = fixture.listReplicaMachines(sourceShardId).stream()
+                .filter(machine -> !stoppedMachines.contains(machine))
+                .toList();
+        sourceMachines.forEach(SimulatedMachine::kill);
+        stoppedMachines.forEach(SimulatedMachine::start);
+        fixture.runFor(30_000);
+        assertThat(getShardId()).isEqualTo(destinationShardId);
+        fixture.await(fixture.cluster.addClient(Role.OPERATOR).operations().deleteMailbox(Selector.of(NAME), true));
+        sourceMachines.getFirst().start();
+
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+
+        assertThat(listNames()).containsExactly(NAME);
+        assertThat(fixture.await(reader.poll(60_000))).hasSize(1);
     }
 
     /** Loses {@code changes} on the source shard, and returns the machines of {@code stoppedShardId}, which are down. */

@@ -1,5 +1,7 @@
 package io.postrider.simulator.cluster;
 
+import io.postrider.protocol.sending.SenderSession;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -29,6 +31,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The effects of handlers that ran in a lost history and run again after the forced recovery. */
 class RepeatedEffectTest extends RecoveryTestBase {
     private static final Effect SEND = new Effect.Send(OTHER_NAME, Values.encode("output"));
+
+    private static final String JOB_NAME = IntStream.range(0, 1000)
+            .mapToObj(index -> "job/" + index)
+            .filter(name -> ShardIds.getDirectoryShard(name) == DIRECTORY_SHARD_ID)
+            .findFirst()
+            .orElseThrow();
 
     RepeatedEffectTest() {
         fixture.await(fixture.getOperator().createMailbox(OTHER_NAME, getTarget(destinationShardId)));
@@ -261,27 +269,48 @@ class RepeatedEffectTest extends RecoveryTestBase {
         assertDeliveredCount(1);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"MESSAGE", "ATTACH", "TIMER"})
+    void mailboxThatARepeatedRunCreatesAgainRepeatsNoSend(Handler handler) {
+        createJobAtExpiration(handler, SEND);
+
+        loseChanges(() -> fixture.runFor(8000), DIRECTORY_SHARD_ID, sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1);
+        assertOneLetterInDoubt(JOB_NAME);
+    }
+
+    @Test
+    void mailboxThatOnlyTheRecoveredHistoryCreatesDeliversItsSends() {
+        createJobAtExpiration(Handler.MESSAGE, SEND);
+
+        loseChanges(() -> {}, DIRECTORY_SHARD_ID, sourceShardId);
+        fixture.runFor(60_000);
+
+        assertDeliveredCount(1);
+        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of("*")))).isEmpty();
+    }
+
+    @Test
+    void mailboxThatIsCreatedAgainDeliversTheSendsOfNewMessages() {
+        createJobAtExpiration(Handler.MESSAGE, SEND);
+        loseChanges(() -> fixture.runFor(8000), DIRECTORY_SHARD_ID, sourceShardId);
+        fixture.runFor(60_000);
+
+        SenderSession.createUnnamed(fixture.getClient().router().getSendContext(), "")
+                .openChannel(JOB_NAME, ClusterFixture.createListener(_ -> {}))
+                .send(Values.encode("new"));
+        fixture.runFor(5000);
+
+        assertDeliveredCount(2);
+    }
+
+    /** The deletion closes the job's channel, whose count is the only evidence outside the lost shards. */
     @Test
     @ExpectedToFail(value = "N7", withExceptions = AssertionError.class)
-    void mailboxThatARepeatedRunCreatesAgainRepeatsNoSend() {
-        String jobName = IntStream.range(0, 1000)
-                .mapToObj(index -> "job/" + index)
-                .filter(name -> ShardIds.getDirectoryShard(name) == DIRECTORY_SHARD_ID)
-                .findFirst()
-                .orElseThrow();
-        setTimer(6000);
-        fixture.cluster.getHandlers().setBehavior(run -> {
-            if (run.getInvocation().handler() == Handler.TIMER) {
-                run.emitEffect(new Effect.CreateMailbox(new MailboxSpec(
-                        jobName,
-                        getTarget(sourceShardId),
-                        List.of(HandlerRuntime.defineGroup("relay", "version 1")),
-                        null)));
-                run.emitEffect(new Effect.Send(jobName, Values.encode("input")));
-            } else if (run.getInvocation().message() != null) {
-                run.emitEffect(SEND);
-            }
-        });
+    void mailboxThatTheLostHistoryCreatedAndDeletedRepeatsNoSend() {
+        createJobAtExpiration(Handler.MESSAGE, SEND, new Effect.DeleteMailbox(JOB_NAME, false));
 
         loseChanges(() -> fixture.runFor(8000), DIRECTORY_SHARD_ID, sourceShardId);
         fixture.runFor(60_000);
@@ -386,6 +415,24 @@ class RepeatedEffectTest extends RecoveryTestBase {
         fixture.cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().message() != null || run.getInvocation().handler() == Handler.TIMER) {
                 run.emitEffect(SEND);
+            }
+        });
+    }
+
+    /** A timer creates a job and sends it a message. The job emits {@code effects} at {@code handler}. */
+    private void createJobAtExpiration(Handler handler, Effect... effects) {
+        setTimer(6000);
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            Handler current = run.getInvocation().handler();
+            if (run.getInvocation().mailbox().equals(NAME)) {
+                if (current == Handler.TIMER) {
+                    run.emitEffect(new Effect.CreateMailbox(new MailboxSpec(JOB_NAME, getTarget(sourceShardId), List.of(HandlerRuntime.defineGroup("relay", "version 1")), null)));
+                    run.emitEffect(new Effect.Send(JOB_NAME, Values.encode("input")));
+                }
+            } else if (current == handler) {
+                List.of(effects).forEach(run::emitEffect);
+            } else if (current == Handler.MESSAGE && handler == Handler.TIMER) {
+                run.emitEffect(new Effect.SetTimer("step", 100, false));
             }
         });
     }

@@ -1,5 +1,7 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -56,6 +58,21 @@ class SenderNameTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
         scenario.cluster.getNetwork().isolateHost(operator.host());
         assertThat(openChannel(Role.DEVICE, allocateGeneration())).hasFieldOrPropertyWithValue("lastSequence", 1L);
+    }
+
+    @Test
+    void openingIsAnsweredIfTheShardOfTheOperatorsClientIsUnreachable() {
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        SenderHistory sender = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), "probe");
+        scenario.cluster.waitUntil("the sender is open", sender::isOpen);
+        scenario.sendMessages(sender.getStream("rig"), 1);
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.QueryClient));
+
+        assertThat(openChannel(Role.DEVICE, allocateGeneration()))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHORIZED);
     }
 
     @Test

@@ -161,7 +161,7 @@ public final class Reconciler {
                     resolveEntry(
                             entries.get(index),
                             locations.results().get(index).location(),
-                            locations.mayLackName(index));
+                            locations.mayLackName(index), locations.wasDeleted(index));
                 }
             } else {
                 sendNextBatch();
@@ -175,7 +175,7 @@ public final class Reconciler {
         return copy != null && copy.hasNewMessages();
     }
 
-    private void resolveEntry(NamedLocation entry, @Nullable MailboxLocation listed, boolean mayLackName) {
+    private void resolveEntry(NamedLocation entry, @Nullable MailboxLocation listed, boolean mayLackName, boolean wasDeleted) {
         MailboxLocation copy = entry.location();
         Mailbox mailbox = leadership.state.findCopy(copy.mailboxId());
         if (mailbox == null || mailbox.epoch != copy.epoch()) {
@@ -186,27 +186,34 @@ public final class Reconciler {
                 && listed.mailboxId() == copy.mailboxId()
                 && listed.shardId() != copy.shardId()
                 && !listed.equals(vacantLocations.get(copy.mailboxId()))) {
-            queryListedShard(entry, listed, mailbox.getMessageEndReaderOffset());
+            queryListedShard(entry, listed, mailbox);
         } else if (round == Round.COMPARE_COPIES) {
             finishEntry(null);
         } else if (listed != null && listed.mailboxId() == copy.mailboxId()) {
             restoreCopy(entry, listed.epoch() + 1);
         } else if (leadership.log.hasAcceptedDataLoss() && !mayLackName) {
             // A deletion that this shard lost looks like a creation that the directory lost.
-            discardCopy(copy, false);
+            discardCopy(copy, !wasDeleted && mayHaveServedAsStaleCopy(mailbox));
         } else {
             unnamedMailboxIds.add(copy.mailboxId());
             resumeCopy(copy);
         }
     }
 
+    /** The deletion of another copy must not discard the messages that this one has accepted between two recoveries. */
+    private static boolean mayHaveServedAsStaleCopy(Mailbox mailbox) {
+        return mailbox.outbox != null
+                && mailbox.outbox.hasEarlierRecovery()
+                && mailbox.messageEndOffset > mailbox.readerOffsets.recoveryOffsets().getFirst();
+    }
+
     /** A vacant location counts only if the directory still lists it afterwards, since the mailbox may have moved on. */
-    private void queryListedShard(NamedLocation entry, MailboxLocation listed, long messageEndOffset) {
+    private void queryListedShard(NamedLocation entry, MailboxLocation listed, Mailbox mailbox) {
         if (leaderlessIds.contains(listed.shardId())) {
             postponeDecision(entry.location());
             return;
         }
-        Request query = new DataRequest.QueryMailbox(listed.mailboxId(), messageEndOffset);
+        Request query = new DataRequest.QueryMailbox(listed.mailboxId(), mailbox.getMessageEndReaderOffset());
         leadership.callShard(listed.shardId(), query, response -> {
             boolean hasNewMessages = response instanceof DataResponse.MailboxPresence answer && answer.lacksMessage();
             DataResponse.Presence presence = response instanceof DataResponse.MailboxPresence answer
@@ -220,6 +227,7 @@ public final class Reconciler {
                         finishEntry(entry);
                     } else if (response instanceof DataResponse.MailboxPresence answer
                             && answer.hasLeft()
+                            && !mayHaveServedAsStaleCopy(mailbox)
                             && round == Round.RESOLVE_CONFLICTS
                             && leadership.state.recovery.isSuspended) {
                         discardCopy(entry.location(), hasNewMessages);

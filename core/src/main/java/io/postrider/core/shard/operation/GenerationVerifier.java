@@ -1,5 +1,7 @@
 package io.postrider.core.shard.operation;
 
+import io.postrider.protocol.runtime.CancellableSlot;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.operation.HeldRequest.Item;
@@ -28,6 +30,9 @@ import java.util.function.Consumer;
 record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
     /** An operator's channel that no client answers for, such as one of plain HTTP, is in use for this long after a message. */
     private static final int MAX_IDLE_MINUTES = 2;
+
+    /** The client's shard may have no leader. One that has reports a client that is gone well before this. */
+    private static final int USAGE_TIMEOUT_MS = 15_000;
 
     /** Like {@link OperationAdmission#submitChange}, after setting the {@code forgedGenerations} of {@code open}. */
     void submitOpening(Operation.OpenChannel open, List<Item> items, Runnable onDone) {
@@ -85,13 +90,21 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
             callback.accept(isRecent);
             return;
         }
-        leadership.callShard(
+        CancellableSlot query = new CancellableSlot();
+        Cancellable timeout = leadership.schedule(USAGE_TIMEOUT_MS, () -> {
+            query.cancel();
+            callback.accept(isRecent);
+        });
+        query.setStep(leadership.callShard(
                 client.shardId(),
                 new DataRequest.QueryClient(client.key(), List.of(new ChannelKey(mailboxId, channel.id))),
-                response -> callback.accept(
+                response -> {
+                    timeout.cancel();
+                    callback.accept(
                         response instanceof DataResponse.ClientSequences(List<Long> sequences, boolean _, long _)
                                 ? !sequences.isEmpty() && (isRecent || sequences.getFirst() != 0)
-                                : isRecent));
+                                : isRecent);
+                }));
     }
 
     private List<Long> listContestedGenerations(SenderIdentity sender, List<Item> items) {

@@ -115,7 +115,11 @@ final class ControlEffectRunner {
                         false,
                         targetId -> attemptMove(move, targetId, requestId, new CancellableSlot(), callback),
                         callback);
-            case Effect.CreateMailbox create -> cluster.createMailbox(create.spec(), requestId, callback);
+            case Effect.CreateMailbox create -> {
+                Outbox outbox = source.getOrCreateOutbox();
+                long doubtMs = outbox.mayRepeatControl(control.sequence()) ? outbox.getLostDurationMs() + 1 : 0;
+                yield cluster.createMailbox(create.spec(), requestId, doubtMs, callback);
+            }
             case Effect.AttachGroups attach -> {
                 Operation operation = new Operation.AttachGroups(attach.groups(), true);
                 ClusterAccess.OperationCallback onAttached = (targetId, result) -> onResult.onResult(
@@ -264,9 +268,7 @@ final class ControlEffectRunner {
             Consumer<@Nullable Failure> onRefused) {
         ClusterAccess cluster = leadership.context.cluster();
         Outbox outbox = source.getOrCreateOutbox();
-        boolean mayRepeat =
-                outbox.precedesRecovery(control.sequence()) || outbox.findLostRequestId(control.sequence()) != null;
-        LongFunction<Cancellable> action = mayRepeat ? targetId -> announceRepeat(target, targetId, call) : call;
+        LongFunction<Cancellable> action = outbox.mayRepeatControl(control.sequence()) ? targetId -> announceRepeat(target, targetId, call) : call;
         long boundId = target.equals(source.name) ? source.id : control.targetId();
         if (boundId != 0) {
             return action.apply(boundId);
