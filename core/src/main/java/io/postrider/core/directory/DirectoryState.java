@@ -255,9 +255,10 @@ final class DirectoryState {
         return check.isCreation()
                 ? !tombstones.listMatches(List.of(check.name())).isEmpty()
                         && creations.hasTokenFrom(computeToken(requestId))
-                : tombstones.evictedEffects.hasEffectFrom(requestId) || tombstones.listEffectIds(check.name()).stream()
-                        .anyMatch(
-                                id -> id.sessionId() == requestId.sessionId() && id.sequence() >= requestId.sequence());
+                : tombstones.evictedEffects.hasEffectFrom(requestId)
+                        || tombstones.listEffectIds(check.name()).stream()
+                                .anyMatch(id -> id.sessionId() == requestId.sessionId()
+                                        && id.sequence() >= requestId.sequence());
     }
 
     /** Returns null unless the request with {@code token} has been applied recently. */

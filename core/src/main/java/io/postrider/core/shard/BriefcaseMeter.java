@@ -8,7 +8,7 @@ import io.postrider.protocol.runtime.EventLoop;
 
 /** Charges a replica's briefcases to its node. A follower thus reports fast growth before a collection could show it. */
 final class BriefcaseMeter {
-    /** Small entries can release large briefcases, so a node that is over its limit also measures by time. */
+    /** Small entries can release large briefcases, so a node that approaches its limit also measures by time. */
     private static final int REPEAT_INTERVAL_MS = 1000;
 
     private final EventLoop loop;
@@ -29,8 +29,10 @@ final class BriefcaseMeter {
         }
     }
 
-    void refreshIfOverLimit(ShardState state) {
-        if (budget.hasExcessBriefcases() && loop.getMonotonicMs() >= nextMeasurementMs) {
+    /** Starts at half the limit, so that an outdated charge is gone before it could cause a refusal. */
+    void refreshIfNearLimit(ShardState state) {
+        if (budget.briefcases.getUsedBytes() > budget.getMaxLiveBytes() / 2
+                && loop.getMonotonicMs() >= nextMeasurementMs) {
             measureBriefcases(state);
         }
     }

@@ -117,12 +117,13 @@ public final class DataShard implements ShardService {
 
     @Override
     public boolean isHeapCritical() {
-        briefcases.refreshIfOverLimit(state);
         return context.pages().getHeapBudget().isCritical();
     }
 
     @Override
     public void setFollowerHeapCritical(boolean isCritical) {
+        // Every replica calls this at each tick, whatever its role.
+        briefcases.refreshIfNearLimit(state);
         if (isCritical != isFollowerHeapCritical) {
             isFollowerHeapCritical = isCritical;
             context.pages().getHeapBudget().addEndangeredShards(isCritical ? 1 : -1);

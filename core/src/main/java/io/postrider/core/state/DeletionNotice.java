@@ -1,6 +1,5 @@
 package io.postrider.core.state;
 
-import io.postrider.protocol.model.RequestId;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;

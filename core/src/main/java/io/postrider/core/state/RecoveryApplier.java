@@ -1,9 +1,9 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.ReaderOffsets;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.ReaderOffsets;
 import io.postrider.core.mailbox.Timer;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;

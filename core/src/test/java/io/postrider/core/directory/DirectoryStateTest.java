@@ -1,8 +1,5 @@
 package io.postrider.core.directory;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.postrider.protocol.rpc.DirectoryRequest.CheckRepeat;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.log.StateMachine;
@@ -12,10 +9,13 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryRequest.CheckRepeat;
 import io.postrider.protocol.rpc.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DirectoryStateTest {
     private static final int DATA_SHARD = ShardIds.FIRST_DATA_SHARD;
@@ -79,8 +79,10 @@ class DirectoryStateTest {
 
         DirectoryState restored = restoreSnapshot(state.beginSnapshot(1 << 16));
 
-        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 4), false))).isTrue();
-        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 5), false))).isFalse();
+        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 4), false)))
+                .isTrue();
+        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 5), false)))
+                .isFalse();
     }
 
     @Test
@@ -90,7 +92,8 @@ class DirectoryStateTest {
         IntStream.range(0, 10_000).forEach(index -> addTombstone("job/" + index, new RequestId(-10 - index, 4)));
         reserveName(state, 1, "rig");
 
-        assertThat(state.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 4), false))).isTrue();
+        assertThat(state.mayHaveApplied(new CheckRepeat("rig", new RequestId(-9, 4), false)))
+                .isTrue();
     }
 
     @Test

@@ -1,18 +1,18 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.RepeatCounts;
-import io.postrider.core.mailbox.OutboxEntry;
-import io.postrider.core.handler.Effect;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.mailbox.RepeatCounts;
 import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.runtime.CounterFloors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveryApplierTest {
     private final ShardFixture shard = new ShardFixture(10);

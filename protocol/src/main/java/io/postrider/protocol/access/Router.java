@@ -201,12 +201,14 @@ public final class Router implements ClusterAccess {
     }
 
     @Override
-    public Cancellable createMailbox(MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback) {
+    public Cancellable createMailbox(
+            MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback) {
         CancellableSlot slot = new CancellableSlot();
         slot.setStep(targets.resolveTarget(
                 spec.target(),
                 1,
-                placement -> slot.setStep(creations.createMailbox(spec, placement.assignShard(), requestId, doubtMs, callback)),
+                placement -> slot.setStep(
+                        creations.createMailbox(spec, placement.assignShard(), requestId, doubtMs, callback)),
                 failure -> slot.setStep(creations.failUnlessExists(spec, failure, requestId, callback))));
         return slot;
     }

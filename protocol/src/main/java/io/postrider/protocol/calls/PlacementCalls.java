@@ -180,8 +180,8 @@ final class PlacementCalls {
                 item,
                 spec.target(),
                 0,
-                placement ->
-                        item.setStep(creations.createMailbox(spec, placement.assignShard(), RequestId.NONE, 0, callback)),
+                placement -> item.setStep(
+                        creations.createMailbox(spec, placement.assignShard(), RequestId.NONE, 0, callback)),
                 failure -> item.setStep(creations.failUnlessExists(spec, failure, RequestId.NONE, callback)));
     }
 

@@ -42,7 +42,8 @@ public interface ClusterAccess {
             String mailbox, long mailboxId, Target target, RequestId requestId, OperationCallback callback);
 
     /** Chooses a shard for the target and creates the mailbox. Reports null on success. See {@code NewMailbox} for {@code doubtMs}. */
-    Cancellable createMailbox(MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback);
+    Cancellable createMailbox(
+            MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback);
 
     /** Continues a channel that is already open. The first message passed to it gets {@code nextSequence}. */
     OutboundChannel resumeChannel(

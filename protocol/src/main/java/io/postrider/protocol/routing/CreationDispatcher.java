@@ -39,7 +39,8 @@ public final class CreationDispatcher {
     /** Creates a mailbox on {@code shardId} unless its name exists. Reports null on success. */
     public PendingItem createMailbox(
             MailboxSpec spec, int shardId, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback) {
-        return new Creation(spec, new DirectoryRequest.NewMailbox(spec.name(), shardId, requestId, doubtMs), null, callback)
+        return new Creation(
+                        spec, new DirectoryRequest.NewMailbox(spec.name(), shardId, requestId, doubtMs), null, callback)
                 .startAttempt();
     }
 

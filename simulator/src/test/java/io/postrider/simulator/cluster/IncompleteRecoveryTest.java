@@ -1,7 +1,5 @@
 package io.postrider.simulator.cluster;
 
-import io.postrider.protocol.rpc.DirectoryRequest;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.calls.ClusterClient;
@@ -10,6 +8,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
@@ -19,6 +18,7 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A forced recovery during which a shard has no running replica. */
@@ -110,7 +110,7 @@ class IncompleteRecoveryTest extends RecoveryTestBase {
         ClusterClient otherClient = fixture.cluster.addClient(Role.OPERATOR).operations();
         Subscription reader = fixture.await(fixture.getOperator().openSubscription(NAME, "reader"));
         List<SimulatedMachine> stoppedMachines = recoverSourceWithout(destinationShardId, () -> {
-            otherClient.moveMailbox(Selector.of(NAME), getTarget(destinationShardId));
+            var _ = otherClient.moveMailbox(Selector.of(NAME), getTarget(destinationShardId));
             fixture.runFor(2000);
         });
         dropsLocations.set(false);

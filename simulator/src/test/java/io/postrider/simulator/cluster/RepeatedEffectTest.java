@@ -1,7 +1,5 @@
 package io.postrider.simulator.cluster;
 
-import io.postrider.protocol.sending.SenderSession;
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -14,6 +12,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.sending.SendChannel;
+import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
@@ -25,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -289,7 +289,8 @@ class RepeatedEffectTest extends RecoveryTestBase {
         fixture.runFor(60_000);
 
         assertDeliveredCount(1);
-        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of("*")))).isEmpty();
+        assertThat(fixture.await(fixture.getOperator().listDeadLetters(Selector.of("*"))))
+                .isEmpty();
     }
 
     @Test
@@ -426,7 +427,11 @@ class RepeatedEffectTest extends RecoveryTestBase {
             Handler current = run.getInvocation().handler();
             if (run.getInvocation().mailbox().equals(NAME)) {
                 if (current == Handler.TIMER) {
-                    run.emitEffect(new Effect.CreateMailbox(new MailboxSpec(JOB_NAME, getTarget(sourceShardId), List.of(HandlerRuntime.defineGroup("relay", "version 1")), null)));
+                    run.emitEffect(new Effect.CreateMailbox(new MailboxSpec(
+                            JOB_NAME,
+                            getTarget(sourceShardId),
+                            List.of(HandlerRuntime.defineGroup("relay", "version 1")),
+                            null)));
                     run.emitEffect(new Effect.Send(JOB_NAME, Values.encode("input")));
                 }
             } else if (current == handler) {

@@ -231,6 +231,20 @@ class HeapLimitsTest {
     }
 
     @Test
+    void everyReplicaReleasesTheChargeOfADeletedBriefcase() {
+        setMessageHandler(run -> run.writeField(HEAP_BYTES / 2));
+        scenario.waitUntilAnswered(scenario.openStream("rig"));
+        scenario.waitUntilHandled("rig");
+
+        cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), true));
+        scenario.scheduler.runFor(2000);
+
+        assertThat(cluster.getNodes())
+                .extracting(node -> node.getPages().getHeapBudget().briefcases.getUsedBytes())
+                .containsOnly(0L);
+    }
+
+    @Test
     void shortageOfAFollowerStopsTheGrowthOfExistingMailboxes() {
         beginFollowerShortage();
 

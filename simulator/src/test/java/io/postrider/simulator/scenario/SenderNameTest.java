@@ -1,7 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.RequestFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
@@ -12,10 +10,12 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;

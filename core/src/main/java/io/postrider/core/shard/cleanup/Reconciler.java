@@ -161,7 +161,8 @@ public final class Reconciler {
                     resolveEntry(
                             entries.get(index),
                             locations.results().get(index).location(),
-                            locations.mayLackName(index), locations.wasDeleted(index));
+                            locations.mayLackName(index),
+                            locations.wasDeleted(index));
                 }
             } else {
                 sendNextBatch();
@@ -175,7 +176,8 @@ public final class Reconciler {
         return copy != null && copy.hasNewMessages();
     }
 
-    private void resolveEntry(NamedLocation entry, @Nullable MailboxLocation listed, boolean mayLackName, boolean wasDeleted) {
+    private void resolveEntry(
+            NamedLocation entry, @Nullable MailboxLocation listed, boolean mayLackName, boolean wasDeleted) {
         MailboxLocation copy = entry.location();
         Mailbox mailbox = leadership.state.findCopy(copy.mailboxId());
         if (mailbox == null || mailbox.epoch != copy.epoch()) {
@@ -204,7 +206,8 @@ public final class Reconciler {
     private static boolean mayHaveServedAsStaleCopy(Mailbox mailbox) {
         return mailbox.outbox != null
                 && mailbox.outbox.hasEarlierRecovery()
-                && mailbox.messageEndOffset > mailbox.readerOffsets.recoveryOffsets().getFirst();
+                && mailbox.messageEndOffset
+                        > mailbox.readerOffsets.recoveryOffsets().getFirst();
     }
 
     /** A vacant location counts only if the directory still lists it afterwards, since the mailbox may have moved on. */

@@ -1,7 +1,5 @@
 package io.postrider.core.shard.operation;
 
-import io.postrider.protocol.runtime.CancellableSlot;
-import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.operation.HeldRequest.Item;
@@ -17,6 +15,8 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,9 +101,9 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
                 response -> {
                     timeout.cancel();
                     callback.accept(
-                        response instanceof DataResponse.ClientSequences(List<Long> sequences, boolean _, long _)
-                                ? !sequences.isEmpty() && (isRecent || sequences.getFirst() != 0)
-                                : isRecent);
+                            response instanceof DataResponse.ClientSequences(List<Long> sequences, boolean _, long _)
+                                    ? !sequences.isEmpty() && (isRecent || sequences.getFirst() != 0)
+                                    : isRecent);
                 }));
     }
 

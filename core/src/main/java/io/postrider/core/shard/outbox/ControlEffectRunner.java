@@ -268,7 +268,8 @@ final class ControlEffectRunner {
             Consumer<@Nullable Failure> onRefused) {
         ClusterAccess cluster = leadership.context.cluster();
         Outbox outbox = source.getOrCreateOutbox();
-        LongFunction<Cancellable> action = outbox.mayRepeatControl(control.sequence()) ? targetId -> announceRepeat(target, targetId, call) : call;
+        LongFunction<Cancellable> action =
+                outbox.mayRepeatControl(control.sequence()) ? targetId -> announceRepeat(target, targetId, call) : call;
         long boundId = target.equals(source.name) ? source.id : control.targetId();
         if (boundId != 0) {
             return action.apply(boundId);
