@@ -26,5 +26,12 @@ Copying every instance with a storable addition was rejected, because later runs
 A tester (a model) found that this suspended a group that stores moment's `creationData()`, whose `locale` has no underscore. An instance that keeps code in a `_` property when it loads therefore has a cache for any holder.
 A stored schema of zod 3 had become a copy at its first use, unlike in 0.5.0, so a `_cached` that starts as null is a cache too.
 
-**Still open.** Strings that a run adds to such an instance, or to one behind a `_` property, are dropped as in 0.5.0 (`addedStringsOfAPrivatelyHeldPackageInstanceAreStored`, an expected failure). A stored cache of another shape that gains a function or regular expression fails the run,
+**By the name.** Such an instance still dropped a new `_tags = ['oven']`. All of moment's caches of strings have names that end in `Parse`, `Format` or `Cache`, so strings under any other name are now data
+(`addedStringsOfAPrivatelyHeldPackageInstanceAreStored`). Eleven uses of the real moment kept their locale identical.
+
+**Two more regressions.** A tester (a model) reported that a stored `z.lazy` of zod 4 failed its run, because its definition gains `_cachedInner`. A comparison of 45 stored schemas with 0.5.0 also showed that an enum of zod 3 became a copy, because it gains `_cache`.
+Both now count as caches (`definitions/stored-schemas.js`). A rule for every name that starts with `_cache` was rejected, because it would drop the content of a package's key-value store.
+
+**Still open.** A function or pattern that a run adds to such an instance is dropped as in 0.5.0, also if it is data, and so are strings under the names above. No copy can hold a pattern, and a refusal would fail each stored moment
+(`addedPatternOfAPrivatelyHeldPackageInstanceIsStoredOrRefused`, an expected failure). A stored cache of another shape that gains a function or regular expression fails the run,
 as does a stored moment after a format with an era (`N`), which rewrites the locale.

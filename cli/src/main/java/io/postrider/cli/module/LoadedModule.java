@@ -1,7 +1,9 @@
 package io.postrider.cli.module;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.graalvm.polyglot.PolyglotException;
 import org.graalvm.polyglot.Value;
@@ -35,7 +37,9 @@ public final class LoadedModule {
     public List<Root> listRoots() {
         List<Root> roots = new ArrayList<>();
         addRoot(roots, EsModule.NAMESPACE, true, namespace);
-        for (String name : namespace.getMemberKeys()) {
+        // A module that threw while it loaded may have an uninitialized export, and then cannot list any.
+        Set<String> exportNames = readInitialized(() -> new LinkedHashSet<>(namespace.getMemberKeys()));
+        for (String name : exportNames == null ? Set.<String>of() : exportNames) {
             addRoot(roots, name, true, readInitialized(() -> namespace.getMember(name)));
         }
         getters.getMemberKeys().forEach(name -> addRoot(roots, name, false, findVariable(name)));
@@ -48,7 +52,7 @@ public final class LoadedModule {
         }
     }
 
-    private static @Nullable Value readInitialized(Supplier<Value> read) {
+    private static <T> @Nullable T readInitialized(Supplier<T> read) {
         try {
             return read.get();
         } catch (PolyglotException exception) {

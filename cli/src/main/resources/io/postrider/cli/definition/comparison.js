@@ -1,8 +1,8 @@
 // Compares the objects of a script with those that the printed text of its definition creates.
 /** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral @param {boolean} ignoresCaches Whether a `_` property may have been added. @param {(value: unknown) => boolean} isPackageFunction */
 ({ getType, listMembers, nestExpression, getSourceText, formatKey }, hasOtherLocation, isLiteral, ignoresCaches, isPackageFunction) => {
-  /** The names that the printed text gives to default exports, handlers and hooks. */
-  const INFERRED_NAME = /^((bound )?__default|__shared|on[A-Z]|allow[A-Z]|\w+Briefcase$)/;
+  /** The names that the printed text gives to default exports, handlers and hooks. An instrumented field initializer gives none. */
+  const INFERRED_NAME = /^((bound )?__default|__shared|on[A-Z]|allow[A-Z]|\w+Briefcase$|$)/;
   const isObject = (value) => Object(value) === value;
   /** @type {Map<object | symbol, object | symbol>} */
   const shippedByLive = new Map();

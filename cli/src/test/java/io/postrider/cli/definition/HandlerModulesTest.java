@@ -41,7 +41,12 @@ class HandlerModulesTest {
                 "legacy-globals",
                 "clones",
                 "error-params",
-                "cyclic-params"
+                "cyclic-params",
+                "failed-import",
+                "buffer-subclasses",
+                "pattern-indexes",
+                "stored-schemas",
+                "field-functions"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())
@@ -92,9 +97,14 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N86", withExceptions = AssertionError.class)
     void addedStringsOfAPrivatelyHeldPackageInstanceAreStored(@TempDir Path directory) {
         scriptPassesItsAssertions("nested-package-state", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N86", withExceptions = AssertionError.class)
+    void addedPatternOfAPrivatelyHeldPackageInstanceIsStoredOrRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("added-package-pattern", directory);
     }
 
     @Test

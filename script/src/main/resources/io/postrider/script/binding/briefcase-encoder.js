@@ -226,6 +226,7 @@ export class BriefcaseEncoder extends Encoder {
 
   /** @param {ArrayBuffer} buffer */
   canEmbedBuffer(buffer) {
+    if (Object.getPrototypeOf(buffer) !== ArrayBuffer.prototype) return false;
     return Object.isExtensible(buffer) && Object.keys(buffer).length === 0 && !this.positions?.has(buffer);
   }
 

@@ -7,6 +7,7 @@ import { beginStep, callUntimed, controlWords, host, limits, Phase, Word } from 
 import { Decoder } from './decoder.js';
 import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
+import { patchStateGuard } from './guard-patches.js';
 import { builtInObjects, DEFINITION_FILE } from './intrinsics.js';
 import { PackageSnapshot } from './package-snapshot.js';
 import { codesByMutableObject, interceptSealing } from './package-state.js';
@@ -109,11 +110,11 @@ export class Code {
 
   /** @param {number} timeMs */
   evaluate(timeMs) {
-    const expanded = expandUnicodeProperties(this.source);
+    const isBundle = this.source.startsWith(BUNDLE_PREFIX);
+    const expanded = expandUnicodeProperties(isBundle ? patchStateGuard(this.source) : this.source);
     const source = this.isTraced ? callUntimed(() => host.instrumentSource(expanded)) : expanded;
     const expression = source.replace(GUARD_CALL, '$1[bundle,()=>$2]');
     const createObject = evaluateScript(`'use strict';(__trace)=>(${expression}\n)\n//# sourceURL=${DEFINITION_FILE}`);
-    const isBundle = this.source.startsWith(BUNDLE_PREFIX);
     const { result: object, readsClock } = evaluateDeterministically(timeMs === 0 && !isBundle ? null : timeMs, () =>
       expression === source ? createObject(traceStatement) : this.guardBundle(createObject(traceStatement)),
     );

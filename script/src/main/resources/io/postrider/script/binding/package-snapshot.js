@@ -42,11 +42,19 @@ function isCacheOwner(object) {
 /** @type {(value: unknown) => boolean} */
 const isCode = (value) => typeof value === 'function' || value instanceof RegExp;
 
-/** @type {(value: unknown) => boolean} Besides patterns, moment caches names and formats in arrays and objects of strings. */
-const isCacheValue = (value) =>
-  isCode(value) ||
-  ((Array.isArray(value) || (isObject(value) && Object.getPrototypeOf(value) === Object.prototype)) &&
-    listProperties(value).every(([, member]) => typeof member === 'string' || isObject(member)));
+/** The properties in which moment caches month names and formats. Strings under any other name are data. */
+const STRING_CACHE_NAME = /(cache|formats?|parse)$/i;
+
+/** @type {(value: unknown) => value is object} */
+const isRecord = (value) => isObject(value) && Object.getPrototypeOf(value) === Object.prototype;
+
+/** @type {(key: string, value: unknown) => boolean} */
+function isCacheProperty(key, value) {
+  if (!Array.isArray(value) && !isRecord(value)) return isCode(value);
+  return listProperties(value).every(([, member]) =>
+    STRING_CACHE_NAME.test(key) ? typeof member === 'string' || isObject(member) : isCode(member),
+  );
+}
 
 /** @type {(object: object) => boolean} Whether it is an instance or record with an accessor or a hidden property, such as a schema of zod. */
 const hasLazyMembers = (object) =>
@@ -68,7 +76,7 @@ export class PackageSnapshot {
   caches = new Map();
   /** @type {Map<object, object[]>} The caches in the `_` properties of each instance. */
   cacheMembers = new Map();
-  /** @type {Set<object>} The instances that keep code in `_` properties or have `_cached`, and their members. They are caches for any holder. */
+  /** @type {Set<object>} The instances that keep code in `_` properties or have `_cached` or `_def`, and their members. They are caches for any holder. */
   permanentCaches = new Set();
 
   /** @param {object[]} mutableObjects */
@@ -78,9 +86,21 @@ export class PackageSnapshot {
     for (const object of this.lazyObjects) {
       // No copy could hold such an object, so its lazy members must not count as a change.
       this.addCache(object, (key, value) => typeof value === 'function' || key in Object.getPrototypeOf(object));
+      for (const [, member] of listProperties(object)) {
+        if (!isRecord(member) || !this.contents.has(member) || this.lazyObjects.has(member)) continue;
+        // A lazy schema of zod 4 keeps the result of this function.
+        if (typeof Object.getOwnPropertyDescriptor(member, 'getter')?.value !== 'function') continue;
+        this.addCache(member, (key) => key === '_cachedInner');
+        this.permanentCaches.add(member);
+      }
     }
     for (const owner of mutableObjects.filter((object) => isCacheOwner(object) && !this.caches.has(object))) {
-      this.addCache(owner, (key, value) => key.startsWith('_') && isCacheValue(value));
+      // An enum of zod 3 keeps its values in a Set.
+      const isSchema = Object.hasOwn(owner, '_def');
+      this.addCache(
+        owner,
+        (key, value) => key.startsWith('_') && (isCacheProperty(key, value) || (isSchema && key === '_cache')),
+      );
       /** @type {object[]} */
       const members = [];
       this.cacheMembers.set(owner, members);
@@ -89,10 +109,16 @@ export class PackageSnapshot {
           continue;
         members.push(member);
         if (Array.isArray(member)) this.addCache(member, (_, value) => value instanceof RegExp);
-        else if (Object.getPrototypeOf(member) === Object.prototype)
-          this.addCache(member, (_, value) => typeof value === 'string' || isCode(value));
+        else if (isRecord(member))
+          this.addCache(
+            member,
+            (_, value) => isCode(value) || (typeof value === 'string' && STRING_CACHE_NAME.test(key)),
+          );
       }
-      if (listProperties(owner).some(([key, member]) => (key.startsWith('_') && isCode(member)) || key === '_cached'))
+      if (
+        isSchema ||
+        listProperties(owner).some(([key, member]) => (key.startsWith('_') && isCode(member)) || key === '_cached')
+      )
         for (const cache of [owner, ...members]) this.permanentCaches.add(cache);
     }
   }
