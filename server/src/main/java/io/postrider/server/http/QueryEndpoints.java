@@ -11,7 +11,6 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +25,14 @@ record QueryEndpoints(Gateway gateway) {
     Supplier<?> listNames(Parameters parameters) {
         String glob = parameters.contains("glob") ? gateway.getName(parameters, "glob") : "*";
         int limit = (int) parameters.getInteger("limit", 1, 100_000, 100);
-        CompletableFuture<List<String>> names = getClient(parameters).listNames(glob, limit);
-        return () -> Map.of("names", names.join());
+        ClusterClient client = getClient(parameters);
+        long timeoutMs = parameters.getCallOptions().timeoutMs();
+        ReplyLease lease = parameters.lease();
+        lease.beginRead(timeoutMs);
+        return () -> lease.memory.runListing(
+                timeoutMs,
+                () -> Reply.ofJson(
+                        200, Map.of("names", client.listNames(glob, limit).join())));
     }
 
     Supplier<?> describeMailbox(Parameters parameters) {

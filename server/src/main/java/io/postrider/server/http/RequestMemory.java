@@ -18,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -31,6 +32,9 @@ final class RequestMemory {
     private static final int MAX_SMALL_CALL_BYTES = 64 << 10;
     private static final int MAX_UNCHECKED_BYTES = 1 << 20;
 
+    /** A listing holds pages of all directory shards, whatever its limit. For 200,000 names that is about a sixth of this. */
+    private static final int HEAP_BYTES_PER_LISTING = 256 << 20;
+
     private final int maxRequestBytes;
     private final int treeBudgetBytes;
     private final Semaphore bodyBudget;
@@ -41,6 +45,7 @@ final class RequestMemory {
     /** Separate, so that large sends to a stalled mailbox do not keep devices from answering the queries of timers. */
     private final Semaphore smallCallBudget;
 
+    private final Semaphore listingBudget;
     private final ReplyPool smallReplies;
     private final ReplyPool largeReplies;
     private final ObjectMapper parser;
@@ -57,6 +62,7 @@ final class RequestMemory {
         largeCallBudgetBytes = treeBudgetBytes / 4 * 3;
         largeCallBudget = new Semaphore(largeCallBudgetBytes);
         smallCallBudget = new Semaphore(treeBudgetBytes / 4);
+        listingBudget = new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_LISTING, 1, Integer.MAX_VALUE), true);
         StreamReadConstraints constraints =
                 StreamReadConstraints.builder().maxStringLength(maxRequestBytes).build();
         parser = new ObjectMapper(JsonFactory.builder()
@@ -137,6 +143,22 @@ final class RequestMemory {
         } finally {
             treeBudget.release((int) treeBytes);
         }
+    }
+
+    /** Waits up to {@code timeoutMs} for the memory of a listing of names. */
+    Reply runListing(long timeoutMs, Supplier<Reply> listing) {
+        try {
+            if (listingBudget.tryAcquire(timeoutMs, TimeUnit.MILLISECONDS)) {
+                try {
+                    return listing.get();
+                } finally {
+                    listingBudget.release();
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        throw new PostriderException(ErrorCode.UNAVAILABLE, "the node's memory for listings of names is in use");
     }
 
     ReplyLease createLease() {

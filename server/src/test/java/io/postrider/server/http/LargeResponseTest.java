@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -20,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Responses whose sum or JSON form exceeds the heap of a node. */
@@ -127,6 +130,27 @@ class LargeResponseTest {
             assertThat(executor.invokeAll(Collections.nCopies(20, read)))
                     .extracting(Future::resultNow)
                     .containsOnly(200);
+        }
+    }
+
+    @Test
+    void parallelListingsOfManyNamesSucceed() throws Exception {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            cluster.client
+                    .createMailboxes(IntStream.range(0, 60_000)
+                            .mapToObj(index ->
+                                    new MailboxSpec("site/17/rack/4/device/" + index, Target.ANY, List.of(), null))
+                            .toList())
+                    .join();
+            String request = "GET /v1/mailboxes?limit=100000&timeoutMs=60000";
+            Callable<Integer> list = () -> cluster.sendRequest(0, cluster.file.token(), request, "")
+                    .readField("/names")
+                    .size();
+
+            for (Future<Integer> nameCount : executor.invokeAll(Collections.nCopies(60, list))) {
+                assertThat(nameCount.get()).isEqualTo(60_000);
+            }
         }
     }
 
