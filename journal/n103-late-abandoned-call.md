@@ -18,7 +18,9 @@
 - **Cost:** One more round trip for each change, which transmits its params twice.
 - **First attempt:** Frequent changes or moves of a mailbox expired every ticket of a caller with a longer round trip. After an expiry, they now wait up to 2 s for that caller's repeat.
   Test: `DistantCallerTest`. A tester (a model) then starved such a caller with changes of other mailboxes, which shared 1,024 slots. Each mailbox now has its own entries.
-  A caller whose repeat takes over 2 s can still starve behind continuous changes of the same mailbox.
+- **Slow callers:** A caller whose repeat took over 2 s still starved behind continuous changes of the same mailbox. A ticket now shows whether it replaces an expired one. If that is late too,
+  the others wait for twice the time that the caller took, and at most 30 s. Test: `changeWithASlowRepeatAppliesAmongFrequentChanges`.
+  Extending the wait at the first expiry would have let each delayed request of an abandoned call block its mailbox. A bound is needed, because a slow caller cannot be told from one that has ended.
 - **Not built:** A version of the mailbox would make all but one of any concurrent changes retry. A deadline in the request would not cover a call that was cancelled or killed.
 - **Still open:** A late creation can follow a deletion of that name: `lateCreationCannotFollowADeletion` is expected to fail.
 

@@ -13,10 +13,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change needs two round trips. Changes and moves that are more frequent than that must not starve it. */
 class DistantCallerTest {
     private static final int DELAY_MS = 100;
+    private static final int SLOW_REPEAT_MS = 3000;
 
     private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
     private final MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
@@ -57,6 +60,46 @@ class DistantCallerTest {
         repeatChange("local/*");
 
         assertDistantChangeApplies("distant/*");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void changeWithASlowRepeatAppliesAmongFrequentChanges(int loopCount) {
+        for (int index = 0; index < loopCount; index++) {
+            repeatChange("rig");
+        }
+        CompletableFuture<?> attach = startSlowChange(scenario.cluster.addClient(Role.OPERATOR));
+
+        scenario.scheduler.runUntil(attach::isDone, 6 * SLOW_REPEAT_MS);
+
+        assertThat(attach).isCompleted();
+    }
+
+    @Test
+    void delayedCopyOfACancelledChangeBlocksOtherChangesForTwoSecondsAtMost() {
+        repeatChange("rig");
+        CompletableFuture<?> attach = startSlowChange(scenario.cluster.addClient(Role.OPERATOR));
+        scenario.scheduler.runFor(100);
+        attach.cancel(false);
+        scenario.scheduler.runFor(SLOW_REPEAT_MS + 2000);
+        int previousCount = changeCount;
+
+        scenario.scheduler.runFor(100);
+
+        assertThat(changeCount).isGreaterThan(previousCount);
+        assertThat(mailbox.state.groups).hasSize(1);
+    }
+
+    /** Delays each transmission that has a ticket, as a slow upload of its params would. */
+    private CompletableFuture<?> startSlowChange(SimulatedClient client) {
+        scenario.cluster.getNetwork().addFilter((source, _, type, frame, delivery) -> {
+            boolean isDelayed = source.equals(client.endpoint()) && Transmissions.hasTicket(type, frame);
+            if (isDelayed) {
+                client.router().getLoop().schedule(SLOW_REPEAT_MS, TimeUnit.MILLISECONDS, delivery);
+            }
+            return !isDelayed;
+        });
+        return client.operations().attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("second", "1"));
     }
 
     private void repeatChange(String glob) {

@@ -32,10 +32,16 @@ final class ChangeTickets {
 
     private static final int MAX_SUBJECT_COUNT = 16_384;
 
-    /** The longest time for which other changes wait for the repeat of one whose ticket has expired. */
+    /** The lowest bit of the tag is inverted in a ticket that replaces an expired one. */
+    private static final long RENEWAL_BIT = 1;
+
+    /** The time for which other changes wait for the repeat of one whose ticket has expired. */
     private static final long RESERVATION_MICROS = TimeUnit.SECONDS.toMicros(2);
 
-    private record Reservation(RequestId requestId, long subject, long issuedMicros) {}
+    /** Bounds that time for a slow caller, which may have ended since its last repeat. */
+    private static final long MAX_RESERVATION_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+    private record Reservation(RequestId requestId, long subject, long issuedMicros, long durationMicros) {}
 
     /** By mailbox id, oldest first. Without them, frequent changes or moves would starve a caller with a longer round trip. */
     private final LinkedHashMap<Long, Reservation> reservations = new LinkedHashMap<>();
@@ -68,17 +74,33 @@ final class ChangeTickets {
             return true;
         }
         long issuedMicros = decodeTime(item);
-        if (item.request.resumeToken() == encodeTicket(mailbox, issuedMicros)
-                && getElapsedMicros() - issuedMicros < LIFETIME_MICROS
+        long ageMicros = getElapsedMicros() - issuedMicros;
+        long differingBits = item.request.resumeToken() ^ encodeTicket(mailbox, issuedMicros);
+        if ((differingBits & ~RENEWAL_BIT) == 0
+                && ageMicros < LIFETIME_MICROS
                 && Math.max(evictedMicros, loggedMicros.get(hashSubject(item))) <= issuedMicros) {
             return true;
         }
-        if (item.request.resumeToken() != 0 && findReservation(item) == null) {
-            reservations.put(
-                    item.request.mailboxId(), new Reservation(item.request.requestId(), hashSubject(item), timeMicros));
+        long ticket = encodeTicket(mailbox, timeMicros);
+        if (item.request.resumeToken() != 0) {
+            // One late transmission usually belongs to an abandoned call. A second one shows a slow caller.
+            boolean isSlow = differingBits == RENEWAL_BIT && ageMicros > RESERVATION_MICROS;
+            reserveMailbox(
+                    item, timeMicros, isSlow ? Math.min(2 * ageMicros, MAX_RESERVATION_MICROS) : RESERVATION_MICROS);
+            ticket ^= RENEWAL_BIT;
         }
-        item.finish(new OperationResult.Ticket(encodeTicket(mailbox, timeMicros)));
+        item.finish(new OperationResult.Ticket(ticket));
         return false;
+    }
+
+    /** A slow caller replaces a reservation of the usual duration, because concurrent fast callers nearly always hold one. */
+    private void reserveMailbox(Item item, long timeMicros, long durationMicros) {
+        Reservation current = findReservation(item);
+        if (current == null || (current.durationMicros() == RESERVATION_MICROS && durationMicros > RESERVATION_MICROS)) {
+            reservations.putLast(
+                    item.request.mailboxId(),
+                    new Reservation(item.request.requestId(), hashSubject(item), timeMicros, durationMicros));
+        }
     }
 
     /** Returns whether {@code item}, which has passed {@link #checkTicket}, would expire the ticket of a reservation. */
@@ -94,11 +116,15 @@ final class ChangeTickets {
     }
 
     private @Nullable Reservation findReservation(Item item) {
-        while (!reservations.isEmpty()
-                && getElapsedMicros() - reservations.firstEntry().getValue().issuedMicros() > RESERVATION_MICROS) {
+        while (!reservations.isEmpty() && hasExpired(reservations.firstEntry().getValue())) {
             reservations.pollFirstEntry();
         }
-        return reservations.get(item.request.mailboxId());
+        Reservation reservation = reservations.get(item.request.mailboxId());
+        return reservation == null || hasExpired(reservation) ? null : reservation;
+    }
+
+    private boolean hasExpired(Reservation reservation) {
+        return getElapsedMicros() - reservation.issuedMicros() > reservation.durationMicros();
     }
 
     /** Must follow a successful {@link #checkTicket}, in the task that proposes the change. */
