@@ -26,6 +26,12 @@ If its group is suspended, the dead letter would be deleted with the mailbox, so
 `suspensionMakesTheEffectADeadLetterAndKeepsTheDetach` required a dead letter without any delete. No document promises that, and it needs the wait of the failed attempt.
 `suspensionKeepsTheDetachAndFailsATransitiveWait` and `forcedDeleteOfASuspendedGroupMakesTheDetachADeadLetter` replace it.
 
+## A full destination lost the output
+
+A model read in the code that this timeout also ended the wait for a destination that only has a full backlog. The simulator confirmed it: the output of `onDetach` was discarded without a report.
+The timeout now restarts while the destination refuses with `BACKLOG_FULL` (`BlockedDetachOutputTest`). The deletion waits that long, as it does for a send that precedes it.
+If the mailbox's own backlog is full too, the two may be waiting for each other, and the timeout still applies. So it does for a destination that is unreachable or has a full disk.
+
 ## The failed attempt
 
 The effect waited for the removal of the group, and also for the group's effects if a forced delete of that mailbox was queued.

@@ -51,6 +51,11 @@ public class Inbox {
         return byteCount;
     }
 
+    /** The sends of handlers may fill a backlog to twice {@code maxBacklogBytes}. */
+    public boolean isFullForOutboxes(long maxBacklogBytes) {
+        return getByteCount() / 2 >= maxBacklogBytes;
+    }
+
     /** Returns the offset after the last event or predicted message. */
     public long getPredictedOffset() {
         return nextOffset + predictedCount;

@@ -203,9 +203,9 @@ final class AppendApplier {
 
     /** Outboxes may use twice the limit, so that outside senders stop first and a cycle of mailboxes can drain. */
     private boolean isBacklogFull(Mailbox mailbox) {
-        long byteCount = mailbox.inbox.getByteCount();
         long limit = state.limits.maxBacklogBytes();
-        return byteCount >= limit
-                && (mailbox.getSelectedSender().kind() != SenderIdentity.Kind.OUTBOX || byteCount / 2 >= limit);
+        return mailbox.inbox.getByteCount() >= limit
+                && (mailbox.getSelectedSender().kind() != SenderIdentity.Kind.OUTBOX
+                        || mailbox.inbox.isFullForOutboxes(limit));
     }
 }

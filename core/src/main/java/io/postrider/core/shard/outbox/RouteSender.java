@@ -103,7 +103,7 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     /** Turns the sends into dead letters if periodic calls have seen none delivered for {@code timeoutMs}. */
     void failIfStalled(int timeoutMs) {
         long lastSequence = sentSequence + countReleasedEntries();
-        if (acknowledgedSequence != checkedSequence || lastSequence == acknowledgedSequence) {
+        if (acknowledgedSequence != checkedSequence || lastSequence == acknowledgedSequence || awaitsBacklogSpace()) {
             checkedSequence = acknowledgedSequence;
             lastProgressMs = leadership.getMonotonicMs();
         } else if (!stopped && leadership.getMonotonicMs() - lastProgressMs > timeoutMs) {
@@ -117,6 +117,13 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
                                     + " ms, and a forced delete no longer waits for it",
                             true));
         }
+    }
+
+    /** A full destination is no stall, unless its handlers may in turn be waiting for space in this mailbox. */
+    private boolean awaitsBacklogSpace() {
+        return firstRefusalMs != NEVER
+                && !mailbox.inbox.isFullForOutboxes(leadership.context.getLimits().maxBacklogBytes())
+                && mailbox.inbox.getEventCount() <= leadership.growth.budget.getMaxBacklogCount(true);
     }
 
     void unblock() {
