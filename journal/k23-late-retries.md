@@ -8,4 +8,16 @@ The manual listed four limits. Two are fixed.
 | A client with a `timeoutMs` of one hour was cut off for 18 minutes. Its forced detach then removed a second group. | A mailbox keeps a result for 15 minutes. | A request that has had no answer for 12 minutes fails with `TIMEOUT` and the outcome `unknown`. | `AbandonedCallTest.callEndsBeforeTheMailboxForgetsItsResult` | Such a call does not outlast a longer outage. |
 
 A copy that the network held for over 15 minutes could apply again. Its [ticket](n103-late-abandoned-call.md) now expires after 10
-(`AbandonedCallTest.copyThatOutlastsTheResultOfItsRequestDoesNotApplyAgain`). The limits of 1,000 batches and 16,384 creations were not attempted, and have no test.
+(`AbandonedCallTest.copyThatOutlastsTheResultOfItsRequestDoesNotApplyAgain`).
+
+## 16,384 creations
+
+A client's retry created a deleted mailbox again once the directory had evicted the outcome of its request. The [ticket](n103-late-abandoned-call.md#creations) now names the latest outcome at its issue.
+Outcomes are evicted in order, so while that one remains, a request without an outcome has not applied. Otherwise a caller with an unanswered copy only checks whether the mailbox exists,
+and fails with `TIMEOUT` and the outcome `unknown` if it does not. Test: `LateCreationTest.retryAfterTheEvictionOfItsOutcomeCreatesNothing`.
+
+## 1,000 batches
+
+This bound needs no fix. Sequence numbers keep a saved message from applying twice, however old its copy is (`DeliveryFaultsTest.copyOfASavedBatchIsIgnoredAfterItsResponseIsEvicted`).
+The retained responses only keep a copy of a refused batch from being accepted. A copy exists only if the sender has transmitted the batch twice, because neither TCP nor a relaying node repeats a frame.
+That sender reports the outcome `unknown` (`AppendBatch.deliverResponse`), which holds whether or not the copy is accepted.

@@ -22,7 +22,14 @@
   the others wait for twice the time that the caller took, and at most 30 s. Test: `changeWithASlowRepeatAppliesAmongFrequentChanges`.
   Extending the wait at the first expiry would have let each delayed request of an abandoned call block its mailbox. A bound is needed, because a slow caller cannot be told from one that has ended.
 - **Not built:** A version of the mailbox would make all but one of any concurrent changes retry. A deadline in the request would not cover a call that was cancelled or killed.
-- **Still open:** A late creation can follow a deletion of that name: `lateCreationCannotFollowADeletion` is expected to fail.
+
+## Creations
+
+- **Symptom:** The delayed request of a timed-out creation brought back a mailbox that another client had since created and deleted.
+- **Fix:** A creation needs a ticket of the directory's leader (`CreationTickets`). The leader refuses each name that was deleted after the ticket's issue, and a waiting caller repeats that creation.
+  Refusing the whole request would have let frequent deletions of one name starve a batch of 1,000.
+- **Test:** `LateCreationTest`, which has the former expected failure as its first case. `DelayedFrameTest` delays each frame of an attach and of `setParams`, and found no fault.
+- **Cost:** One more round trip for each batch of creations, without a log entry.
 
 ## Controllers of a site or the cluster, and `setRebalancing`
 

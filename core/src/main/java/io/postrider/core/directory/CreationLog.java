@@ -15,6 +15,9 @@ final class CreationLog {
     private static final int MAX_OUTCOME_BYTES = 2 << 20;
     private static final int OMISSION_BYTES = 96;
 
+    /** Precedes the first outcome, so that a ticket always has a token to refer to. */
+    private static final long INITIAL_TOKEN = Long.MIN_VALUE;
+
     private final Long2ObjectLinkedOpenHashMap<List<Omission>> outcomes = new Long2ObjectLinkedOpenHashMap<>();
     private long outcomeBytes;
 
@@ -43,6 +46,21 @@ final class CreationLog {
     @Nullable
     List<Omission> findOutcome(long token) {
         return outcomes.get(token);
+    }
+
+    void addInitialToken() {
+        if (outcomes.isEmpty()) {
+            putOutcome(INITIAL_TOKEN, List.of());
+        }
+    }
+
+    long getLastToken() {
+        return outcomes.isEmpty() ? INITIAL_TOKEN : outcomes.lastLongKey();
+    }
+
+    /** Returns whether no outcome has been evicted that was added after {@link #getLastToken} returned {@code token}. */
+    boolean hasOutcomesAfter(long token) {
+        return outcomes.isEmpty() ? token == INITIAL_TOKEN : outcomes.containsKey(token);
     }
 
     /** Returns whether the effect with {@code token}, or a later one of its session, is among the latest. */

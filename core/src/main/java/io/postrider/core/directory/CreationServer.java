@@ -27,11 +27,16 @@ import org.jspecify.annotations.Nullable;
  * so the first copy of a request in the log decides the result of all copies.
  */
 final class CreationServer {
+    /** A caller that is still waiting repeats the creation. */
+    private static final Failure PRECEDES_DELETION =
+            new Failure(ErrorCode.UNAVAILABLE, "the name was deleted while this creation request was in progress");
+
     private final ShardContext context;
     private final DirectoryState state;
     private final ReplicatedLog log;
     private final CreationAdmission admission;
     private final BiConsumer<DirectoryCommand, Runnable> proposer;
+    private final CreationTickets tickets;
     private final Installer installer;
     private final ShortageProbe shortageProbe;
 
@@ -41,6 +46,7 @@ final class CreationServer {
     private boolean isStopped;
 
     CreationServer(
+            long term,
             ShardContext context,
             DirectoryState state,
             ReplicatedLog log,
@@ -51,6 +57,7 @@ final class CreationServer {
         this.log = log;
         this.admission = admission;
         this.proposer = proposer;
+        tickets = new CreationTickets(term, state.getCreations());
         installer = new Installer(context, state, proposer);
         shortageProbe = new ShortageProbe(context);
     }
@@ -65,6 +72,10 @@ final class CreationServer {
         shortageProbe.stop();
     }
 
+    void onDeletionProposed(String name) {
+        tickets.recordDeletion(name);
+    }
+
     boolean isPending(DirectoryRequest.Create request) {
         return pendingCreations.containsKey(request.token());
     }
@@ -75,8 +86,18 @@ final class CreationServer {
             responders.add(responder);
             return;
         }
-        pendingCreations.put(request.token(), new LinkedHashSet<>(List.of(responder)));
         List<DirectoryCommand.Omission> outcome = state.findOutcome(request.token());
+        Response ticket = outcome == null ? tickets.checkTicket(request) : null;
+        if (ticket != null) {
+            if (request.ticket() == null) {
+                responder.accept(ticket);
+            } else {
+                // A successor may have applied a copy of this request.
+                log.confirmLeadership(() -> responder.accept(ticket));
+            }
+            return;
+        }
+        pendingCreations.put(request.token(), new LinkedHashSet<>(List.of(responder)));
         if (outcome != null) {
             log.confirmLeadership(() -> respondToCreate(request, outcome));
         } else if (log.isDiskFull()) {
@@ -120,6 +141,9 @@ final class CreationServer {
         for (int index = 0; index < failures.length; index++) {
             DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
             Failure failure = failures[index] != null ? failures[index] : installer.checkCapacity(mailbox.shardId());
+            if (failure == null && tickets.precedesDeletion(request, mailbox)) {
+                failure = PRECEDES_DELETION;
+            }
             if (failure != null) {
                 refusals.addOmission(index, failure);
             }

@@ -281,6 +281,10 @@ public final class DirectoryShard implements ShardService {
     }
 
     private void proposeCommand(DirectoryCommand command, Runnable onApplied) {
+        if (command instanceof DirectoryCommand.ChangeLocations change) {
+            CreationServer server = Objects.requireNonNull(creations);
+            change.deleted().forEach(entry -> server.onDeletionProposed(entry.name()));
+        }
         DirectoryCommand logged = command instanceof DirectoryCommand.ReserveNames reservation
                 ? reservation.mapCode(Objects.requireNonNull(codes).createReferencer())
                 : command;
@@ -321,7 +325,7 @@ public final class DirectoryShard implements ShardService {
                 getLog(),
                 state.getCodes(),
                 change -> proposeCommand(new DirectoryCommand.ChangeCodes(change), () -> {}));
-        creations = new CreationServer(context, state, getLog(), admission, this::proposeCommand);
+        creations = new CreationServer(term, context, state, getLog(), admission, this::proposeCommand);
         creations.start();
         restorer = new NameRestorer(context.cluster(), state.getNames(), this::proposeCommand);
         digestTimer = new DigestTimer(

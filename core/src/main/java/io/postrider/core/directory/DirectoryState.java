@@ -99,6 +99,10 @@ final class DirectoryState {
         return tombstones;
     }
 
+    CreationLog getCreations() {
+        return creations;
+    }
+
     CodeTable getCodes() {
         return codes;
     }
@@ -160,7 +164,10 @@ final class DirectoryState {
             case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
             case DirectoryCommand.IncrementGeneration _ -> counter++;
             case DirectoryCommand.CompareState _ -> {}
-            case DirectoryCommand.FinishRecovery finish -> finishedRecoveryCount = finish.recoveryCount();
+            case DirectoryCommand.FinishRecovery finish -> {
+                finishedRecoveryCount = finish.recoveryCount();
+                creations.addInitialToken();
+            }
             case DirectoryCommand.RaiseCounter raise -> counter = Math.max(counter, raise.minCounter());
             case DirectoryCommand.RecordLostNames lost -> {
                 lostLocations.clear();

@@ -57,6 +57,14 @@ public abstract class Batcher<K, T> {
     /** Delivers the result at {@code index} of {@code response} to an item that was not cancelled. */
     abstract void deliverResult(T item, int index, Response response);
 
+    /** Returns whether {@code response} asks for another request, with the items that are not cancelled. */
+    boolean requiresRepeat(Response response) {
+        return false;
+    }
+
+    /** Prepares {@code item} for that request. */
+    void prepareRepeat(T item, Response response, boolean hasUnansweredCopy) {}
+
     final Entry addItem(K key, T item) {
         Lane lane = lanes.computeIfAbsent(key, Lane::new);
         Entry entry = new Entry(item);
@@ -158,13 +166,15 @@ public abstract class Batcher<K, T> {
     private final class Batch {
         private final Lane lane;
         private final List<Entry> entries;
+        private final int initialCount;
         private Cancellable call = Cancellable.NONE;
         private int liveCount;
 
         Batch(Lane lane, List<Entry> entries) {
             this.lane = lane;
             this.entries = entries;
-            liveCount = entries.size();
+            initialCount = entries.size();
+            liveCount = initialCount;
             for (Entry entry : entries) {
                 entry.batch = this;
                 entry.dispatched = true;
@@ -177,6 +187,12 @@ public abstract class Batcher<K, T> {
 
         private void deliverResults(Response response) {
             boolean isDefinite = call instanceof ShardCall shardCall && !shardCall.isRetransmitted();
+            if (requiresRepeat(response)) {
+                entries.removeIf(entry -> entry.finished);
+                entries.forEach(entry -> prepareRepeat(entry.item, response, !isDefinite));
+                sendRequest();
+                return;
+            }
             for (int index = 0; index < entries.size(); index++) {
                 Entry entry = entries.get(index);
                 if (!entry.finished) {
@@ -190,7 +206,7 @@ public abstract class Batcher<K, T> {
         void releaseSlot() {
             call.cancel();
             lane.batches.remove(this);
-            lane.itemsInFlight -= entries.size();
+            lane.itemsInFlight -= initialCount;
             lane.flush.request();
         }
     }

@@ -56,10 +56,13 @@ public final class CreationDispatcher {
 
     private final class Creation implements PendingItem {
         private final MailboxSpec spec;
-        private final @Nullable Failure targetFailure;
+        /** Reported if the name does not exist, by an item that only waits. */
+        private @Nullable Failure targetFailure;
+
         private final Consumer<@Nullable Failure> callback;
         private DirectoryRequest.NewMailbox item;
         private Cancellable step = Cancellable.NONE;
+        private DirectoryRequest.@Nullable CreationTicket ticket;
         private int retryCount;
         /** Set once the name is reserved. If the mailbox is deleted before a retry, that must not create it again. */
         private boolean isReserved;
@@ -76,8 +79,21 @@ public final class CreationDispatcher {
         }
 
         Creation startAttempt() {
+            ticket = null;
             step = batcher.addItem(ShardIds.getDirectoryShard(spec.name()), this);
             return this;
+        }
+
+        void acceptTicket(DirectoryResponse.TicketIssued issued, boolean hasUnansweredCopy) {
+            ticket = issued.ticket();
+            if (issued.mayHaveApplied() && hasUnansweredCopy && item.needsTicket()) {
+                item = DirectoryRequest.NewMailbox.createWaitOnly(spec.name(), item.requestId());
+                targetFailure = new Failure(
+                        ErrorCode.TIMEOUT,
+                        "mailbox '" + spec.name() + "' does not exist, and the directory no longer knows whether this call"
+                                + " created it before a deletion",
+                        true);
+            }
         }
 
         void finishAttempt(DirectoryResponse.NameResult result) {
@@ -127,7 +143,7 @@ public final class CreationDispatcher {
 
         @Override
         public boolean isInDoubt() {
-            return isReserved || (step instanceof PendingItem attempt && attempt.isInDoubt());
+            return isReserved || (targetFailure != null && targetFailure.pending()) || (step instanceof PendingItem attempt && attempt.isInDoubt());
         }
 
         @Override
@@ -159,7 +175,17 @@ public final class CreationDispatcher {
                     loop.getRandom().nextLong(),
                     entries.stream().map(entry -> entry.item.item).toList(),
                     first.groups(),
-                    first.controller());
+                    first.controller(), entries.getFirst().item.ticket);
+        }
+
+        @Override
+        boolean requiresRepeat(Response response) {
+            return response instanceof DirectoryResponse.TicketIssued;
+        }
+
+        @Override
+        void prepareRepeat(Creation item, Response response, boolean hasUnansweredCopy) {
+            item.acceptTicket((DirectoryResponse.TicketIssued) response, hasUnansweredCopy);
         }
 
         @Override

@@ -34,13 +34,22 @@ public sealed interface DirectoryRequest extends Request {
      *
      * @param token random, and the same for each retry, so that a late duplicate does not recreate a deleted mailbox
      * @param groups attached to each new mailbox as it is created
+     * @param ticket null in the first transmission, which is then answered with {@code TicketIssued} if an item needs one
      */
     @Tag(43)
     record Create(
             long token,
             List<NewMailbox> mailboxes,
             List<GroupSpec> groups,
-            @Nullable String controller) implements DirectoryRequest {}
+            @Nullable String controller, @Nullable CreationTicket ticket) implements DirectoryRequest {}
+
+    /**
+     * A directory's state at a time when the caller was still waiting for its creation.
+     *
+     * @param deletionCount the number of deletions in {@code term}
+     * @param lastToken that of the latest creation. While the directory has its outcome, it has all later ones.
+     */
+    record CreationTicket(long term, long deletionCount, long lastToken) {}
 
     /** Answered with a {@code Generation} above all earlier ones. */
     @Tag(44)
@@ -103,6 +112,11 @@ public sealed interface DirectoryRequest extends Request {
          */
         public static NewMailbox createWaitOnly(String name, RequestId requestId) {
             return new NewMailbox(name, ShardIds.CATALOG, requestId);
+        }
+
+        /** An effect is never abandoned, and an item that only waits is harmless at any time. */
+        public boolean needsTicket() {
+            return requestId.equals(RequestId.NONE) && ShardIds.isDataShard(shardId);
         }
     }
 

@@ -39,6 +39,14 @@ public sealed interface DirectoryResponse extends Response {
     @Tag(44)
     record Generation(long generation) implements DirectoryResponse {}
 
+    /**
+     * No copy of the creation request can apply from now on. The caller repeats it with {@code ticket} and a new token.
+     *
+     * @param mayHaveApplied whether an earlier copy may have applied, and its outcome has been evicted
+     */
+    @Tag(46)
+    record TicketIssued(DirectoryRequest.CreationTicket ticket, boolean mayHaveApplied) implements DirectoryResponse {}
+
     /** {@code evictedDestinations} are names and globs that cover the destinations of matches that are no longer retained. */
     @Tag(45)
     record Tombstones(List<DirectoryRequest.Tombstone> tombstones, List<String> evictedDestinations)

@@ -117,7 +117,7 @@ class AdmissionTest {
 
     private static Request createRequest(String name, int shardId) {
         return new DirectoryRequest.Create(
-                shardId, List.of(new DirectoryRequest.NewMailbox(name, shardId, RequestId.NONE)), List.of(), null);
+                shardId, List.of(new DirectoryRequest.NewMailbox(name, shardId, RequestId.NONE)), List.of(), null, null);
     }
 
     private void assertRefused(Role role, int shardId, Request request, ErrorCode expected) {
@@ -130,6 +130,14 @@ class AdmissionTest {
     private Response callShard(Role role, int shardId, Request request) {
         CompletableFuture<Response> response = new CompletableFuture<>();
         fixture.cluster.addClient(role).router().callShard(shardId, request, response::complete);
-        return fixture.cluster.await(response);
+        Response result = fixture.cluster.await(response);
+        if (result instanceof DirectoryResponse.TicketIssued issued && request instanceof DirectoryRequest.Create create) {
+            return callShard(
+                    role,
+                    shardId,
+                    new DirectoryRequest.Create(
+                            create.token(), create.mailboxes(), create.groups(), create.controller(), issued.ticket()));
+        }
+        return result;
     }
 }

@@ -236,7 +236,7 @@ class RefusalRetryTest {
 
     private static boolean isCreateOrChange(Slice frame) {
         return Transmissions.hasTicket(FrameType.REQUEST, frame)
-                || RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create;
+                || Transmissions.hasCreationTicket(FrameType.REQUEST, frame);
     }
 
     private void setSlowController(String refusedHooks) {

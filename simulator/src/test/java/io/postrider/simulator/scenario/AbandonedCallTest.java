@@ -47,34 +47,6 @@ class AbandonedCallTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N103", withExceptions = AssertionError.class)
-    void lateCreationCannotFollowADeletion() {
-        List<Runnable> deliveries = new ArrayList<>();
-        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, delivery) -> {
-            boolean isHeld = type == FrameType.REQUEST
-                    && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create;
-            if (isHeld) {
-                deliveries.add(delivery);
-            }
-            return !isHeld;
-        };
-        ClusterClient client = scenario.cluster.addClient(Role.OPERATOR).operations();
-        scenario.cluster.await(client.createMailbox("other"));
-        scenario.cluster.getNetwork().addFilter(filter);
-        scenario.assertFailure(
-                client.withOptions(CallOptions.DEFAULT.withTimeoutMs(300)).createMailbox("rig"), ErrorCode.TIMEOUT, "");
-        scenario.cluster.getNetwork().removeFilter(filter);
-        scenario.cluster.await(scenario.operator.createMailbox("rig"));
-        scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
-
-        deliveries.forEach(Runnable::run);
-        scenario.scheduler.runFor(1000);
-
-        assertThat(scenario.cluster.await(scenario.operator.describeMailbox("rig")))
-                .isEmpty();
-    }
-
-    @Test
     void callEndsBeforeTheMailboxForgetsItsResult() {
         scenario.createMailbox("rig", scenario.getMachine(0), "check");
         ClusterClient client = scenario.cluster

@@ -154,6 +154,22 @@ class DeliveryFaultsTest {
         assertThat(message.acceptance).isNull();
     }
 
+    /** The leader keeps the responses to about 1,000 batches, and only sequence numbers cover older ones. */
+    @Test
+    void copyOfASavedBatchIsIgnoredAfterItsResponseIsEvicted() {
+        List<Runnable> requests = recordRequests(stream.sender);
+        scenario.sendMessages(stream, 1);
+        List<Runnable> copies = List.copyOf(requests);
+        for (int count = 0; count < 1100; count++) {
+            scenario.sendMessages(stream, 1);
+        }
+
+        copies.forEach(Runnable::run);
+
+        scenario.finishAndCheck();
+        assertThat(mailbox.getGroup("first").countRuns(Handler.MESSAGE)).isEqualTo(1102);
+    }
+
     @Test
     void retransmissionsOfAPendingBatchAreNotLogged() {
         long entryCount = cluster.getCoverage().getCount("AppendRuns");

@@ -1,5 +1,6 @@
 package io.postrider.simulator.scenario;
 
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Operation;
@@ -16,5 +17,12 @@ public final class Transmissions {
                 && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
                 && execute.groups().getFirst().operation() instanceof Operation.Deduplicated
                 && execute.groups().getFirst().items().getFirst().resumeToken() != 0;
+    }
+
+    /** Returns whether {@code frame} can apply a client's creation. */
+    public static boolean hasCreationTicket(FrameType type, Slice frame) {
+        return type == FrameType.REQUEST
+                && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create create
+                && create.ticket() != null;
     }
 }

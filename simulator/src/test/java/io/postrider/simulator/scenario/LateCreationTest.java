@@ -1,0 +1,130 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.harness.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A delayed or repeated creation request must not bring a deleted mailbox back. */
+class LateCreationTest {
+    private static final int DIRECTORY_SHARD = ShardIds.getDirectoryShard("rig");
+    private static final int RETAINED_OUTCOME_COUNT = 16_384;
+
+    private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
+    private final SimulatedClient client = scenario.cluster.addClient(Role.OPERATOR);
+    private final List<Request> heldRequests = new ArrayList<>();
+    private SimulatedNetwork.FrameFilter filter = (_, _, _, _, _) -> true;
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "true,true"})
+    void lateCreationCannotFollowADeletion(boolean hasTicket, boolean changesLeader) {
+        ClusterClient caller = client.operations();
+        scenario.cluster.await(caller.createMailbox("other"));
+        holdCreations(hasTicket);
+        scenario.assertFailure(
+                caller.withOptions(CallOptions.DEFAULT.withTimeoutMs(300)).createMailbox("rig"), ErrorCode.TIMEOUT, "");
+        createAndDelete();
+        if (changesLeader) {
+            scenario.getLeaderMachine(DIRECTORY_SHARD).kill();
+        }
+
+        callDirectory(heldRequests.getFirst());
+        scenario.scheduler.runFor(1000);
+
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
+    void waitingCallerCreatesTheMailboxAfterADeletion() {
+        holdCreations(true);
+        CompletableFuture<Void> creation = client.operations().createMailbox("rig");
+        scenario.cluster.waitUntil("the request is held", () -> !heldRequests.isEmpty());
+        createAndDelete();
+
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.cluster.await(creation);
+
+        assertThat(hasMailbox()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retryAfterTheEvictionOfItsOutcomeCreatesNothing(boolean isDeleted) {
+        holdCreations(true);
+        CompletableFuture<Void> creation = client.operations()
+                .withOptions(CallOptions.DEFAULT.withTimeoutMs(600_000))
+                .createMailbox("rig");
+        scenario.cluster.waitUntil("the request is retransmitted", () -> heldRequests.size() > 1);
+        callDirectory(heldRequests.getFirst());
+        if (isDeleted) {
+            scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
+        }
+        evictOutcomes();
+
+        scenario.cluster.getNetwork().removeFilter(filter);
+
+        if (isDeleted) {
+            assertThat(scenario.assertFailure(creation, ErrorCode.TIMEOUT, "no longer knows")
+                            .getOutcome())
+                    .isEqualTo(PostriderException.Outcome.UNKNOWN);
+        } else {
+            scenario.cluster.await(creation);
+        }
+        assertThat(hasMailbox()).isEqualTo(!isDeleted);
+    }
+
+    /** The refusal of each effect takes one outcome. */
+    private void evictOutcomes() {
+        List<DirectoryRequest.NewMailbox> effects = IntStream.rangeClosed(1, RETAINED_OUTCOME_COUNT)
+                .mapToObj(sequence -> DirectoryRequest.NewMailbox.createWaitOnly("rig", new RequestId(-1, sequence)))
+                .toList();
+        callDirectory(new DirectoryRequest.Create(1, effects, List.of(), null, null));
+    }
+
+    private void holdCreations(boolean requiresTicket) {
+        filter = (source, _, type, frame, _) -> {
+            boolean isHeld = source.equals(client.endpoint())
+                    && type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create
+                    && (!requiresTicket || Transmissions.hasCreationTicket(type, frame));
+            return !(isHeld && heldRequests.add(RequestFrame.CODEC.decode(frame).request()));
+        };
+        scenario.cluster.getNetwork().addFilter(filter);
+    }
+
+    private void createAndDelete() {
+        scenario.cluster.await(scenario.operator.createMailbox("rig"));
+        scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
+    }
+
+    private void callDirectory(Request request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        scenario.cluster.addClient(Role.OPERATOR).router().callShard(DIRECTORY_SHARD, request, response::complete);
+        scenario.cluster.await(response);
+    }
+
+    private boolean hasMailbox() {
+        return scenario.cluster.await(scenario.operator.describeMailbox("rig")).isPresent();
+    }
+}
