@@ -90,7 +90,8 @@ public final class CreationDispatcher {
                 item = DirectoryRequest.NewMailbox.createWaitOnly(spec.name(), item.requestId());
                 targetFailure = new Failure(
                         ErrorCode.TIMEOUT,
-                        "mailbox '" + spec.name() + "' does not exist, and the directory no longer knows whether this call"
+                        "mailbox '" + spec.name()
+                                + "' does not exist, and the directory no longer knows whether this call"
                                 + " created it before a deletion",
                         true);
             }
@@ -143,7 +144,9 @@ public final class CreationDispatcher {
 
         @Override
         public boolean isInDoubt() {
-            return isReserved || (targetFailure != null && targetFailure.pending()) || (step instanceof PendingItem attempt && attempt.isInDoubt());
+            return isReserved
+                    || (targetFailure != null && targetFailure.pending())
+                    || (step instanceof PendingItem attempt && attempt.isInDoubt());
         }
 
         @Override
@@ -175,7 +178,8 @@ public final class CreationDispatcher {
                     loop.getRandom().nextLong(),
                     entries.stream().map(entry -> entry.item.item).toList(),
                     first.groups(),
-                    first.controller(), entries.getFirst().item.ticket);
+                    first.controller(),
+                    entries.getFirst().item.ticket);
         }
 
         @Override

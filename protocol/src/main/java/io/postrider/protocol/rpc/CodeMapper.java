@@ -40,7 +40,11 @@ public interface CodeMapper {
         return switch (request) {
             case DirectoryRequest.Create create ->
                 new DirectoryRequest.Create(
-                        create.token(), create.mailboxes(), mapGroups(create.groups()), create.controller(), create.ticket());
+                        create.token(),
+                        create.mailboxes(),
+                        mapGroups(create.groups()),
+                        create.controller(),
+                        create.ticket());
             case DataRequest.Install install -> mapInstall(install);
             case DataRequest.Reserve reserve -> reserve.withGroups(mapGroups(reserve.groups()));
             case DataRequest.CopyChunk chunk -> mapChunk(chunk);

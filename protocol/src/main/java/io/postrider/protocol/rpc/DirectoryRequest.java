@@ -41,7 +41,9 @@ public sealed interface DirectoryRequest extends Request {
             long token,
             List<NewMailbox> mailboxes,
             List<GroupSpec> groups,
-            @Nullable String controller, @Nullable CreationTicket ticket) implements DirectoryRequest {}
+            @Nullable String controller,
+            @Nullable CreationTicket ticket)
+            implements DirectoryRequest {}
 
     /**
      * A directory's state at a time when the caller was still waiting for its creation.

@@ -117,7 +117,11 @@ class AdmissionTest {
 
     private static Request createRequest(String name, int shardId) {
         return new DirectoryRequest.Create(
-                shardId, List.of(new DirectoryRequest.NewMailbox(name, shardId, RequestId.NONE)), List.of(), null, null);
+                shardId,
+                List.of(new DirectoryRequest.NewMailbox(name, shardId, RequestId.NONE)),
+                List.of(),
+                null,
+                null);
     }
 
     private void assertRefused(Role role, int shardId, Request request, ErrorCode expected) {
@@ -131,7 +135,8 @@ class AdmissionTest {
         CompletableFuture<Response> response = new CompletableFuture<>();
         fixture.cluster.addClient(role).router().callShard(shardId, request, response::complete);
         Response result = fixture.cluster.await(response);
-        if (result instanceof DirectoryResponse.TicketIssued issued && request instanceof DirectoryRequest.Create create) {
+        if (result instanceof DirectoryResponse.TicketIssued issued
+                && request instanceof DirectoryRequest.Create create) {
             return callShard(
                     role,
                     shardId,

@@ -14,7 +14,6 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;

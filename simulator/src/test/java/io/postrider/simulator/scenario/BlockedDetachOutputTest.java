@@ -1,15 +1,15 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.simulator.environment.Property;
-import java.util.EnumSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 
 /** {@code rig} detaches its group and deletes itself with force, while the destination of {@code onDetach} is full. */

@@ -6,7 +6,9 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.value.Values;
+import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.history.MailboxHistory;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -57,9 +59,13 @@ class DiskReserveTest {
             stream.sendIncompressibleMessage(20_000);
         }
         scenario.waitUntilAnswered(stream);
-        scenario.cluster
-                .getMachines()
-                .forEach(machine -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(FREE_BYTES)));
-        scenario.scheduler.runFor(6000);
+        List<SimulatedDisk> disks = scenario.cluster.getMachines().stream()
+                .flatMap(machine -> machine.getDisks().stream())
+                .toList();
+        // With some seeds, the nodes have spare files, and free enough of them to end the shortage.
+        do {
+            disks.forEach(disk -> disk.limitFreeBytes(FREE_BYTES));
+            scenario.scheduler.runFor(6000);
+        } while (disks.stream().anyMatch(disk -> disk.getFreeBytes() > FREE_BYTES * 3 / 2));
     }
 }

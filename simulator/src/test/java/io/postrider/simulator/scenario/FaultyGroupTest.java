@@ -355,14 +355,16 @@ class FaultyGroupTest {
         assertSlowHealthyGroupRunsWithin(600 * 2 * 25);
     }
 
+    /** Six groups are healthy, because the seed decides the position of each in the queue. */
     private void assertSlowHealthyGroupRunsWithin(long maxWaitMs) {
-        MailboxHistory healthy = startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, _ -> true)
-                .getLast();
+        List<MailboxHistory> mailboxes = startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, _ -> true);
         setMessageHandler(
-                "loop",
-                run -> run.setDurationMs(run.getInvocation().mailbox().equals("loop/599") ? 10 : LOOP_DURATION_MS));
+                "loop", run -> run.setDurationMs(run.getInvocation().mailbox().endsWith("99") ? 10 : LOOP_DURATION_MS));
         scenario.scheduler.runFor(maxWaitMs);
-        assertThat(healthy.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4);
+        assertThat(mailboxes)
+                .filteredOn(mailbox -> mailbox.name.endsWith("99"))
+                .extracting(healthy -> healthy.getGroup("loop").countRuns(Handler.MESSAGE))
+                .allSatisfy(runCount -> assertThat(runCount).isEqualTo(4));
     }
 
     @Test

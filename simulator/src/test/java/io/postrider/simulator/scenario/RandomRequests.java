@@ -95,7 +95,8 @@ final class RandomRequests {
                                 List.of(new DirectoryRequest.NewMailbox(
                                         name, pickDataShard(), createValue(RequestId.class))),
                                 template.groups(),
-                                template.controller(), template.ticket()));
+                                template.controller(),
+                                template.ticket()));
             }
             case 5, 6, 7 -> new AddressedRequest(location.shardId(), createValue(DataRequest.Append.class));
             default -> new AddressedRequest(location.shardId(), createValue(DataRequest.Execute.class));

@@ -1,8 +1,8 @@
 package io.postrider.simulator.scenario;
 
-import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;

@@ -96,7 +96,8 @@ final class ChangeTickets {
     /** A slow caller replaces a reservation of the usual duration, because concurrent fast callers nearly always hold one. */
     private void reserveMailbox(Item item, long timeMicros, long durationMicros) {
         Reservation current = findReservation(item);
-        if (current == null || (current.durationMicros() == RESERVATION_MICROS && durationMicros > RESERVATION_MICROS)) {
+        if (current == null
+                || (current.durationMicros() == RESERVATION_MICROS && durationMicros > RESERVATION_MICROS)) {
             reservations.putLast(
                     item.request.mailboxId(),
                     new Reservation(item.request.requestId(), hashSubject(item), timeMicros, durationMicros));

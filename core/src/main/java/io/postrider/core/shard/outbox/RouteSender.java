@@ -122,7 +122,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     /** A full destination is no stall, unless its handlers may in turn be waiting for space in this mailbox. */
     private boolean awaitsBacklogSpace() {
         return firstRefusalMs != NEVER
-                && !mailbox.inbox.isFullForOutboxes(leadership.context.getLimits().maxBacklogBytes())
+                && !mailbox.inbox.isFullForOutboxes(
+                        leadership.context.getLimits().maxBacklogBytes())
                 && mailbox.inbox.getEventCount() <= leadership.growth.budget.getMaxBacklogCount(true);
     }
 
