@@ -7,6 +7,7 @@ import io.postrider.core.handler.TaskResult;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.value.Values;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -289,6 +290,20 @@ class JavaReloadTest {
                 if (message.getBody().equals(2)) """ + statement);
         assertThat(ReloadComparison.countFailingSchedules(definition, List.of(1, 2, 3, 4), "{'sum':10}"))
                 .isEqualTo(failingScheduleCount);
+    }
+
+    @Test
+    void handWrittenCodecIsNotCalledAfterEachRun() {
+        GroupDefinition definition = defineGroup("""
+                final transient int[] writeCount = {0};
+                public void writeBriefcase(Map<String, Object> state, ValueWriter writer) { writeCount[0]++; writer.writeValue(state); }""", """
+                state.putIfAbsent("first", writeCount[0]);
+                state.put("last", writeCount[0]);""");
+        try (TestGroup group = new TestGroup(definition)) {
+            group.commit(Collections.nCopies(100, 1).toArray());
+            Map<?, ?> counts = (Map<?, ?>) group.getBriefcase();
+            assertThat((int) counts.get("last") - (int) counts.get("first")).isLessThan(50);
+        }
     }
 
     @Test

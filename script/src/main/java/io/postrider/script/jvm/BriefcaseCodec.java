@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.value.ValueReader;
+import io.postrider.protocol.value.ValueWriter;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.worker.HeapGuard;
 import java.lang.reflect.Field;
@@ -28,6 +29,9 @@ final class BriefcaseCodec {
     /** Bounds the comparison of linked and cyclic objects. */
     private static final int MAX_OWNER_DEPTH = 3;
 
+    /** Whether the group inherits {@code writeBriefcase} from {@link HandlerGroup}. */
+    final boolean isDefault;
+
     private final HandlerGroup<Object> handlers;
     private final HandlerClassLoader loader;
     private final Constants constants;
@@ -50,6 +54,17 @@ final class BriefcaseCodec {
         this.constants = constants;
         this.context = context;
         reader = new BriefcaseReader(constants);
+        isDefault = inheritsDefaultCodec(handlers.getClass());
+    }
+
+    private static boolean inheritsDefaultCodec(Class<?> type) {
+        try {
+            return type.getMethod("writeBriefcase", Object.class, ValueWriter.class)
+                            .getDeclaringClass()
+                    == HandlerGroup.class;
+        } catch (NoSuchMethodException | LinkageError _) {
+            return false; // The signature of another method may name a class that the jar lacks.
+        }
     }
 
     Object decode(BriefcaseChange stored, boolean usesHints, Function<ValueReader, Object> read) {

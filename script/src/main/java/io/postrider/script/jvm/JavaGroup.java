@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class JavaGroup extends LiveGroup {
     private static final Object NOT_DECODED = new Object();
     /** A larger briefcase is checked only by commits, because a check writes all of it. */
-    private static final int MAX_CHECKED_BYTES = 512;
+    private static final int MAX_CHECKED_BYTES = 64;
 
     final String mailbox;
     Object briefcase = NOT_DECODED;
@@ -86,6 +86,10 @@ final class JavaGroup extends LiveGroup {
 
     @Override
     protected boolean checkAfterRun() {
+        // The size does not bound the time of another codec, which may scan or compress much more than it writes.
+        if (!instance.codec().isDefault) {
+            return true;
+        }
         if (knownBytes < 0) {
             knownBytes = Briefcase.measureChange(getCommitted());
         }

@@ -5,7 +5,8 @@ import { LazyChain } from './page.js';
 /** @import { Chain } from './page.js' */
 /** @import { Slot } from './slot.js' */
 
-const MAX_VALUE_COUNT = 1024;
+/** Each run pays about 60 ns for each value. */
+const MAX_VALUE_COUNT = 16;
 /** Covers the tag, length and attributes of any value, or all of a number or date. */
 const VALUE_BYTES = 32;
 const OBJECT_PROTOTYPE = Object.prototype;
