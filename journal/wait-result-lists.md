@@ -8,3 +8,6 @@
 | Fix | The mailboxes of earlier rounds are `failed`, because what they have caused is not known to be handled. |
 | Test | `IncompleteOperationTest.timedOutTransitiveWaitListsTheMailboxesOfEarlierRounds` |
 | Cost | None |
+
+Another tester (a model) found that the mailboxes of the failing round were still `succeeded`, although no round had followed their effects.
+Those with destinations are now `failed` too (`failedTransitiveWaitSucceedsOnlyForMailboxesWithoutDestinations`).

@@ -108,22 +108,28 @@ final class HandledWaiter {
         }));
     }
 
-    /** What the mailboxes of the earlier rounds have caused is not known to be handled, so the wait has failed for them too. */
+    /** What the visited mailboxes have caused is not known to be handled, so the wait has failed for them too. */
     private BulkException addVisitedMailboxes(BulkException exception) {
         Map<String, PostriderException> failed = new LinkedHashMap<>(exception.getFailed());
         PostriderException incomplete = new PostriderException(
                 new Failure(exception.getCode(), "the wait for its effects has failed: " + exception.getMessage()),
                 false);
+        Map<String, Object> succeeded = new LinkedHashMap<>();
+        exception.getPartialResults().forEach((name, result) -> {
+            if (options.transitive()
+                    && !listAffectedNames(name, null, (OperationResult.Handled) result)
+                            .isEmpty()) {
+                failed.put(name, incomplete);
+            } else {
+                succeeded.put(name, result);
+            }
+        });
         visitedNames.stream()
-                .filter(name -> !exception.getPartialResults().containsKey(name)
-                        && !exception.getUnknown().containsKey(name))
+                .filter(name ->
+                        !succeeded.containsKey(name) && !exception.getUnknown().containsKey(name))
                 .forEach(name -> failed.putIfAbsent(name, incomplete));
         return new BulkException(
-                exception.getCode(),
-                exception.getMessage(),
-                exception.getPartialResults(),
-                failed,
-                exception.getUnknown());
+                exception.getCode(), exception.getMessage(), succeeded, failed, exception.getUnknown());
     }
 
     private @Nullable Failure findFailure(String mailbox, OperationResult.Handled handled) {

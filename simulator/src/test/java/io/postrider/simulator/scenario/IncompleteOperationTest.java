@@ -79,6 +79,28 @@ class IncompleteOperationTest {
     }
 
     @Test
+    void failedTransitiveWaitSucceedsOnlyForMailboxesWithoutDestinations() {
+        for (String name : List.of("rig/relay", "rig/idle", "rig/suspended", "sink")) {
+            scenario.createMailbox(name, scenario.getMachine(0), "check");
+        }
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().mailbox().equals("rig/suspended")) {
+                run.throwError("no reading");
+            } else if (run.getInvocation().mailbox().equals("rig/relay")) {
+                scenario.history.emitMessage(run, "sink", 20);
+            }
+        });
+        scenario.openStream("rig/relay");
+        scenario.openStream("rig/suspended");
+
+        var wait = operator.waitUntilHandled(Selector.of("rig/*"), new WaitOptions(true, false));
+
+        BulkException exception = (BulkException) scenario.assertFailure(wait, ErrorCode.GROUP_SUSPENDED, "");
+        assertThat(exception.getPartialResults()).containsOnlyKeys("rig/idle");
+        assertThat(exception.getFailed()).containsOnlyKeys("rig/relay", "rig/suspended");
+    }
+
+    @Test
     void vetoedBulkDeleteKeepsTheLaterStages() {
         List<MailboxHistory> stages = createPipeline(-1);
         cluster.await(operator.setController(ControllerScope.ofMailbox("stage/1"), "allowDelete"));
