@@ -11,7 +11,8 @@
   The tester also halted nodes with 44 paused uploads of 33 MiB, probably because Netty reads a closed connection to its end. Input during a pause now drops the frame too.
 - **Second cause:** On idle cores the test failed in 4 of 8 runs. Heap dumps showed 110 to 133 MiB of complete batches that waited for the logs, because each shard could queue 32 MiB.
   The shards of a node now share a limit of an eighth of the heap, and throttle their senders above it.
-- **Slow links:** Of 20 uploads at 100 KB/s, 12 then timed out, because a dropped frame is still uploaded to its end. 0.5.0 had saved all. If no frame ends for a second, the limit is now three times as high.
+- **Slow links:** Of 20 uploads at 100 KB/s, 12 then timed out, because a dropped frame is still uploaded to its end. 0.5.0 had saved all. While at most half of the budget ends in a second, the limit is now three times as high.
+  The first rule required that no frame ended. A tester (a model) started 16 uploads 1.1 s apart, and 10 timed out (`FrameAdmissionTest.endOfOneSlowUploadKeepsTheHigherLimit`).
 - **Failed attempt:** A fixed queue for each shard, of a 128th or a 32nd of the heap, throttled those uploads, because they end together. The repeat takes as long again, so 13 of 20 calls timed out.
   With the shared limit, 4 did. The first throttling of a message now also restarts its call's timeout. The script then saved all 20 in 2 of 2 runs, one of which had a repeat.
 - **Tests of that:** `OversizedMessageTest.uploadsThatEndTogetherAreNotThrottled` and `endOfATermReleasesItsQueuedBatches`, `SendChannelTest.reportsOnlyTheFirstThrottlingOfAMessage`.

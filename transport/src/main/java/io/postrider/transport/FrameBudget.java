@@ -9,10 +9,13 @@ final class FrameBudget {
     /** Slow frames do not complete together, so they leave less in the queues behind this budget. */
     private static final int SLOW_LIMIT_FACTOR = 3;
 
+    /** Frames count as slow while at most this fraction of the budget ends between two checks. */
+    private static final int SLOW_RELEASE_DIVISOR = 2;
+
     private final long maxBytes;
     private final LinkedHashSet<Reservation> waiters = new LinkedHashSet<>();
     private long reservedBytes;
-    private long releaseCount;
+    private long releasedBytes;
 
     FrameBudget(long maxBytes) {
         this.maxBytes = maxBytes;
@@ -21,7 +24,7 @@ final class FrameBudget {
     final class Reservation {
         private final int byteCount;
         private final Runnable onGranted;
-        private long releaseCountAtRequest;
+        private long releasedBytesAtCheck;
 
         /** {@code onGranted} runs on any thread, and only after {@link #request} has returned false. */
         Reservation(int byteCount, Runnable onGranted) {
@@ -35,19 +38,20 @@ final class FrameBudget {
                 boolean isGranted = waiters.isEmpty() && tryReserve(byteCount);
                 if (!isGranted) {
                     waiters.add(this);
-                    releaseCountAtRequest = releaseCount;
+                    releasedBytesAtCheck = releasedBytes;
                 }
                 return isGranted;
             }
         }
 
-        /** Ends the wait within a higher limit, if no frame has ended during it. Returns whether it did. */
+        /** Ends the wait within a higher limit, if few frames have ended since the last check. Returns whether it did. */
         boolean tryGrantBesideSlowFrames() {
             synchronized (FrameBudget.this) {
-                boolean isGranted = releaseCount == releaseCountAtRequest
+                boolean isGranted = releasedBytes - releasedBytesAtCheck <= maxBytes / SLOW_RELEASE_DIVISOR
                         && reservedBytes + byteCount <= SLOW_LIMIT_FACTOR * maxBytes
                         && waiters.remove(this);
                 reservedBytes += isGranted ? byteCount : 0;
+                releasedBytesAtCheck = releasedBytes;
                 return isGranted;
             }
         }
@@ -64,7 +68,7 @@ final class FrameBudget {
             synchronized (FrameBudget.this) {
                 if (!waiters.remove(this)) {
                     reservedBytes -= byteCount;
-                    releaseCount++;
+                    releasedBytes += byteCount;
                 }
                 while (!waiters.isEmpty() && tryReserve(waiters.getFirst().byteCount)) {
                     granted.add(waiters.removeFirst());

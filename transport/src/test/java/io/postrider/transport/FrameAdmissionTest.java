@@ -85,6 +85,27 @@ class FrameAdmissionTest {
     }
 
     @Test
+    void endOfOneSlowUploadKeepsTheHigherLimit() {
+        startFrameBesideEndingFrame(20);
+        assertThat(second.isPaused).isFalse();
+    }
+
+    @Test
+    void fastUploadsGetNoHigherLimit() {
+        startFrameBesideEndingFrame(60);
+        assertThat(second.isPaused).isTrue();
+    }
+
+    private void startFrameBesideEndingFrame(int endingByteCount) {
+        Client third = new Client();
+        first.admission.startFrame(budget, 100 - endingByteCount, true);
+        third.admission.startFrame(budget, endingByteCount, true);
+        second.admission.startFrame(budget, 100, true);
+        third.admission.endFrame();
+        second.runSeconds(1, () -> {});
+    }
+
+    @Test
     void silentClientIsClosedOnlyWhenAnotherWaits() {
         first.admission.startFrame(budget, 60, false);
         first.runSeconds(30, () -> {});
