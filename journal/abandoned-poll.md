@@ -6,5 +6,6 @@
 - **Fix:** The next poll cancels such a poll, or returns its page. Reading the future again, or adding a stage, keeps it.
 - **Test:** `SubscriptionTest.pollWhoseGetTimedOutLeavesItsPageToTheNextPoll`.
 - **Gap:** An interrupted `get` lost the page too, and now counts as a timeout (`pollWhoseGetWasInterruptedLeavesItsPageToTheNextPoll`).
+- **Regression:** A tester (a model) added a stage before the `get`, and the page arrived twice. A poll with a stage is no longer replaced (`pageThatAStageHasReceivedIsNotReturnedAgain`).
 - **Limit:** A derived stage receives its page even if a `get` on that stage has timed out, since its function is the program's own reader. If two threads poll one subscription, one can replace the poll of the other between
   two timed `get` calls. That one then sees a cancellation, or the same page. A subscription retains its last page until the next poll.

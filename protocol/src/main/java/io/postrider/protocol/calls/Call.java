@@ -7,7 +7,6 @@ import io.postrider.protocol.routing.PendingItem;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Call<T> {
     private static final long MAX_TIMER_DELAY_MS = TimeUnit.HOURS.toMillis(1);
 
-    final CompletableFuture<T> future = new CallFuture<>();
+    final CallFuture<T> future = new CallFuture<>();
     private final EventLoop loop;
     private final String name;
     private final CallOptions options;

@@ -4,13 +4,36 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The future of a call. It notices a caller whose {@code get} has timed out or was interrupted, and who has not asked for the result since. */
 final class CallFuture<T> extends CompletableFuture<T> {
     private volatile boolean isAbandoned;
 
+    /** Whether a stage of the application receives the result, whatever happens to a {@code get}. */
+    private volatile boolean hasStage;
+
     boolean isAbandoned() {
-        return isAbandoned;
+        return isAbandoned && !hasStage;
+    }
+
+    /** Like {@code whenComplete}, for a callback that does not count as a reader of the result. */
+    void addObserver(BiConsumer<T, @Nullable Throwable> observer) {
+        var _ = ignoreStages(() -> whenComplete(observer));
+    }
+
+    @Override
+    public CompletableFuture<T> orTimeout(long timeout, TimeUnit unit) {
+        return ignoreStages(() -> super.orTimeout(timeout, unit));
+    }
+
+    private CompletableFuture<T> ignoreStages(Supplier<CompletableFuture<T>> action) {
+        boolean hadStage = hasStage;
+        CompletableFuture<T> result = action.get();
+        hasStage = hadStage;
+        return result;
     }
 
     @Override
@@ -56,7 +79,7 @@ final class CallFuture<T> extends CompletableFuture<T> {
     /** Every dependent stage is created here. */
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        isAbandoned = false;
+        hasStage = true;
         return super.newIncompleteFuture();
     }
 }

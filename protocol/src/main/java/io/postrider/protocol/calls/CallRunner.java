@@ -33,7 +33,7 @@ public final class CallRunner {
             }
             openCalls.add(call);
         }
-        var _ = call.future.whenComplete((_, exception) -> {
+        call.future.addObserver((_, exception) -> {
             synchronized (openCalls) {
                 openCalls.remove(call);
             }

@@ -110,7 +110,7 @@ class SubscriptionTest extends ClientFixture {
     void pollWhoseGetWasInterruptedLeavesItsPageToTheNextPoll(boolean hasTimeout) throws Exception {
         createMailbox(mailbox);
         Subscription subscription = client.openSubscription(mailbox, "reader").join();
-        var abandoned = subscription.poll(60_000);
+        var abandoned = subscription.poll(60_000).orTimeout(2, TimeUnit.MINUTES);
         Thread.currentThread().interrupt();
         assertThatThrownBy(hasTimeout ? () -> abandoned.get(1, TimeUnit.MINUTES) : abandoned::get)
                 .isInstanceOf(InterruptedException.class);
@@ -123,6 +123,22 @@ class SubscriptionTest extends ClientFixture {
         sendMessages(mailbox, 2);
 
         assertThat(next.join()).map(message -> message.body().decode()).containsExactly(1);
+    }
+
+    @Test
+    void pageThatAStageHasReceivedIsNotReturnedAgain() throws Exception {
+        createMailbox(mailbox);
+        Subscription subscription = client.openSubscription(mailbox, "reader").join();
+        var first = subscription.poll(60_000);
+        var pageSize = first.thenApply(List::size);
+        assertThatThrownBy(() -> first.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        sendMessages(mailbox, 1);
+        assertThat(pageSize.join()).isOne();
+
+        var next = subscription.poll(10_000);
+        sendMessages(mailbox, 2);
+
+        assertThat(next.join()).map(message -> message.body().decode()).containsExactly(2);
     }
 
     @Test
