@@ -21,5 +21,21 @@
   The link waits for that lag, up to 10 s. If a lagging group then sends on a marked route for the first time under this leader, the deferral ends and the periods merge.
   The first version held the timers for 11 s instead, and a tester (a model) showed that this recurred after each move.
   Release 0.5.0 did not await the lagging group, and its expirations overtook that send (`firstSendOfTheLaggingGroupPrecedesTheExpirations` fails on it).
-  On a route that the lagging group uses, its sends continue during the silence, so that channel has no pause to report.
+- **Regression, fixed:** The periods still merged on a route that the lagging group had ever used, and behind a lag of over 10 s: 1 expiration where 0.5.0 had 6.
+  Such a route now gets a mark that defers nothing. The timer awaits the lagging group, and then expires for each period, after the message that ended the silence
+  (`periodsDoNotMergeOnARouteThatTheLaggingGroupHasUsed`, `periodsDoNotMergeBehindALagOfOver10Seconds`). Of several silences during one lag, the longest counts.
+  No order can put the expirations both after the lagging group's earlier sends and before that message, unless the fast group waits. Release 0.5.0 overtook those sends.
+- **Wrong guess:** The number of expirations seemed to be all that mattered. But no message follows the late ones, so they added to those of the device's next ordinary pause, and
+  a watchdog that counts successive expirations raised a false alarm. The previous fix had the same fault. The next period is now longer by the silence (`lateExpirationsOfOnePauseDoNotAddToThoseOfTheNext`).
+
+In 300 simulated histories with random lags of 1 to 18 s, heartbeat periods and routes, half of them with a silence of 3.7 s, the longest series of expirations was:
+
+| Version | Too long | Too short by 2 or more |
+|---|---|---|
+| Release 0.5.0 | 0 | 32 |
+| Before these two fixes | 8 | 91 |
+| After them | 0 | 34 |
+
+In the remaining histories the lag is below 8 s, and so can end within the silence. The next period then [starts at that late run](k11-backlog-hides-silence.md). They were not traced one by one.
+
 - **Still open:** Of 100 silences of 1.2 s that begin within 3.5 s, some are missed while timers wait, as on 0.5.0 (`sharedRelayForwards100ShortSilences`).

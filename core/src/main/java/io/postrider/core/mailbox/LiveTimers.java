@@ -40,6 +40,7 @@ public final class LiveTimers {
     // The silence in which repeating timers expire once per period, however late.
     private long silenceStartMs;
     private long silenceEndMs;
+    private boolean isSilenceEndAccepted;
 
     private static final class Entry implements Comparable<Entry> {
         final String name;
@@ -190,9 +191,22 @@ public final class LiveTimers {
         long phaseMs = entry.repeatMs == 0 || lateMs > MAX_PHASE_ERROR_MS ? 0 : lateMs % entry.repeatMs;
         long nextMs = findNextPeriodMs(entry, silenceStartMs, silenceEndMs);
         if (nextMs >= silenceEndMs) {
-            nextMs = expirationTimeMs - phaseMs + entry.repeatMs;
+            nextMs = expirationTimeMs - phaseMs + entry.repeatMs + computeSeparationMs(entry);
         }
         updateEntry(entry, entry.repeatMs > 0, nextMs, entry.repeatMs, entry.senderMask);
+    }
+
+    /** Without a message after them, the expirations of a past silence would add to those of the sender's next pause. */
+    private long computeSeparationMs(Entry entry) {
+        long durationMs = silenceEndMs - silenceStartMs;
+        return isSilenceEndAccepted && entry.dueMs < silenceEndMs && durationMs > entry.repeatMs
+                ? Math.min(durationMs, MAX_CATCH_UP_PERIODS * entry.repeatMs)
+                : 0;
+    }
+
+    /** Records that the message which ends the silence of {@link #separatePeriods} precedes the remaining expirations. */
+    public void acceptSilenceEnd() {
+        isSilenceEndAccepted = true;
     }
 
     /**
@@ -200,6 +214,11 @@ public final class LiveTimers {
      * due time of a timer that needs a further tick for that, or {@link Long#MAX_VALUE}.
      */
     public long separatePeriods(long startMs, long endMs) {
+        // While timers have yet to expire for a past silence, the longer one counts, and its end must not wait for them.
+        isSilenceEndAccepted &= findDueMs(Long.MIN_VALUE) < silenceEndMs;
+        if (isSilenceEndAccepted && endMs - startMs <= silenceEndMs - silenceStartMs) {
+            return Long.MAX_VALUE;
+        }
         long dueMs = Long.MAX_VALUE;
         for (Entry entry : listNextEntries(endMs, Integer.MAX_VALUE)) {
             if (entry.repeatMs > 0
@@ -210,7 +229,7 @@ public final class LiveTimers {
                 silenceEndMs = endMs;
             }
         }
-        return dueMs;
+        return isSilenceEndAccepted ? Long.MAX_VALUE : dueMs;
     }
 
     private static long findNextPeriodMs(Entry entry, long startMs, long endMs) {

@@ -81,8 +81,7 @@ public final class RelayedSilences {
                     && hasOneSender
                     && (message.getKey() == offset || message.getKey() > relay.unorderedOffset)
                     && entry.silence.uncertainty() == Uncertainty.NONE) {
-                Silence silence = entry.silence;
-                last = new Silence(silence.sequence(), silence.durationMs(), silence.endMs(), Uncertainty.BACKLOG);
+                last = entry.silence.withUncertainty(Uncertainty.BACKLOG);
             }
         }
         removeForwardedSilences(offset);

@@ -11,4 +11,8 @@ public record Silence(long sequence, int durationMs, long endMs, Uncertainty unc
     public Silence withPosition(long newSequence, long newEndMs) {
         return new Silence(newSequence, durationMs, newEndMs, uncertainty);
     }
+
+    public Silence withUncertainty(Uncertainty newUncertainty) {
+        return new Silence(sequence, durationMs, endMs, newUncertainty);
+    }
 }

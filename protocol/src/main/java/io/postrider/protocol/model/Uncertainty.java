@@ -11,14 +11,16 @@ public enum Uncertainty {
     BUSY_CYCLE("busyCycle"),
     /** A client has stopped answering without closing. It is dead, frozen or cut off. */
     CLIENT_TIMEOUT("clientTimeout"),
-    /** A client has awaited an acknowledgement for 30 s, and the timers of other senders may be waiting. */
+    /** A wait for an acknowledgement may have delayed a client's next message, and timers cannot wait for that. */
     BLOCKED_CLIENT("blockedClient"),
     /** More links lie upstream than a round may ask. */
     QUERY_LIMIT("queryLimit"),
     /** A mailbox upstream has a suspended group, or has been stuck for 30 s. */
     STALLED_RELAY("stalledRelay"),
     /** A shard, a mailbox upstream or a client has not delivered for 10 minutes. */
-    OUTAGE("outage");
+    OUTAGE("outage"),
+    /** Like {@link #BACKLOG}, on a link that must not wait. It only marks silences, and is never merged. */
+    ROUTE_BACKLOG(null);
 
     private final @Nullable String scriptName;
 

@@ -11,6 +11,7 @@ import io.postrider.simulator.history.SentMessage;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repeating timer of 500 ms behind a relay whose second group lags by 6 s when a silence of 2.7 s begins. */
@@ -20,6 +21,11 @@ class LaggingRelayTest {
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
     private final Set<SentMessage> cancellations = new HashSet<>();
     private boolean sendsCancellation;
+    private boolean sendsEarlyResult;
+    private boolean sendsLateResult;
+    private int slowRunMs = 200;
+    private int lagBeforeSilenceMs;
+    private int resumedPeriodMs = 100;
     private int maxExpirationCount;
     private long silenceStartMs;
     private long cancellationMs;
@@ -42,24 +48,67 @@ class LaggingRelayTest {
         assertThat(cancellationMs - silenceStartMs).isLessThan(8000);
     }
 
-    private void runSilence(String destination) {
+    @ParameterizedTest
+    @CsvSource({"rig, 100", "rig, 300", "middle, 100", "middle, 300"})
+    void periodsDoNotMergeOnARouteThatTheLaggingGroupHasUsed(String destination, int periodMs) {
+        sendsEarlyResult = true;
+        resumedPeriodMs = periodMs;
+        runSilence(destination);
+        assertThat(maxExpirationCount).isBetween(5, 7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "middle"})
+    void sendOnAUsedRoutePrecedesTheExpirations(String destination) {
+        sendsEarlyResult = true;
+        firstSendOfTheLaggingGroupPrecedesTheExpirations(destination);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "middle"})
+    void periodsDoNotMergeBehindALagOfOver10Seconds(String destination) {
+        slowRunMs = 600;
+        lagBeforeSilenceMs = 10_000;
+        runSilence(destination);
+        assertThat(maxExpirationCount).isBetween(5, 7);
+    }
+
+    /** A pause of 1,900 ms has at most 4 expirations. */
+    @ParameterizedTest
+    @CsvSource({"false, 200", "false, 250", "true, 200", "true, 220", "true, 250", "true, 500"})
+    void lateExpirationsOfOnePauseDoNotAddToThoseOfTheNext(boolean isRouteUsed, int runMs) {
+        sendsEarlyResult = isRouteUsed;
+        sendsLateResult = true;
+        slowRunMs = runMs;
+        SendStream stream = startLag("rig");
+        sendHeartbeats(stream, 20, 1900);
+        assertThat(maxExpirationCount).isEqualTo(4);
+    }
+
+    private SendStream startLag(String destination) {
         scenario.createMailbox("rig", scenario.getMachine(0), "group");
         scenario.createMailbox("middle", scenario.getMachine(2), "group");
         scenario.createMailbox("relay", scenario.getMachine(1), "group", "slow");
         scenario.cluster.getHandlers().setBehavior(run -> runHandler(run, destination));
         SendStream stream = scenario.openSender(null).getStream("relay");
-        sendHeartbeats(stream, 100);
+        sendHeartbeats(stream, 100, 100);
         scenario.sendMessages(stream, LAST_SLOW_SEQUENCE - 100);
+        return stream;
+    }
+
+    private void runSilence(String destination) {
+        SendStream stream = startLag(destination);
+        sendHeartbeats(stream, lagBeforeSilenceMs / 100, 100);
         silenceStartMs = scenario.scheduler.getNowMs();
         scenario.scheduler.runFor(2700);
-        sendHeartbeats(stream, 250);
+        sendHeartbeats(stream, 250, resumedPeriodMs);
         scenario.finishAndCheck();
     }
 
-    private void sendHeartbeats(SendStream stream, int count) {
+    private void sendHeartbeats(SendStream stream, int count, int periodMs) {
         for (int index = 0; index < count; index++) {
             stream.sendMessage(20);
-            scenario.scheduler.runFor(100);
+            scenario.scheduler.runFor(periodMs);
         }
     }
 
@@ -74,7 +123,7 @@ class LaggingRelayTest {
         if (run.getInvocation().mailbox().equals("rig")) {
             if (sequence == 1) {
                 run.emitEffect(new Effect.SetTimer("check", 500, true));
-            } else if (isCancellation || sequence == 370) {
+            } else if (isCancellation || sequence == 370 + lagBeforeSilenceMs / 100) {
                 cancellationMs = isCancellation ? run.getStartMs() : cancellationMs;
                 run.emitEffect(new Effect.CancelTimer("check"));
             }
@@ -82,10 +131,12 @@ class LaggingRelayTest {
             sendMessage(run, "rig", isCancellation);
         } else if (run.getInvocation().definition().name().equals("group")) {
             sendMessage(run, destination, false);
+        } else if (sendsEarlyResult && sequence == 50) {
+            sendMessage(run, destination, false);
         } else if (sequence > 100 && sequence <= LAST_SLOW_SEQUENCE) {
-            run.setDurationMs(200);
-            if (sendsCancellation && sequence == LAST_SLOW_SEQUENCE) {
-                sendMessage(run, destination, true);
+            run.setDurationMs(slowRunMs);
+            if ((sendsCancellation || sendsLateResult) && sequence == LAST_SLOW_SEQUENCE) {
+                sendMessage(run, destination, sendsCancellation);
             }
         }
     }

@@ -18,7 +18,7 @@ import java.util.Set;
  * Marks the sends of a relay that end a silence.
  *
  * <p>Ahead of a lagging group, the mark has the uncertainty {@code BACKLOG}, and timers downstream still await that group. Its
- * sends would queue behind the deferred one, so only the routes that it has not used get such a mark.
+ * sends would queue behind the deferred one, so the routes that it has used get {@code ROUTE_BACKLOG}, which defers nothing.
  */
 public final class SilenceForwarder {
     /** Outlasts the deferral of a marked send. */
@@ -66,9 +66,10 @@ public final class SilenceForwarder {
             if (route == null || !markedRoutes.add(route)) {
                 continue;
             }
+            Silence mark = ended;
             if (ended.uncertainty() == Uncertainty.BACKLOG) {
                 if (!mayPrecedeLaggingGroups(relay, firstOffset, route)) {
-                    continue;
+                    mark = ended.withUncertainty(Uncertainty.ROUTE_BACKLOG);
                 }
                 relay.unorderedOffset = Math.max(relay.unorderedOffset, firstOffset);
             }
@@ -78,10 +79,10 @@ public final class SilenceForwarder {
                     relay.epoch,
                     route.destination,
                     route.id,
-                    ended.withPosition(sequence, ended.endMs() + relay.clockOffsetMs)));
+                    mark.withPosition(sequence, mark.endMs() + relay.clockOffsetMs)));
             Mailbox destination = leadership.state.findMailbox(route.destinationId);
             isAdmitted &= destination == null
-                    || gate.admitMessage(destination, route.channelId, "", ended.withPosition(sequence, ended.endMs()));
+                    || gate.admitMessage(destination, route.channelId, "", mark.withPosition(sequence, mark.endMs()));
         }
         return isAdmitted;
     }

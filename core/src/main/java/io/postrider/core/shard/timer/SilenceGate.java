@@ -167,6 +167,10 @@ public final class SilenceGate {
                 || reported.sequence() <= mailbox.getPredictedSequence()) {
             return true;
         }
+        if (reported.uncertainty() == Uncertainty.ROUTE_BACKLOG) {
+            recordSilenceWithoutDeferral(mailbox, reported);
+            return true;
+        }
         boolean isNext = reported.sequence() == mailbox.getPredictedSequence() + 1;
         boolean isLink = mailbox.getSelectedSender().kind() == SenderIdentity.Kind.OUTBOX;
         boolean isRelayed = mailbox.outbox != null
@@ -176,7 +180,12 @@ public final class SilenceGate {
         if (!isNext) {
             // A client's delayed message resets the timer, but the earlier messages of a link can be those of other
             // devices.
-            return !isLink || (!isRelayed && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE);
+            boolean isAdmitted = !isLink || (!isRelayed && findWatchdogDueMs(mailbox, reported) == Long.MAX_VALUE);
+            if (isAdmitted && reported.uncertainty() == Uncertainty.BACKLOG) {
+                // A deferral of an earlier message until the end of the lag would hide this silence.
+                recordSilenceWithoutDeferral(mailbox, reported.withUncertainty(Uncertainty.ROUTE_BACKLOG));
+            }
+            return isAdmitted;
         }
         String sender = mailbox.getSelectedSender().name();
         Deferral previous = removeDeferral(mailbox, channelId);
@@ -187,6 +196,9 @@ public final class SilenceGate {
         // Each attempt gives a lower bound.
         Silence silence = reported.withPosition(reported.sequence(), Math.max(previousEndMs, reported.endMs()));
         boolean awaitsTimer = !deferral.isReleased && findAwaitedDueMs(mailbox, silence) != Long.MAX_VALUE;
+        if (deferral.isReleased) {
+            acceptSilenceEnd(mailbox);
+        }
         if (!awaitsTimer && !isRelayed) {
             return true;
         }
@@ -212,16 +224,46 @@ public final class SilenceGate {
         }
         removeDeferral(mailbox, channelId);
         if (isRelayed && endMs != SilenceOrdering.UNORDERED) {
-            if (mailbox.relayedSilences == null) {
-                mailbox.relayedSilences = new RelayedSilences(mailbox);
-            }
-            mailbox.relayedSilences.addSilence(
+            getOrCreateRelayedSilences(mailbox).addSilence(
                     sender,
                     new Silence(
                             silence.sequence(), silence.durationMs(), endMs, findRelayedUncertainty(mailbox, silence)),
                     deferral.laterOffset);
         }
         return true;
+    }
+
+    /** The expirations for the periods of {@code silence} then follow the message that ends it. */
+    private void recordSilenceWithoutDeferral(Mailbox mailbox, Silence silence) {
+        long nowMs = leadership.clock.getNowMs();
+        if (awaitsSenders.test(mailbox)) {
+            // The first call protects a longer silence whose end is deferred.
+            acceptSilenceEnd(mailbox);
+            separatePeriods(mailbox, silence, nowMs);
+            acceptSilenceEnd(mailbox);
+        }
+        if (mailbox.outbox != null && hasOneSender(mailbox)) {
+            getOrCreateRelayedSilences(mailbox)
+                    .addSilence(
+                            mailbox.getSelectedSender().name(),
+                            silence.withPosition(silence.sequence(), Math.min(silence.endMs(), nowMs)),
+                            Long.MAX_VALUE);
+        }
+    }
+
+    private static void acceptSilenceEnd(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            if (group.hasLiveTimers()) {
+                group.getLiveTimers().acceptSilenceEnd();
+            }
+        }
+    }
+
+    private static RelayedSilences getOrCreateRelayedSilences(Mailbox relay) {
+        if (relay.relayedSilences == null) {
+            relay.relayedSilences = new RelayedSilences(relay);
+        }
+        return relay.relayedSilences;
     }
 
     /** A round downstream takes the end of the silence for the watermark of its link, and does not ask the relay. */
