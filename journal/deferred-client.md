@@ -6,3 +6,4 @@
 - **Fix:** The client answers with the age of that wait. Only timers that are due after its start wait for it, so waits are ordered by time and form no cycle.
 - **Test:** `WatchdogLimitsTest.clientWhoseMessageWaitsForADeadClientRaisesNoAlarm`.
 - **Limit:** After the acknowledgement, timers wait only for the channel's last send interval. With the whole blocked time, clients could keep blocking each other.
+  [Consecutive waits](consecutive-deferrals.md) needed a second fix.

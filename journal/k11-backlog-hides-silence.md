@@ -28,7 +28,7 @@ The original script and two expected failures passed. Within 30 minutes, a teste
 | A gateway got a false alarm in another mailbox. | The waits blocked its thread, and a client reports only its latest wait for a deferred message. |
 
 Those were worse than the bug, so the attempt was undone. `LateRunTest` keeps the cases that must raise no alarm.
-The cause of the last row remains, but needs two consecutive waits for overdue timers. Reporting the first wait instead would close the cycle of the third row.
+The last row also showed with [two consecutive waits for overdue timers](consecutive-deferrals.md).
 
 ## Failed attempt, undone: a slow run has a batch of its own
 

@@ -10,3 +10,7 @@
 | Cost | Up to 9 more bytes in such an answer |
 
 The first fix answered 0, which also means that the client no longer has the channel. A device could then take the name of an idle operator (`SenderNameTest`).
+
+It also covered only the Java client, as two testers (models) showed. The Python client now gives the same answer, -2, and HTTP accepts it
+(`test_timers_do_not_wait_for_an_acknowledged_message`, `ClientQueryTest.answerCanSayThatAllMessagesAreAcknowledged`).
+A device that still answers an acknowledged sequence delays the timers as before, because the owner cannot tell that from an undelivered message.

@@ -7,6 +7,7 @@ from collections import deque
 from typing import Any
 
 from .errors import PostriderError
+from .stalls import Deferral
 
 BATCH_BYTES = 1 << 20
 CONTENT_ERROR_CODES = ("LIMIT_EXCEEDED", "INVALID_ARGUMENT")
@@ -23,6 +24,11 @@ OPEN_SEQUENCE = (1 << 53) - 1
 BLOCKED_SEQUENCE = OPEN_SEQUENCE - 1
 # Plus the milliseconds since the application began to wait for a deferred message. Only timers due after that wait.
 DEFERRED_SEQUENCE = 2**52
+# Replaces it if the earlier timers may expire only because of such waits.
+UNCERTAIN_SEQUENCE = DEFERRED_SEQUENCE + 2**51
+# Replaces a sequence that is acknowledged, because a forced recovery or a restore may have lost its message.
+ACKNOWLEDGED_SEQUENCE = -2
+_MIN_DELAY_SECONDS = 0.1
 _RESUME_DELAY_SECONDS = 0.25
 _MAX_BLOCKED_SECONDS = 30
 _MAX_QUERY_INTERVAL_SECONDS = 1
@@ -49,7 +55,8 @@ class Channel:
         self._send_time = -math.inf
         self._stalled_at_send = 0.0
         self._send_interval = 0.0
-        self.was_deferred = False
+        # The sender's deferred time at the last message, or at its last deferral.
+        self.covered_deferred_seconds = math.inf
         # The application's wait for this channel since its last message.
         self.own_stall_seconds = 0.0
         # The sender's blocked time at the last message, or when timers last finished waiting for it.
@@ -73,7 +80,6 @@ class Channel:
         self._stalled_at_send = stalled_seconds
         self.own_stall_seconds = 0.0
         self._send_interval = now - self._send_time if self._send_time > -math.inf else 0
-        self.was_deferred = False
         self._send_time = now
         self._covered_blocked_seconds = blocked_seconds
         self.bodies.append(text)
@@ -94,13 +100,13 @@ class Channel:
     def report_sequence(
         self,
         total_blocked_seconds: float,
-        deferral: tuple[float, float] | None = None,
+        deferral: Deferral | None = None,
         long_stall_time: float = -math.inf,
     ) -> int:
         """Returns the answer to a timer's query.
 
         An application that was blocked by the cluster sends its next message that much later, so the answer stays open
-        for as long, or until that message. `deferral` is the start and end of its last wait for a deferred message.
+        for as long, or until that message.
         Short stalls add up in an idle channel, so the answer closes 30 s after its first query, or after the
         message that the channel's last interval lets one expect after `long_stall_time`.
         """
@@ -117,12 +123,30 @@ class Channel:
             is_exhausted = blocked_seconds >= _MAX_BLOCKED_SECONDS
             self._covered_blocked_seconds = math.inf if is_exhausted else total_blocked_seconds
         self._timer_wait_start_time = math.inf
-        if deferral and not self.bodies and not self.was_deferred:
-            start_time, end_time = deferral
-            resume_time = end_time + _RESUME_DELAY_SECONDS + min(self._send_interval, end_time - start_time)
-            if self._send_time <= start_time and now < resume_time:
-                return DEFERRED_SEQUENCE + int((now - start_time) * 1000)
-        return self.last_sequence + len(self.bodies)
+        if self.bodies:
+            return self.last_sequence + len(self.bodies)
+        if deferral and (answer := self._report_deferral(deferral, now)):
+            return answer
+        return ACKNOWLEDGED_SEQUENCE if self.last_sequence else 0
+
+    def _report_deferral(self, deferral: Deferral, now: float) -> int:
+        """Returns 0 unless waits for the deferred messages of other channels may still delay the next message."""
+        delay = deferral.total_seconds - self.covered_deferred_seconds
+        if delay < _MIN_DELAY_SECONDS or self._send_time > deferral.start_time:
+            return 0
+        # Without its predecessors, the last wait would have begun then.
+        undelayed_start_time = min(deferral.start_time, deferral.end_time - delay)
+        # The timers for which the deferred message waits must not wait for this client.
+        start_time = min(deferral.start_time, max(deferral.silence_end_time, undelayed_start_time))
+        if now >= deferral.end_time + _RESUME_DELAY_SECONDS + min(self._send_interval, deferral.end_time - start_time):
+            next_send_time = self._send_time + self._send_interval + delay
+            return UNCERTAIN_SEQUENCE if now < next_send_time + _RESUME_DELAY_SECONDS else 0
+        is_uncertain = start_time - undelayed_start_time > _MIN_DELAY_SECONDS
+        return (UNCERTAIN_SEQUENCE if is_uncertain else DEFERRED_SEQUENCE) + int((now - start_time) * 1000)
+
+    def find_silence_end_time(self, now: float) -> float:
+        """Returns the latest end of a silence among the unacknowledged messages, or `now`."""
+        return max((end_time for _, _, end_time in self._silences), default=now)
 
     def is_opening(self) -> bool:
         """Returns whether messages wait for the channel's id."""

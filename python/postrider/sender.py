@@ -139,6 +139,7 @@ class Sender:
                 self._check_open()
             self._schedule_channel(channel)
             channel.add_body(text, self._stalls.stalled_seconds, self._stalls.blocked_seconds)
+            channel.covered_deferred_seconds = self._stalls.deferral.total_seconds
             self._stalls.record_send()
             # A signal handler of this thread may have called flush or close in between, which releases the lock.
             if channel.bodies and (self._is_closed or self._channels.get(mailbox) is not channel):
@@ -229,8 +230,10 @@ class Sender:
             # A late wake-up follows a pause of this process, which is a silence.
             now = time.monotonic()
             if start_time + _MIN_STALL_SECONDS <= now < wait_time + 2 * _MIN_STALL_SECONDS:
-                channel.own_stall_seconds += self._stalls.record_wait(start_time, wait_time, now, channel.is_deferred())
-                channel.was_deferred |= channel.is_deferred()
+                silence_end_time = channel.find_silence_end_time(now) if channel.is_deferred() else None
+                channel.own_stall_seconds += self._stalls.record_wait(start_time, wait_time, now, silence_end_time)
+                if channel.is_deferred():
+                    channel.covered_deferred_seconds = self._stalls.deferral.total_seconds
         return None
 
     def _await_progress(self, timeout_seconds: float) -> None:

@@ -3,8 +3,19 @@
 import math
 import threading
 import weakref
+from typing import NamedTuple
 
 _MIN_LONG_STALL_SECONDS = 10
+
+
+class Deferral(NamedTuple):
+    """The last wait for a deferred message. That message waits only for timers that are due before `silence_end_time`."""
+
+    start_time: float
+    end_time: float
+    silence_end_time: float
+    # Of this wait and all earlier ones.
+    total_seconds: float
 
 
 class StallTimes:
@@ -14,7 +25,7 @@ class StallTimes:
         self.thread: threading.Thread | None = None
         self.stalled_seconds = 0.0
         self.blocked_seconds = 0.0
-        self.deferral: tuple[float, float] | None = None
+        self.deferral = Deferral(-math.inf, -math.inf, -math.inf, 0)
         self.long_stall_time = -math.inf
         self._blocked_seconds_at_send = 0.0
         self._stall_time = -math.inf
@@ -24,21 +35,24 @@ class StallTimes:
         self.thread = threading.current_thread()
         self._blocked_seconds_at_send = self.blocked_seconds
 
-    def record_wait(self, start_time: float, step_time: float, now: float, is_deferred: bool) -> float:
-        """Records the step from `step_time` of a wait from `start_time`, and returns its new seconds."""
+    def record_wait(self, start_time: float, step_time: float, now: float, silence_end_time: float | None) -> float:
+        """Records the step from `step_time` of a wait from `start_time`, and returns its new seconds.
+
+        `silence_end_time` is None unless the awaited message is deferred.
+        """
         for reference in _references.copy():
             other = reference()
             if other is not None and other is not self and other.thread is threading.current_thread():
-                other._add_step(start_time, step_time, now, is_deferred)
-        return self._add_step(start_time, step_time, now, is_deferred)
+                other._add_step(start_time, step_time, now, silence_end_time)
+        return self._add_step(start_time, step_time, now, silence_end_time)
 
-    def _add_step(self, start_time: float, step_time: float, now: float, is_deferred: bool) -> float:
+    def _add_step(self, start_time: float, step_time: float, now: float, silence_end_time: float | None) -> float:
         elapsed_seconds = max(0, now - max(self._stall_time, step_time))
         self._stall_time = now
         self.stalled_seconds += elapsed_seconds
         # Two clients whose messages wait for timers would otherwise wait for each other.
-        if is_deferred:
-            self.deferral = (start_time, now)
+        if silence_end_time is not None:
+            self.deferral = Deferral(start_time, now, silence_end_time, self.deferral.total_seconds + elapsed_seconds)
         else:
             self.blocked_seconds += elapsed_seconds
             if self.blocked_seconds - self._blocked_seconds_at_send >= _MIN_LONG_STALL_SECONDS:

@@ -2,9 +2,18 @@
 
 import json
 import unittest
+from collections.abc import Sequence
 from unittest import mock
 
-from postrider.channel import BLOCKED_SEQUENCE, DEFERRED_SEQUENCE, OPEN_SEQUENCE, Channel
+from postrider.channel import (
+    ACKNOWLEDGED_SEQUENCE,
+    BLOCKED_SEQUENCE,
+    DEFERRED_SEQUENCE,
+    OPEN_SEQUENCE,
+    UNCERTAIN_SEQUENCE,
+    Channel,
+)
+from postrider.stalls import Deferral
 
 
 class ChannelTest(unittest.TestCase):
@@ -17,16 +26,39 @@ class ChannelTest(unittest.TestCase):
         silence = json.loads(channel.format_item(channel.bodies, 4))["silences"][-1]
         self.assertEqual(silence, {"sequence": 2, "durationMs": 3500, "ageMs": 500})
 
-    def test_timers_wait_while_another_channel_is_deferred(self) -> None:
+    def test_timers_do_not_wait_for_an_acknowledged_message(self) -> None:
         channel = Channel("rig")
-        with mock.patch("time.monotonic", return_value=0) as get_time:
-            for now in (0, 1):
+        channel.add_body("1", 0, 0)
+        self.assertEqual(channel.report_sequence(0), 1)
+        channel.apply_result(["1"], {})
+        self.assertEqual(channel.report_sequence(0), ACKNOWLEDGED_SEQUENCE)
+
+    def test_timers_wait_while_another_channel_is_deferred(self) -> None:
+        answers = [(5, DEFERRED_SEQUENCE + 3000), (6, DEFERRED_SEQUENCE + 4000), (7, 0)]
+        self.check_answers(Deferral(2, 5, silence_end_time=2, total_seconds=3), answers)
+
+    def test_timers_wait_from_the_first_of_two_deferrals(self) -> None:
+        self.check_answers(Deferral(5, 7, silence_end_time=2, total_seconds=5), [(7, DEFERRED_SEQUENCE + 5000)])
+
+    def test_timers_for_which_the_second_message_waits_are_uncertain(self) -> None:
+        self.check_answers(Deferral(5, 7, silence_end_time=5, total_seconds=5), [(7, UNCERTAIN_SEQUENCE + 2000)])
+
+    def test_timers_are_uncertain_until_the_shifted_message_is_due(self) -> None:
+        answers = [(11, UNCERTAIN_SEQUENCE), (12.5, 0)]
+        self.check_answers(Deferral(1, 3, silence_end_time=1, total_seconds=2), answers, send_interval=9)
+
+    def check_answers(self, deferral: Deferral, answers: Sequence[tuple[float, int]], send_interval: float = 1) -> None:
+        """Checks the answer at each time, for an idle channel whose last message was at 1 s."""
+        channel = Channel("rig")
+        with mock.patch("time.monotonic") as get_time:
+            for now in (1 - send_interval, 1):
                 get_time.return_value = now
                 channel.add_body("1", 0, 0)
             channel.bodies.clear()
-            for now, expected in [(5, DEFERRED_SEQUENCE + 3000), (6, DEFERRED_SEQUENCE + 4000), (7, 0)]:
+            channel.covered_deferred_seconds = 0
+            for now, expected in answers:
                 get_time.return_value = now
-                self.assertEqual(channel.report_sequence(0, deferral=(2, 5)), expected)
+                self.assertEqual(channel.report_sequence(0, deferral), expected)
 
     def test_timers_wait_until_30_seconds_after_a_long_stall(self) -> None:
         channel = Channel("rig")

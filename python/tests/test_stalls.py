@@ -14,6 +14,6 @@ class StallTimesTest(unittest.TestCase):
         with ThreadPoolExecutor(1) as executor:
             executor.submit(other_thread.record_send).result()
 
-        self.assertEqual(blocked.record_wait(10, 11, 13, False), 2)
+        self.assertEqual(blocked.record_wait(10, 11, 13, None), 2)
 
         self.assertEqual([times.blocked_seconds for times in (blocked, same_thread, other_thread)], [2, 2, 0])

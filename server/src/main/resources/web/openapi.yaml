@@ -107,8 +107,8 @@ paths:
                       id: { type: integer }
                       sequences:
                         type: array
-                        description: For each channel of the query, the sequence of the last message sent or buffered.
-                        items: { type: integer, minimum: 0 }
+                        description: For each channel of the query, the sequence of the last message sent or buffered, or -2 if that is acknowledged.
+                        items: { type: integer, minimum: -2 }
       responses:
         "200":
           description: The unanswered queries.

@@ -67,6 +67,9 @@ public sealed interface DataRequest extends Request {
          * the timers due after that time and 0 for earlier ones, so two such clients do not wait for each other.
          */
         public static final long DEFERRED = 1L << 52;
+
+        /** Replaces {@link #DEFERRED} if the earlier timers may expire only because of such waits. */
+        public static final long UNCERTAIN = DEFERRED + (1L << 51);
     }
 
     /** The client will send nothing more. Answered with {@code Done}. */

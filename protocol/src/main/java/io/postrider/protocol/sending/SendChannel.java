@@ -82,8 +82,8 @@ public final class SendChannel extends MailboxTracker
     private long lastSendMs = Long.MIN_VALUE / 2;
     /** The time between the last two messages, or 0. */
     private int sendIntervalMs;
-    /** Whether a timer has deferred this channel since its last message. */
-    private boolean wasDeferred;
+    /** The client's deferred time at the last message, or at its last deferral. */
+    private long coveredDeferredMs = Long.MAX_VALUE;
 
     private @Nullable PendingSilence lastSilence;
     // The client's stalled time at the last message, and when all messages were last acknowledged.
@@ -204,13 +204,14 @@ public final class SendChannel extends MailboxTracker
             // Without the stalls since its timer was set, the application might have sent that much earlier.
             long delayMs = buffer.isEmpty() ? Math.max(0, stalledMs - stalledAtAcknowledgementMs) : 0;
             markSilence((int) Math.min(silenceMs, Integer.MAX_VALUE), nowMs - delayMs);
+            context.stalls.recordSilenceEnd(nowMs - delayMs);
         }
         stalledAtSendMs = stalledMs;
         sendIntervalMs = nowMs - lastSendMs > Integer.MAX_VALUE ? 0 : (int) (nowMs - lastSendMs);
-        wasDeferred = false;
         lastSendMs = nowMs;
 
         context.stalls.recordSend(nowMs);
+        coveredDeferredMs = context.stalls.getDeferredMs();
         coveredBlockedMs = context.stalls.getBlockedMs();
         if (buffer.isEmpty()) {
             context.stalls.addWaitingChannel();
@@ -266,10 +267,10 @@ public final class SendChannel extends MailboxTracker
             coveredBlockedMs = blockedMs >= MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
         }
         timerWaitStartMs = NOT_WAITING;
-        long deferralMs =
-                buffer.isEmpty() && !wasDeferred ? context.stalls.measureDeferralMs(lastSendMs, sendIntervalMs) : 0;
-        if (deferralMs > 0) {
-            return DataRequest.SequenceAnswer.DEFERRED + deferralMs;
+        long delayMs = buffer.isEmpty() ? context.stalls.getDeferredMs() - coveredDeferredMs : 0;
+        long deferralAnswer = context.stalls.reportDeferral(lastSendMs, sendIntervalMs, delayMs);
+        if (deferralAnswer != 0) {
+            return deferralAnswer;
         }
         // A timer must not wait for acknowledged messages, which a forced recovery may have lost.
         return buffer.isEmpty() && acknowledgedSequence > 0
@@ -501,7 +502,7 @@ public final class SendChannel extends MailboxTracker
                 if (session != null) {
                     // Two clients whose messages wait for timers would otherwise wait for each other.
                     context.stalls.ignoreStall();
-                    wasDeferred = true;
+                    coveredDeferredMs = context.stalls.getDeferredMs();
                 }
                 listener.onDeferred(retryCount);
             }

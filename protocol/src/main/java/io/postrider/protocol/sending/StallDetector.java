@@ -1,5 +1,6 @@
 package io.postrider.protocol.sending;
 
+import io.postrider.protocol.rpc.DataRequest.SequenceAnswer;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 
@@ -34,6 +35,12 @@ final class StallDetector {
     private boolean isStallIgnored;
     private long deferralStartMs = Long.MIN_VALUE / 2;
     private long deferralEndMs = deferralStartMs;
+    private long endedDeferralsMs;
+    private long currentDeferralMs;
+
+    // The latest end of a reported silence, now and at the last deferral. A message waits only for timers due before its own.
+    private long silenceEndMs = deferralStartMs;
+    private long deferredSilenceEndMs = deferralStartMs;
 
     StallDetector(EventLoop loop) {
         this.loop = loop;
@@ -55,26 +62,49 @@ final class StallDetector {
         return stalledMs;
     }
 
+    /** Returns the total time of the waits for deferred messages. It falls like {@link #getBlockedMs}. */
+    long getDeferredMs() {
+        return endedDeferralsMs + currentDeferralMs;
+    }
+
+    void recordSilenceEnd(long endMs) {
+        silenceEndMs = Math.max(silenceEndMs, endMs);
+    }
+
     /** The application has not been blocked so far, but it may block later in the same stall. */
     void recordSend(long nowMs) {
         lastSendMs = nowMs;
+        currentDeferralMs = 0;
         currentStallMs = 0;
     }
 
     /**
-     * Returns the time since the application began to wait for a deferred message, or 0 unless that may still delay the next
-     * message of a channel that last sent at {@code channelSendMs}, after an interval of {@code intervalMs}.
+     * Returns the answer to a query, or 0 unless waits for deferred messages may still delay the next message of a channel. That
+     * last sent at {@code channelSendMs} after an interval of {@code intervalMs}, and the waits since have taken {@code delayMs}.
      */
-    long measureDeferralMs(long channelSendMs, long intervalMs) {
+    long reportDeferral(long channelSendMs, long intervalMs, long delayMs) {
+        if (delayMs < MIN_STALL_MS) {
+            return 0;
+        }
         long nowMs = loop.getMonotonicMs();
+        // Without its predecessors, the last wait would have begun then.
+        long undelayedStartMs = Math.min(deferralStartMs, deferralEndMs - delayMs);
+        // The timers for which the deferred message waits must not wait for this client.
+        long startMs = Math.clamp(deferredSilenceEndMs, undelayedStartMs, deferralStartMs);
         boolean isDelayed = (isStallIgnored && lastSendMs == deferralStartMs && nowMs - deferralEndMs < MAX_RETRY_MS)
-                || nowMs < deferralEndMs + RESUME_DELAY_MS + Math.min(intervalMs, deferralEndMs - deferralStartMs);
-        return isDelayed && channelSendMs <= deferralStartMs ? nowMs - deferralStartMs : 0;
+                || nowMs < deferralEndMs + RESUME_DELAY_MS + Math.min(intervalMs, deferralEndMs - startMs);
+        if (!isDelayed) {
+            return nowMs < channelSendMs + intervalMs + delayMs + RESUME_DELAY_MS ? SequenceAnswer.UNCERTAIN : 0;
+        }
+        return (startMs - undelayedStartMs > MIN_STALL_MS ? SequenceAnswer.UNCERTAIN : SequenceAnswer.DEFERRED)
+                + (nowMs - startMs);
     }
 
     /** Counts the wait as a deferral, and not as blocked time, until all messages are acknowledged. */
     void ignoreStall() {
         if (loop.getMonotonicMs() - lastSendMs >= MIN_STALL_MS) {
+            currentDeferralMs = loop.getMonotonicMs() - lastSendMs;
+            deferredSilenceEndMs = silenceEndMs;
             deferralStartMs = lastSendMs;
             deferralEndMs = loop.getMonotonicMs();
         }
@@ -91,6 +121,8 @@ final class StallDetector {
 
     void removeWaitingChannel() {
         if (--waitingChannelCount == 0) {
+            endedDeferralsMs += currentDeferralMs;
+            currentDeferralMs = 0;
             endedStallsMs += currentStallMs;
             currentStallMs = 0;
             isStallIgnored = false;

@@ -108,14 +108,7 @@ final class SenderWatermarks extends WatermarkSource {
                     onClientBlocked();
                 } else if (sequence >= DataRequest.SequenceAnswer.DEFERRED
                         && sequence < DataRequest.SequenceAnswer.OPEN) {
-                    long blockedSinceMs =
-                            leadership.clock.getNowMs() - (sequence - DataRequest.SequenceAnswer.DEFERRED);
-                    // An earlier answer with a sequence already covers this round.
-                    if (targetSequence >= DataRequest.SequenceAnswer.OPEN) {
-                        targetSequence = round.tryLimitWatermark(blockedSinceMs + ShardClock.TOLERATED_DELAY_MS)
-                                ? 0
-                                : DataRequest.SequenceAnswer.OPEN;
-                    }
+                    onClientDeferred(sequence);
                 } else {
                     targetSequence = Math.min(targetSequence, sequence);
                 }
@@ -123,6 +116,21 @@ final class SenderWatermarks extends WatermarkSource {
                     checkSequence(MIN_CHECK_INTERVAL_MS);
                 }
             });
+        }
+
+        private void onClientDeferred(long answer) {
+            // An earlier answer with a sequence already covers this round.
+            if (targetSequence < DataRequest.SequenceAnswer.OPEN) {
+                return;
+            }
+            boolean isUncertain = answer >= DataRequest.SequenceAnswer.UNCERTAIN;
+            long waitMs = answer - (isUncertain ? DataRequest.SequenceAnswer.UNCERTAIN : DataRequest.SequenceAnswer.DEFERRED);
+            if (round.tryLimitWatermark(leadership.clock.getNowMs() - waitMs + ShardClock.TOLERATED_DELAY_MS)) {
+                targetSequence = 0;
+                round.addUncertainty(isUncertain ? Uncertainty.BLOCKED_CLIENT : Uncertainty.NONE);
+            } else {
+                targetSequence = DataRequest.SequenceAnswer.OPEN;
+            }
         }
 
         /** A longer wait could hide the silences of other senders, which a relay cannot rule out for the mailboxes downstream. */
