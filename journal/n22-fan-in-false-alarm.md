@@ -25,6 +25,8 @@
   Such a route now gets a mark that defers nothing. The timer awaits the lagging group, and then expires for each period, after the message that ended the silence
   (`periodsDoNotMergeOnARouteThatTheLaggingGroupHasUsed`, `periodsDoNotMergeBehindALagOfOver10Seconds`). Of several silences during one lag, the longest counts.
   No order can put the expirations both after the lagging group's earlier sends and before that message, unless the fast group waits. Release 0.5.0 overtook those sends.
+- **Regression, fixed:** The hold of 11 s still showed on real processes, as a tester (a model) traced. After a lagging group's first send, rounds awaited all sends of the route, including a later one
+  that the destination had deferred for those timers. They now stop at each ordered mark (`RouteSilenceTest.timersAwaitTheSendsBehindUnorderedMarksOnly`).
 - **Wrong guess:** The number of expirations seemed to be all that mattered. But no message follows the late ones, so they added to those of the device's next ordinary pause, and
   a watchdog that counts successive expirations raised a false alarm. The previous fix had the same fault. The next period is now longer by the silence (`lateExpirationsOfOnePauseDoNotAddToThoseOfTheNext`).
 

@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.model.Uncertainty;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeMap;
@@ -115,13 +116,18 @@ public final class Route {
         }
     }
 
-    /** Returns the last send whose cause may have left its client by {@code sentMs} on the mailbox's clock. */
-    public long findLastSequence(long sentMs) {
+    /**
+     * Returns the last send whose cause may have left its client by {@code sentMs} on the mailbox's clock. {@code hasUnorderedSend}
+     * says that a lagging group may have sent behind a {@code BACKLOG} mark.
+     */
+    public long findLastSequence(long sentMs, boolean hasUnorderedSend) {
         long lastSequence = deliveredSequence + entries.size();
         if (silences != null) {
             for (Silence silence : silences.subMap(deliveredSequence, false, lastSequence, true)
                     .values()) {
-                if (silence.endMs() > sentMs) {
+                boolean mayPrecedeOlderSends = silence.uncertainty() == Uncertainty.ROUTE_BACKLOG
+                        || (hasUnorderedSend && silence.uncertainty() == Uncertainty.BACKLOG);
+                if (silence.endMs() > sentMs && !mayPrecedeOlderSends) {
                     return silence.sequence() - 1;
                 }
             }

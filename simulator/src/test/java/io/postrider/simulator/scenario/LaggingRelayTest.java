@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
 import java.util.HashSet;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +66,24 @@ class LaggingRelayTest {
     void sendOnAUsedRoutePrecedesTheExpirations(String destination) {
         sendsEarlyResult = true;
         firstSendOfTheLaggingGroupPrecedesTheExpirations(destination);
+    }
+
+    @Test
+    void expirationsAwaitTheLaggingGroupsSendBehindAnUndeliveredMark() {
+        sendsEarlyResult = true;
+        sendsCancellation = true;
+        SendStream stream = startLag("rig");
+        int shardId = scenario.history.findMailbox("rig").shardId;
+        long endMs = scenario.scheduler.getNowMs() + 9000;
+        scenario.scheduler.runFor(2700);
+        scenario.cluster.getNetwork().addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                || scenario.scheduler.getNowMs() >= endMs
+                || RequestFrame.CODEC.decode(frame).shardId() != shardId
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append));
+        maxExpirationCount = 0;
+        sendHeartbeats(stream, 200, 100);
+        assertThat(cancellationMs).isGreaterThan(endMs);
+        assertThat(maxExpirationCount).isZero();
     }
 
     @ParameterizedTest

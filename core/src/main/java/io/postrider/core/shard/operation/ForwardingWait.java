@@ -67,7 +67,7 @@ final class ForwardingWait {
                     item,
                     relay,
                     DELIVERY,
-                    route == null ? 0 : route.findLastSequence(isUnordered ? Long.MAX_VALUE : item.sentMs));
+                    route == null ? 0 : route.findLastSequence(item.sentMs, isUnordered));
         }
         // A delayed query asks about a later time than its caller meant, so it can include a message that waits for
         // that caller.
@@ -107,7 +107,7 @@ final class ForwardingWait {
             // The caller asks for half of the tolerance more than its timers need.
             long requiredMs = maxSentMs - ShardClock.TOLERATED_DELAY_MS / 2;
             if (targetMs < requiredMs
-                    || (route != null && route.findLastSequence(item.sentMs) < route.findLastSequence(requiredMs))) {
+                    || (route != null && route.findLastSequence(item.sentMs, false) < route.findLastSequence(requiredMs, false))) {
                 addUncertainty(item, Uncertainty.BUSY_CYCLE);
             }
         }
