@@ -50,6 +50,16 @@ public interface ReplicatedLog {
         return 0;
     }
 
+    /** Returns whether this process is the first to start on a copied directory. */
+    default boolean isNewCopy() {
+        return false;
+    }
+
+    /** Returns whether the entries that the log has gained since this replica started are all of the current term. */
+    default boolean isFirstTermSinceStart() {
+        return false;
+    }
+
     /** Returns whether this replica or a quorum is so short of disk space that new messages must be refused. */
     boolean isDiskFull();
 

@@ -9,6 +9,7 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.raft.FollowerHealth;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.replication.raft.ReplicaContext;
+import io.postrider.replication.store.LogPosition;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** The face of a replica toward its owner and its state machine. It exists before the state machine does. */
 final class ReplicaHandle implements Replica {
     private final ReplicaContext context;
+    private final long startIndex;
     private @Nullable ShardReplica replica;
 
     ReplicaHandle(ReplicaContext context) {
         this.context = context;
+        startIndex = context.log().getIndex().getLastIndex();
     }
 
     void attachReplica(ShardReplica startedReplica) {
@@ -115,6 +118,16 @@ final class ReplicaHandle implements Replica {
     @Override
     public long getCopyTimeMs() {
         return context.store().getCopyTimeMs();
+    }
+
+    @Override
+    public boolean isNewCopy() {
+        return context.store().isNewCopy();
+    }
+
+    @Override
+    public boolean isFirstTermSinceStart() {
+        return context.log().getIndex().contains(new LogPosition(context.log().getTerm(), startIndex + 1));
     }
 
     @Override

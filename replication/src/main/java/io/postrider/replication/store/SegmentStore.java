@@ -28,6 +28,7 @@ public final class SegmentStore {
     private final Map<Integer, ShardLog> logs = new TreeMap<>();
     private final long reserveBytes;
     private final long copyTimeMs;
+    private final long startTimeMs;
     private long freeBytes;
     private long segmentTickCount;
     private long batchCountAtSpaceCheck;
@@ -64,7 +65,8 @@ public final class SegmentStore {
                 environment.settings().computeReserveBytes(environment.disk().getTotalBytes());
         freeBytes = environment.disk().getFreeBytes();
         reserveFile = new ReserveFile(environment, bulkQueue, isDiskFull());
-        copyTimeMs = environment.disk().readCopyTimeMs(environment.loop().getWallClockMs(), !logs.isEmpty());
+        startTimeMs = environment.loop().getWallClockMs();
+        copyTimeMs = environment.disk().readCopyTimeMs(startTimeMs, !logs.isEmpty());
     }
 
     /** Returns the logs in the order of their shard ids, including those of deleted replicas. */
@@ -104,6 +106,10 @@ public final class SegmentStore {
 
     public long getCopyTimeMs() {
         return copyTimeMs;
+    }
+
+    public boolean isNewCopy() {
+        return copyTimeMs == startTimeMs;
     }
 
     public DiskQueue getBulkQueue() {

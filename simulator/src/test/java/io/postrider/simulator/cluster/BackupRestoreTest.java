@@ -36,6 +36,7 @@ class BackupRestoreTest {
     private final ClusterFixture fixture = ClusterFixture.startMachines(1, 3);
     private List<Runnable> backups;
     private boolean isBlockLevelBackup;
+    private long restoredClockOffsetMs;
     private final Subscription reader;
 
     BackupRestoreTest() {
@@ -82,6 +83,19 @@ class BackupRestoreTest {
     @Test
     void readerFromBeforeTheRestoreSkipsNoMessage() {
         checkReaderAcrossRestore();
+    }
+
+    @Test
+    void readerSkipsNoMessageIfTheClocksAreBehindTheBackup() {
+        restoredClockOffsetMs = -3_600_000;
+        checkReaderAcrossRestore();
+    }
+
+    @Test
+    void channelIdsDoNotRepeatIfTheClocksAreBehindABlockLevelBackup() {
+        isBlockLevelBackup = true;
+        restoredClockOffsetMs = -3_600_000;
+        channelIdsDoNotRepeatAfterABlockLevelRestore();
     }
 
     private void checkReaderAcrossRestore() {
@@ -220,6 +234,7 @@ class BackupRestoreTest {
     private void restoreBackup() {
         fixture.runFor(10_000);
         backups.forEach(Runnable::run);
+        fixture.cluster.getMachines().forEach(machine -> machine.getHost().setWallClockOffsetMs(restoredClockOffsetMs));
         backups = captureBackups();
         if (!isBlockLevelBackup) {
             fixture.cluster.getMachines().forEach(machine -> machine.getDisks().forEach(SimulatedDisk::markAsCopy));

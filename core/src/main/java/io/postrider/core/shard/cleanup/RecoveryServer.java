@@ -68,7 +68,12 @@ public final class RecoveryServer {
 
     /** A later entry shows that another leader has continued the log, so that this directory is not the last state of a backup. */
     private boolean mayFollowRestore() {
-        return leadership.log.getCopyTimeMs() > Math.max(termStartTimeMs, state.recovery.copyTimeMs);
+        long copyTimeMs = leadership.log.getCopyTimeMs();
+        return copyTimeMs > Math.max(termStartTimeMs, state.recovery.copyTimeMs)
+                // The clock that dated the last entry may be ahead of this machine's.
+                || (leadership.log.isNewCopy()
+                        && leadership.log.isFirstTermSinceStart()
+                        && copyTimeMs != state.recovery.copyTimeMs);
     }
 
     /** Returns false if {@code request} is not one of a recovery. */
