@@ -9,7 +9,7 @@ _MIN_LONG_STALL_SECONDS = 10
 
 
 class Deferral(NamedTuple):
-    """The last wait for a deferred message. That message waits only for timers that are due before `silence_end_time`."""
+    """The last wait for a deferred message. It waits only for timers that are due before `silence_end_time`."""
 
     start_time: float
     end_time: float

@@ -214,7 +214,8 @@ public final class LiveTimers {
      * due time of a timer that needs a further tick for that, or {@link Long#MAX_VALUE}.
      */
     public long separatePeriods(long startMs, long endMs) {
-        // While timers have yet to expire for a past silence, the longer one counts, and its end must not wait for them.
+        // While timers have yet to expire for a past silence, the longer one counts, and its end must not wait for
+        // them.
         isSilenceEndAccepted &= findDueMs(Long.MIN_VALUE) < silenceEndMs;
         if (isSilenceEndAccepted && endMs - startMs <= silenceEndMs - silenceStartMs) {
             return Long.MAX_VALUE;

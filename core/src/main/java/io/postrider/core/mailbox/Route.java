@@ -1,8 +1,8 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.protocol.model.Uncertainty;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.TreeMap;

@@ -145,7 +145,8 @@ public final class DataShard implements ShardService {
             return;
         }
         // The times are those of two machines, and the log also continues if a leader fails before it takes ownership.
-        boolean mayFollowRestore = state.timeMs <= startTimeMs || (log.isFirstTermSinceStart() && lastEntryTerm != term);
+        boolean mayFollowRestore =
+                state.timeMs <= startTimeMs || (log.isFirstTermSinceStart() && lastEntryTerm != term);
         leader = new ShardLeader(leadership, !hasLed, !hasLed && mayFollowRestore);
         state.listener = leader;
         hasLed = true;

@@ -38,7 +38,8 @@ final class StallDetector {
     private long endedDeferralsMs;
     private long currentDeferralMs;
 
-    // The latest end of a reported silence, now and at the last deferral. A message waits only for timers due before its own.
+    // The latest end of a reported silence, now and at the last deferral. A message waits only for timers due before
+    // its own.
     private long silenceEndMs = deferralStartMs;
     private long deferredSilenceEndMs = deferralStartMs;
 

@@ -61,7 +61,9 @@ final class ClientEndpoints {
         }
         List<Long> sequences = new ArrayList<>();
         for (JsonNode sequence : array) {
-            if (!sequence.isIntegralNumber() || !sequence.canConvertToLong() || (sequence.longValue() < 0 && sequence.longValue() != DataRequest.SequenceAnswer.ACKNOWLEDGED)) {
+            if (!sequence.isIntegralNumber()
+                    || !sequence.canConvertToLong()
+                    || (sequence.longValue() < 0 && sequence.longValue() != DataRequest.SequenceAnswer.ACKNOWLEDGED)) {
                 throw Parameters.createInvalidArgument("sequences must be integers from 0, or -2");
             }
             sequences.add(sequence.longValue());

@@ -54,7 +54,9 @@ class ClientQueryTest {
     @Test
     void answerCanSayThatAllMessagesAreAcknowledged() throws Exception {
         String body = "{\"answers\": [{\"id\": 1, \"sequences\": [-2]}]}";
-        assertThat(callAsDevice("POST /v1/clients/queries?clientId=" + clientId, body).status()).isEqualTo(200);
+        assertThat(callAsDevice("POST /v1/clients/queries?clientId=" + clientId, body)
+                        .status())
+                .isEqualTo(200);
     }
 
     @ParameterizedTest

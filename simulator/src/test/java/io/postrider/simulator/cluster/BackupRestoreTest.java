@@ -93,9 +93,8 @@ class BackupRestoreTest {
 
     @Test
     void channelIdsDoNotRepeatIfTheClocksAreBehindABlockLevelBackup() {
-        isBlockLevelBackup = true;
         restoredClockOffsetMs = -3_600_000;
-        channelIdsDoNotRepeatAfterABlockLevelRestore();
+        checkChannelIdsAcrossBlockLevelRestore();
     }
 
     private void checkReaderAcrossRestore() {
@@ -169,6 +168,10 @@ class BackupRestoreTest {
 
     @Test
     void channelIdsDoNotRepeatAfterABlockLevelRestore() {
+        checkChannelIdsAcrossBlockLevelRestore();
+    }
+
+    private void checkChannelIdsAcrossBlockLevelRestore() {
         isBlockLevelBackup = true;
         restoreBackup();
         int lostId = openChannel("first");

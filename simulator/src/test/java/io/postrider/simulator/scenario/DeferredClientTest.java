@@ -39,6 +39,10 @@ class DeferredClientTest {
 
     @Test
     void consecutiveWaitsRaiseNoAlarm() {
+        checkConsecutiveWaits();
+    }
+
+    private void checkConsecutiveWaits() {
         sendMessages("rig", "first", "second");
         delayTimers("first", 5000);
         delayTimers("second", 9000);
@@ -64,7 +68,7 @@ class DeferredClientTest {
 
     @Test
     void deviceThatFallsSilentAfterConsecutiveWaitsRaisesACertainAlarm() {
-        consecutiveWaitsRaiseNoAlarm();
+        checkConsecutiveWaits();
         scenario.scheduler.runFor(2200);
         assertThat(alarms).containsExactly(Uncertainty.NONE);
     }

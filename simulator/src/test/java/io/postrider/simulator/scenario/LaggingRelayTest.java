@@ -44,6 +44,10 @@ class LaggingRelayTest {
     @ParameterizedTest
     @ValueSource(strings = {"rig", "middle"})
     void firstSendOfTheLaggingGroupPrecedesTheExpirations(String destination) {
+        checkCancellation(destination);
+    }
+
+    private void checkCancellation(String destination) {
         sendsCancellation = true;
         runSilence(destination);
         assertThat(cancellations).isNotEmpty();
@@ -65,7 +69,7 @@ class LaggingRelayTest {
     @ValueSource(strings = {"rig", "middle"})
     void sendOnAUsedRoutePrecedesTheExpirations(String destination) {
         sendsEarlyResult = true;
-        firstSendOfTheLaggingGroupPrecedesTheExpirations(destination);
+        checkCancellation(destination);
     }
 
     @Test
@@ -76,10 +80,12 @@ class LaggingRelayTest {
         int shardId = scenario.history.findMailbox("rig").shardId;
         long endMs = scenario.scheduler.getNowMs() + 9000;
         scenario.scheduler.runFor(2700);
-        scenario.cluster.getNetwork().addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
-                || scenario.scheduler.getNowMs() >= endMs
-                || RequestFrame.CODEC.decode(frame).shardId() != shardId
-                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append));
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || scenario.scheduler.getNowMs() >= endMs
+                        || RequestFrame.CODEC.decode(frame).shardId() != shardId
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append));
         maxExpirationCount = 0;
         sendHeartbeats(stream, 200, 100);
         assertThat(cancellationMs).isGreaterThan(endMs);

@@ -58,7 +58,10 @@ class OverloadedWatchdogTest {
         limitUplinks();
         for (int index = 0; index < 200; index++) {
             // The first site recovers when the device leaves it.
-            for (SendStream archive : sites.stream().skip(index < 60 ? 0 : 1).map(site -> site.getStream("archive")).toList()) {
+            for (SendStream archive : sites.stream()
+                    .skip(index < 60 ? 0 : 1)
+                    .map(site -> site.getStream("archive"))
+                    .toList()) {
                 archive.sendIncompressibleMessage(UPLINK_BYTES_PER_MS * 130);
             }
             sites.get(index < 100 ? 0 : 1).getStream("rig").sendMessage(20);
@@ -77,7 +80,8 @@ class OverloadedWatchdogTest {
                 return true;
             }
             long nowMs = scheduler.getNowMs();
-            long queueMs = Math.max(0, queueEndsMs.getOrDefault(source, 0L) - nowMs) + frame.length() / UPLINK_BYTES_PER_MS;
+            long queueMs =
+                    Math.max(0, queueEndsMs.getOrDefault(source, 0L) - nowMs) + frame.length() / UPLINK_BYTES_PER_MS;
             queueEndsMs.put(source, nowMs + queueMs);
             maxQueueMs = Math.max(maxQueueMs, queueMs);
             scheduler.scheduleMs(queueMs, delivery);

@@ -63,11 +63,7 @@ final class ForwardingWait {
             // The caller must then release the message that ends the silence, because an earlier one is behind it.
             boolean isUnordered = scheduler.timers.forwarder.hasUnorderedSend(relay);
             addUncertainty(item, isUnordered ? Uncertainty.BACKLOG : Uncertainty.NONE);
-            startStage(
-                    item,
-                    relay,
-                    DELIVERY,
-                    route == null ? 0 : route.findLastSequence(item.sentMs, isUnordered));
+            startStage(item, relay, DELIVERY, route == null ? 0 : route.findLastSequence(item.sentMs, isUnordered));
         }
         // A delayed query asks about a later time than its caller meant, so it can include a message that waits for
         // that caller.
@@ -107,7 +103,9 @@ final class ForwardingWait {
             // The caller asks for half of the tolerance more than its timers need.
             long requiredMs = maxSentMs - ShardClock.TOLERATED_DELAY_MS / 2;
             if (targetMs < requiredMs
-                    || (route != null && route.findLastSequence(item.sentMs, false) < route.findLastSequence(requiredMs, false))) {
+                    || (route != null
+                            && route.findLastSequence(item.sentMs, false)
+                                    < route.findLastSequence(requiredMs, false))) {
                 addUncertainty(item, Uncertainty.BUSY_CYCLE);
             }
         }

@@ -124,7 +124,8 @@ final class SenderWatermarks extends WatermarkSource {
                 return;
             }
             boolean isUncertain = answer >= DataRequest.SequenceAnswer.UNCERTAIN;
-            long waitMs = answer - (isUncertain ? DataRequest.SequenceAnswer.UNCERTAIN : DataRequest.SequenceAnswer.DEFERRED);
+            long waitMs =
+                    answer - (isUncertain ? DataRequest.SequenceAnswer.UNCERTAIN : DataRequest.SequenceAnswer.DEFERRED);
             if (round.tryLimitWatermark(leadership.clock.getNowMs() - waitMs + ShardClock.TOLERATED_DELAY_MS)) {
                 targetSequence = 0;
                 round.addUncertainty(isUncertain ? Uncertainty.BLOCKED_CLIENT : Uncertainty.NONE);

@@ -224,11 +224,15 @@ public final class SilenceGate {
         }
         removeDeferral(mailbox, channelId);
         if (isRelayed && endMs != SilenceOrdering.UNORDERED) {
-            getOrCreateRelayedSilences(mailbox).addSilence(
-                    sender,
-                    new Silence(
-                            silence.sequence(), silence.durationMs(), endMs, findRelayedUncertainty(mailbox, silence)),
-                    deferral.laterOffset);
+            getOrCreateRelayedSilences(mailbox)
+                    .addSilence(
+                            sender,
+                            new Silence(
+                                    silence.sequence(),
+                                    silence.durationMs(),
+                                    endMs,
+                                    findRelayedUncertainty(mailbox, silence)),
+                            deferral.laterOffset);
         }
         return true;
     }
