@@ -1,6 +1,6 @@
 # Late retries were taken for new requests
 
-The manual listed four limits. Two are fixed.
+The manual listed four limits. These are the first two.
 
 | Symptom | Cause | Fix | Test | Cost |
 |---|---|---|---|---|
@@ -15,6 +15,19 @@ A copy that the network held for over 15 minutes could apply again. Its [ticket]
 A client's retry created a deleted mailbox again once the directory had evicted the outcome of its request. The [ticket](n103-late-abandoned-call.md#creations) now names the latest outcome at its issue.
 Outcomes are evicted in order, so while that one remains, a request without an outcome has not applied. Otherwise a caller with an unanswered copy only checks whether the mailbox exists,
 and fails with `TIMEOUT` and the outcome `unknown` if it does not. Test: `LateCreationTest.retryAfterTheEvictionOfItsOutcomeCreatesNothing`.
+
+A create effect uses tickets too, but its next leader or owner lacks them. The source therefore commits the directory's latest token before the first attempt, in place of a target's id.
+A repeat whose outcome may have been evicted becomes a dead letter with `inDoubt`, unless the mailbox exists (`repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome`).
+That also hits an effect that had never arrived, if its source fails over or moves while the directory shard applies 16,384 other creations.
+
+Each create effect costs two more round trips and one more log entry. On three nodes that shared four cores of a busy host, in two runs each:
+
+| After a warm-up | 0.5.0 | With both fixes |
+|---|---|---|
+| 300 calls in sequence | 2.1 and 2.3 s | 2.5 and 1.9 s |
+| 30,000 mailboxes in one call | 0.47 and 0.44 s | 0.49 and 0.36 s |
+| 300 effects of one run | 2.1 and 2.5 s | 3.0 and 2.3 s |
+| One effect in each of 5,000 mailboxes | 1.0 and 1.3 s | 1.9 and 1.1 s |
 
 ## 1,000 batches
 

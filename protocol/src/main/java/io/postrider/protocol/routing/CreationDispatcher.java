@@ -54,6 +54,14 @@ public final class CreationDispatcher {
                 .startAttempt();
     }
 
+    public static Failure describeEvictedOutcome(String name) {
+        return new Failure(
+                ErrorCode.TIMEOUT,
+                "mailbox '" + name
+                        + "' does not exist, and the directory no longer knows whether this request created it before a deletion",
+                true);
+    }
+
     private final class Creation implements PendingItem {
         private final MailboxSpec spec;
         /** Reported if the name does not exist, by an item that only waits. */
@@ -88,12 +96,7 @@ public final class CreationDispatcher {
             ticket = issued.ticket();
             if (issued.mayHaveApplied() && hasUnansweredCopy && item.needsTicket()) {
                 item = DirectoryRequest.NewMailbox.createWaitOnly(spec.name(), item.requestId());
-                targetFailure = new Failure(
-                        ErrorCode.TIMEOUT,
-                        "mailbox '" + spec.name()
-                                + "' does not exist, and the directory no longer knows whether this call"
-                                + " created it before a deletion",
-                        true);
+                targetFailure = describeEvictedOutcome(spec.name());
             }
         }
 

@@ -17,7 +17,12 @@ public sealed interface DirectoryRequest extends Request {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
             case ListNames _, ListTombstones _, Create _, ReleaseLostName _, FindLostNames _, ResumeDirectory _ ->
                 Role.OPERATOR;
-            case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _, CheckRepeat _ -> Role.NODE;
+            case UpdateLocations _,
+                    ReconcileLocations _,
+                    RestoreNames _,
+                    SkipMailboxIds _,
+                    CheckRepeat _,
+                    CheckCreation _ -> Role.NODE;
         };
     }
 
@@ -70,6 +75,14 @@ public sealed interface DirectoryRequest extends Request {
     @Tag(154)
     record CheckRepeat(String name, RequestId requestId, boolean isCreation) implements DirectoryRequest {}
 
+    /**
+     * Nodes only. Answered with {@code CreationStatus}.
+     *
+     * @param sinceToken the directory's last token before the first attempt of the effect {@code requestId}, or 0 if there was none
+     */
+    @Tag(162)
+    record CheckCreation(RequestId requestId, long sinceToken) implements DirectoryRequest {}
+
     /** Nodes only. Raises epochs like {@link UpdateLocations}, and is then answered with {@code ReconciledLocations}. */
     @Tag(46)
     record ReconcileLocations(List<NamedLocation> entries) implements DirectoryRequest {}
@@ -116,9 +129,9 @@ public sealed interface DirectoryRequest extends Request {
             return new NewMailbox(name, ShardIds.CATALOG, requestId);
         }
 
-        /** An effect is never abandoned, and an item that only waits is harmless at any time. */
+        /** An item that only waits is harmless at any time. */
         public boolean needsTicket() {
-            return requestId.equals(RequestId.NONE) && ShardIds.isDataShard(shardId);
+            return ShardIds.isDataShard(shardId);
         }
     }
 

@@ -23,6 +23,7 @@ import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.TopologySnapshot;
+import io.postrider.simulator.scenario.Transmissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -135,14 +136,8 @@ class AdmissionTest {
         CompletableFuture<Response> response = new CompletableFuture<>();
         fixture.cluster.addClient(role).router().callShard(shardId, request, response::complete);
         Response result = fixture.cluster.await(response);
-        if (result instanceof DirectoryResponse.TicketIssued issued
-                && request instanceof DirectoryRequest.Create create) {
-            return callShard(
-                    role,
-                    shardId,
-                    new DirectoryRequest.Create(
-                            create.token(), create.mailboxes(), create.groups(), create.controller(), issued.ticket()));
-        }
-        return result;
+        return result instanceof DirectoryResponse.TicketIssued issued
+                ? callShard(role, shardId, Transmissions.addTicket(request, issued))
+                : result;
     }
 }

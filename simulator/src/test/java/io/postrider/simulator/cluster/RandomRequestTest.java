@@ -26,6 +26,7 @@ import io.postrider.protocol.topology.Membership;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedNode;
+import io.postrider.simulator.scenario.Transmissions;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.InvocationTargetException;
@@ -79,6 +80,8 @@ class RandomRequestTest {
             sendRequest(fixture, client, request);
             if (request instanceof DataRequest.Execute execute) {
                 executeWithTickets(client, execute);
+            } else if (request instanceof DirectoryRequest.Create create) {
+                createWithTicket(client, create);
             }
             fixture.runFor(2);
         }
@@ -140,6 +143,15 @@ class RandomRequestTest {
                 .results()
                 .getFirst()
                 .location();
+    }
+
+    private void createWithTicket(SimulatedClient client, DirectoryRequest.Create create) {
+        int shardId = ShardIds.getDirectoryShard(mailbox);
+        client.router().callShard(shardId, create, response -> {
+            if (response instanceof DirectoryResponse.TicketIssued issued) {
+                client.router().callShard(shardId, Transmissions.addTicket(create, issued), _ -> {});
+            }
+        });
     }
 
     /** A change reaches the log only with a ticket, which a single frame lacks. */

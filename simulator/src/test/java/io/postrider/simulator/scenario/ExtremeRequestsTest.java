@@ -10,6 +10,7 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Response;
@@ -123,6 +124,12 @@ class ExtremeRequestsTest {
                 executed.results().forEach(result -> resultTypes.add(result.getClass()));
                 claimOpenedChannel(client, requests, addressed, executed);
                 repeatWithTickets(client, requests, addressed, executed);
+            } else if (response instanceof DirectoryResponse.TicketIssued issued) {
+                sendRequest(
+                        client,
+                        requests,
+                        new RandomRequests.AddressedRequest(
+                                addressed.shardId(), Transmissions.addTicket(addressed.request(), issued)));
             }
         });
     }

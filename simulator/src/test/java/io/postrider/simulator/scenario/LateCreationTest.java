@@ -2,24 +2,32 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.history.MailboxHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +102,40 @@ class LateCreationTest {
         assertThat(hasMailbox()).isEqualTo(!isDeleted);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome(boolean isDeleted, boolean changesLeader) {
+        MailboxHistory parent = scenario.createMailbox("parent", scenario.getMachine(0), "check");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.CreateMailbox(new MailboxSpec("rig", Target.ANY, List.of(), null)));
+            }
+        });
+        holdRequests(Transmissions::hasCreationTicket);
+        scenario.openStream("parent");
+        scenario.cluster.waitUntil("the request is retransmitted", () -> heldRequests.size() > 1);
+        // A successor must not learn the outcome before its eviction.
+        SimulatedNetwork.FrameFilter checkFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.CheckCreation);
+        scenario.cluster.getNetwork().addFilter(checkFilter);
+        callDirectory(heldRequests.getFirst());
+        if (isDeleted) {
+            scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
+        }
+        if (changesLeader) {
+            scenario.getMachine(0).kill();
+        }
+        evictOutcomes();
+
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.cluster.getNetwork().removeFilter(checkFilter);
+        scenario.scheduler.runFor(20_000);
+
+        assertThat(hasMailbox()).isEqualTo(!isDeleted);
+        assertThat(parent.state.getOutboxBytes()).isZero();
+        assertThat(parent.state.getDeadLetters()).hasSize(isDeleted ? 1 : 0).allMatch(DeadLetter::inDoubt);
+    }
+
     /** The refusal of each effect takes one outcome. */
     private void evictOutcomes() {
         List<DirectoryRequest.NewMailbox> effects = IntStream.rangeClosed(1, RETAINED_OUTCOME_COUNT)
@@ -103,11 +145,16 @@ class LateCreationTest {
     }
 
     private void holdCreations(boolean requiresTicket) {
+        holdRequests((type, frame) -> type == FrameType.REQUEST
+                && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create
+                && (!requiresTicket || Transmissions.hasCreationTicket(type, frame)));
+    }
+
+    /** Holds the matching requests of the first endpoint that sends one. */
+    private void holdRequests(BiPredicate<FrameType, Slice> condition) {
+        List<Endpoint> sources = new ArrayList<>();
         filter = (source, _, type, frame, _) -> {
-            boolean isHeld = source.equals(client.endpoint())
-                    && type == FrameType.REQUEST
-                    && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create
-                    && (!requiresTicket || Transmissions.hasCreationTicket(type, frame));
+            boolean isHeld = condition.test(type, frame) && sources.add(source) && source.equals(sources.getFirst());
             return !(isHeld && heldRequests.add(RequestFrame.CODEC.decode(frame).request()));
         };
         scenario.cluster.getNetwork().addFilter(filter);

@@ -3,7 +3,9 @@ package io.postrider.simulator.scenario;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 
@@ -24,5 +26,12 @@ public final class Transmissions {
         return type == FrameType.REQUEST
                 && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create create
                 && create.ticket() != null;
+    }
+
+    /** Returns the repeat of the creation {@code request} with the ticket of {@code issued}. */
+    public static Request addTicket(Request request, DirectoryResponse.TicketIssued issued) {
+        DirectoryRequest.Create create = (DirectoryRequest.Create) request;
+        return new DirectoryRequest.Create(
+                create.token(), create.mailboxes(), create.groups(), create.controller(), issued.ticket());
     }
 }
