@@ -16,11 +16,16 @@ A tester (a model) found that `/[^a-z]/iu` matched ASCII letters in text with a 
 `CaseFolding` also handles `\P{...}`, set operations and modifiers. No pattern can express the folding of a backreference, so a pattern with one, or with `\w`, `\b` or `\q`, matches a copy of the text in which the characters
 that V8 folds incorrectly are replaced (`folded-matching.js`). With a modifier that copy would be wrong, and the match throws. A first version threw for each such text, which failed matches that had been right.
 GraalJS misses `\b` before a letter above U+FFFF, where Node.js agrees with handlers, so the test omits that case. A tester (a model) found `iu` literals in a loop ten times slower, because the analysis was cached by object and each evaluation creates one. It is now cached by source; a test would be timed.
+Another found that a table of more than 64 patterns emptied that cache in each pass: 11.2 s instead of 1.2 for 60,000 lines and 100 patterns. It now holds 1 MiB of sources, and only the retained texts are limited to 64; the script took 1.7 s.
 
-**Still different.** A sign such as U+212A inside `\q{...}` does not match its letter. `Date.parse` accepts more nonstandard text than in 0.4.0.
+**Strings in sets.** U+212A inside `\q{...}` did not match its letter. Adding each string's folded spelling failed a comparison with GraalJS, which showed a wider fault: V8 folds such a string by setting the bit 0x20 of every character,
+so `\q{_}` matched U+007F and `\q{ß}` matched `ÿ`. A single character now moves into a class, and a longer string gets a spelling that this bit does not harm. If there is none, the pattern is refused
+(`UnicodeTest.stringOfASetThatV8CannotFoldFailsTheRun`); it had never matched that string.
+
+**Still different.** `Date.parse` accepts more nonstandard text than in 0.4.0.
 
 **Cost.** A million calls of `toUpperCase` took 55 ms instead of 41 (one run on a busy host).
-The `source` of a pattern shows the expanded ranges.
+The `source` of a pattern shows the expanded ranges and the rewritten `\q{...}`.
 
 **Test.** `definitions/unicode.js` in `HandlerModulesTest` compares handlers with the script. `UnicodeTest` has format 1, a backreference and the refusal.
 

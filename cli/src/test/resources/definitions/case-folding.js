@@ -28,6 +28,14 @@ function listCaptures() {
 }
 assertEqual(createTestMailbox('m', { groups: defineGroup('g', { createBriefcase: () => listCaptures() }) }).getBriefcase('g'), listCaptures());
 
+function listStringMatches() {
+  const texts = ['k', '\u212a', 'kK', '\u212ak', 'sS', '\u03a9x', '\u2126X', '\u{10400}', '\u00df', '\u00ff', '_', '\x7f', '\u00c5x'];
+  return String.raw`\q{\u212a} ^\q{\u212a|_} \q{a|\u212ak|\u2126x} \q{\u017f\u017f|\u03c9x} \q{\u{10428}|\u1e9e|_} \q{kk|ss}--\q{\u212ak} \q{\u212bx}`
+    .split(' ')
+    .map((set) => `${set} ${texts.filter((text) => new RegExp(`^[${set}]$`, 'iv').test(text))}`);
+}
+assertEqual(createTestMailbox('m', { groups: defineGroup('g', { createBriefcase: () => listStringMatches() }), timeoutMs: 60_000 }).getBriefcase('g'), listStringMatches());
+
 const group = defineGroup('g', { createBriefcase: () => listMatches() });
 const actual = createTestMailbox('m', { groups: group, timeoutMs: 60_000 }).getBriefcase('g');
 for (const [index, expected] of listMatches().entries()) assertEqual(actual[index], expected);

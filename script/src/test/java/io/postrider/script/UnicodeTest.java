@@ -29,6 +29,14 @@ class UnicodeTest {
                         failure -> assertThat(failure.message()).contains("cannot fold the case of '\u212a'"));
     }
 
+    @Test
+    void stringOfASetThatV8CannotFoldFailsTheRun() {
+        assertThat(TestGroup.runStatements("new RegExp('[\\\\q{a_}]', 'vi')"))
+                .isInstanceOfSatisfying(
+                        TaskResult.Failed.class,
+                        failure -> assertThat(failure.message()).contains("in \\q{a_} because of '_'"));
+    }
+
     /** The expected values are those of GraalJS 25.0.3 with the options of release 0.4.0. */
     @Test
     void codeOfFormat1KeepsItsResults() {

@@ -1,6 +1,7 @@
 package io.postrider.script.v8;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -20,6 +21,8 @@ final class CaseFolding {
     private static final Pattern RANGE_END = Pattern.compile("(?s)-(" + ATOM + ")");
     private static final Pattern SET_SYNTAX = Pattern.compile("--|&&|\\\\q\\{(\\\\u\\{\\p{XDigit}+}|\\\\.|[^}])*+}");
 
+    private static final Pattern STRING_ATOM = Pattern.compile("(?s)" + ATOM);
+
     private CaseFolding() {}
 
     static String addOtherCases(String pattern, String flags) {
@@ -35,7 +38,7 @@ final class CaseFolding {
             boolean isInSet = hasNestedClasses && classDepth > 0;
             if (isInSet && setSyntax.region(start, pattern.length()).lookingAt()) {
                 end = setSyntax.end();
-                result.append(setSyntax.group());
+                result.append(modes.getFirst() ? foldStrings(setSyntax.group()) : setSyntax.group());
                 continue;
             }
             end = token.end();
@@ -75,6 +78,54 @@ final class CaseFolding {
     /** Returns the characters that are equal to {@code codePoint} if case is ignored. */
     static String listCases(int codePoint) {
         return String.join("", new UnicodeSet(codePoint, codePoint).closeOver(UnicodeSet.SIMPLE_CASE_INSENSITIVE));
+    }
+
+    /** Moves the single characters of a set of strings into a class, and folds the others. Returns an operator unchanged. */
+    private static String foldStrings(String syntax) {
+        if (!syntax.startsWith("\\q")) {
+            return syntax;
+        }
+        StringBuilder characters = new StringBuilder();
+        List<String> strings = new ArrayList<>();
+        List<String> atoms = new ArrayList<>();
+        for (Matcher atom = STRING_ATOM.matcher(syntax).region("\\q{".length(), syntax.length()); atom.find(); ) {
+            if (!atom.group().equals("|") && atom.end() < syntax.length()) {
+                atoms.add(atom.group());
+                continue;
+            }
+            if (atoms.size() == 1) {
+                characters.append(foldAtom(atoms.getFirst(), true, true));
+            } else {
+                strings.add(foldString(atoms));
+            }
+            atoms.clear();
+        }
+        String stringSet = strings.isEmpty() ? "" : "\\q{" + String.join("|", strings) + "}";
+        return characters.isEmpty() ? stringSet : "[" + characters + stringSet + "]";
+    }
+
+    /**
+     * V8 folds each character of a string by setting the bit 0x20. The result must be a case of the character, and equal the first
+     * one, which {@code binding/folded-matching.js} puts into the text.
+     */
+    private static String foldString(List<String> atoms) {
+        StringBuilder result = new StringBuilder();
+        for (String atom : atoms) {
+            int codePoint = decodeCharacter(atom);
+            String cases = listCases(codePoint);
+            int folded = cases.codePointAt(0) | 0x20;
+            if (cases.indexOf(folded) < 0 || (codePoint > 0xffff && cases.length() > 2)) {
+                throw new IllegalArgumentException("handlers cannot ignore case in \\q{" + String.join("", atoms)
+                        + "} because of '" + atom + "'; use an alternative such as (?:ab|[c])");
+            }
+            result.append((codePoint | 0x20) == folded ? atom : "\\u{%x}".formatted(folded));
+        }
+        return result.toString();
+    }
+
+    private static int decodeCharacter(String atom) {
+        int escapeIndex = List.of("\\b", "\\t", "\\n", "\\v", "\\f", "\\r").indexOf(atom);
+        return escapeIndex >= 0 ? '\b' + escapeIndex : atom.startsWith("\\c") ? atom.charAt(2) % 32 : decodeAtom(atom);
     }
 
     private static void updateModes(Deque<Boolean> modes, String token) {

@@ -3,8 +3,10 @@
 import { NativeMap, replaceMembers } from './collections.js';
 
 const MAX_CACHED_CHARACTER_COUNT = 8192;
-/** Each entry retains its last text. */
-const MAX_CACHED_PATTERN_COUNT = 64;
+/** The total length of the cached sources, each with the overhead of its entry. */
+const MAX_CACHED_SOURCE_LENGTH = 1 << 20;
+const ENTRY_OVERHEAD = 128;
+const MAX_RETAINED_TEXT_COUNT = 64;
 const ESCAPE = /\\./g;
 const CASE_MODIFIER = /\(\?[ms-]*i[ms-]*:/;
 /** The only characters outside ASCII that fold to a word character. */
@@ -19,6 +21,10 @@ const getNativeSource = /** @type {() => string} */ (Object.getOwnPropertyDescri
 
 /** @type {Map<string, Folding | null>[]} By source, without and with the flag i. Each evaluation of a literal is another object. */
 const foldingCaches = [new NativeMap(), new NativeMap()];
+let cachedSourceLength = 0;
+/** @type {Folding[]} A ring of the entries that retain their last text. */
+const textOwners = [];
+let textOwnerIndex = 0;
 /** @type {Map<string, string>} */
 const foldedCharacters = new Map();
 
@@ -38,10 +44,25 @@ function getFolding(pattern) {
   let folding = cache.get(source);
   if (folding === undefined) {
     folding = findFolding(pattern);
-    if (cache.size === MAX_CACHED_PATTERN_COUNT) cache.clear();
+    cachedSourceLength += source.length + ENTRY_OVERHEAD;
+    if (cachedSourceLength > MAX_CACHED_SOURCE_LENGTH) {
+      for (const fullCache of foldingCaches) fullCache.clear();
+      cachedSourceLength = 0;
+    }
     cache.set(source, folding);
   }
   return folding;
+}
+
+/** Releases the oldest retained text for that of `folding`. @param {Folding} folding */
+function addTextOwner(folding) {
+  const oldest = textOwners[textOwnerIndex];
+  if (oldest !== undefined) {
+    oldest.text = '';
+    oldest.foldedText = '';
+  }
+  textOwners[textOwnerIndex] = folding;
+  textOwnerIndex = (textOwnerIndex + 1) % MAX_RETAINED_TEXT_COUNT;
 }
 
 /** Matches the folded text, which has the same length, and takes the captures from the original. @param {RegExp} pattern @param {Folding} folding */
@@ -89,6 +110,7 @@ export function replaceMatching(listCases) {
       const text = `${input}`;
       // A global search passes the same text for each match.
       if (folding.text !== text) {
+        if (folding.text === '') addTextOwner(folding);
         folding.characters.lastIndex = 0;
         const isAffected = exec.call(folding.characters, text) !== null;
         const foldedText = isAffected ? text.replace(folding.characters, foldCharacter) : text;
