@@ -8,7 +8,7 @@ Their values do not distinguish these from a setting.
 **Rejected.** Shipping the changed variables would make the code hash depend on the script's caches, so a rerun would conflict with its own group. It would also have to copy all hidden state, including new closures, to keep it consistent.
 
 **Fix.** The script's text does distinguish them: a setter is called in a statement that discards its result. `HiddenStateCheck` compares the variables that such a function assigns or uses, and those that its direct callees assign,
-and `defineGroup` refuses a difference. In the user's own modules it compares every closure that `LoadScopes` reports and that a shipped function uses; a tester (a model) found that comparing the others refused a counter that only the script used. Another found that the first search for used closures stopped two properties deep, and confused equal names; it now follows all members and helpers, and tells scopes apart by their line. A first version accepted `z.config(...)`, because the copy that the console evaluates found zod's settings in the script's global object.
+and `defineGroup` refuses a difference. In the user's own modules it compares every closure that `LoadScopes` reports and that a shipped function uses; a tester (a model) found that comparing the others refused a counter that only the script used. Another found that the first search for used closures stopped two properties deep, and confused equal names; it now follows all members and helpers, and tells scopes apart. A first version accepted `z.config(...)`, because the copy that the console evaluates found zod's settings in the script's global object.
 
 Of 17 scripts with 12 packages, `defineGroup` refuses the 5 that configure moment, dayjs, date-fns, bignumber.js or zod. Of the 12 that only call a package it refuses one, as 0.5.0 does: `lodash-es` exports its cache of paths.
 
@@ -31,7 +31,13 @@ The result must now hold a function (`ClusterModulesTest.importedFunctionsAreShi
 
 `Mustache.parse(text);` as a statement was still refused, so additions inside a `_` property never count.
 
-**Still open.** Those rules miss a setter without a parameter, or one that adds below the first level, if the script uses its result (`settingWithoutAParameterOrInANestedObjectIsRefused`). A setting stays unnoticed if each reader also calls its setter, as with one function for both, and the script uses the result. So does one in the `this` of a bound function, or in a closure of a factory that is no top-level function.
+Scopes were told apart by their line, so two factories on one line caused a false refusal. Each scope now reports its offset (`definitions/one-line-scopes.js`).
+
+**Two more kinds.** A variable that is only assigned `true` or `false` needs no parameter (`settingWithoutAParameterIsRefused`). One that is only assigned an optional argument is a setting if its file also calls that function without one
+(`settingWhoseReaderAlsoAssignsItIsRefused`). Scripts that call one of 23 real packages and then use it in a handler all still work.
+
+**Still open.** If the script uses the call's result, the rules miss a setter that adds below the first level (`settingInANestedObjectIsRefused`, an expected failure). Comparing those additions is what refused mustache: a registry and a cache inside an object are written alike.
+They also miss other setters without a parameter, and an accessor that only handlers call as a getter. A setting stays unnoticed in the `this` of a bound function, in a closure of a factory that is no top-level function,
+and in a closure whose module omits a `/* @__PURE__ */` call of a factory with the same variables.
 
 **Test.** In `HandlerModulesTest`: `unexportedSettingOfAPackageIsShippedOrRefused`, `settingWhoseCallReturnsAValueIsRefused`, `reorderedClosuresOfAModuleAreRefused` and `closureOfAnotherModulesFactoryIsCompared`.
-The expected failure is `settingWhoseReaderAlsoAssignsItIsRefused`.

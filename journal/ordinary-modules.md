@@ -1,4 +1,4 @@
-# Four ordinary uses of modules failed
+# Five ordinary uses of modules failed
 
 | Case | Found by | Cause | Fix | Script in `HandlerModulesTest` |
 |---|---|---|---|---|
@@ -6,6 +6,7 @@
 | After an `import()` of a module that threw, every `defineGroup` with an import failed with a `ReferenceError`. Also in 0.5.0. | A tester (a model) | Listing the exports of all loaded modules read an uninitialized one. | Such a module has no exports. | `failed-import.js` |
 | A group that used a subclass of `ArrayBuffer` could not run. Also in 0.5.0. | A tester (a model) | The state guard took the subclass's prototype for a buffer. | It skips prototypes, and a view no longer embeds such a buffer, which would lose its class. | `buffer-subclasses.js` |
 | `z.string().email()` of zod 4 failed each run. Also in 0.5.0. | A developer (a model), with the real package | Zod assigns `lastIndex`, and a module's pattern without the flag `g` or `y` was frozen. | If the code assigns any `lastIndex`, that of each pattern is restored after a run. | `pattern-indexes.js` |
+| A `Proxy` with default values gave `undefined` in handlers. Also in 0.5.0. | A developer (a model), in the comparison below | It looked like data, so it was copied without its traps. | If it answers an unknown key, its module is shipped; in a script it is refused. Refusing every proxy would have refused those that only validate. | `proxies.js` |
 
 The guard's text is part of a group's code. Editing it would make every script that runs again after the upgrade conflict with its own groups, so the worker corrects the text when it evaluates it (`guard-patches.js`).
 

@@ -1,9 +1,11 @@
-import { assertMatches, findProjectError, formatScript } from './support.js';
+import { assertEqual, assertMatches, findProjectError, formatScript, runProject } from './support.js';
 
-const source = `let isRounding = false; const config = { units: {} };
-  export const enableRounding = () => (isRounding = true), addUnit = (name) => (config.units[name] = 1);
-  export const read = () => isRounding || 'km' in config.units;`;
-for (const call of ['enableRounding()', `addUnit('km')`]) {
-  const main = formatScript(`import { addUnit, enableRounding, read } from 'units'; const result = ${call}`, 'read()');
-  assertMatches(await findProjectError({ 'node_modules/units/index.js': source, 'main.js': main }), /\[true,true]|would have another value/);
-}
+const source = `let isRounding = false, hasWarned = false;
+  export const enableRounding = () => (isRounding = true), read = () => isRounding;
+  export function parse(text) { if (!hasWarned) hasWarned = true; return text.length; }`;
+const createFiles = (/** @type {string} */ call) => ({
+  'node_modules/units/index.js': source,
+  'main.js': formatScript(`import { enableRounding, parse, read } from 'units'; const result = ${call}`, `parse('a') && read()`),
+});
+assertMatches(await findProjectError(createFiles('enableRounding()')), /\[true,true]|would have another value/);
+assertEqual(await runProject(createFiles(`parse('b')`)), [false, false]);

@@ -81,6 +81,9 @@ class DefinitionPrinter {
             printFunction(output, path, key, inferredName, value);
             return;
         }
+        if (inspector.getFlag("hasComputedMembers", value)) {
+            throw createError(path, "a Proxy");
+        }
         int maxDepth = Math.min(limits.maxNestingDepth(), Values.MAX_DEPTH);
         if (depth > maxDepth) {
             throw new LimitExceededException(subject + ": " + path + " is cyclic or has a nesting depth of " + depth

@@ -1,7 +1,9 @@
 package io.postrider.cli.definition;
 
+import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ClassDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
+import com.google.javascript.jscomp.parsing.parser.trees.LiteralExpressionTree;
 import io.postrider.cli.module.LoadedModule;
 import io.postrider.cli.module.ModuleLoader;
 import io.postrider.cli.module.SourceEditor;
@@ -103,6 +105,21 @@ final class FunctionReader {
                             && variable.offsets.stream().noneMatch(offset -> offset >= start && offset < end);
                 })
                 .toList();
+    }
+
+    /** Returns the id with which {@code scope}, in the file of {@code function}, reports itself, or -1 if it does not. */
+    int findScopeId(Value function, Scope scope) {
+        Source source = function.getSourceLocation().getSource();
+        return referencesBySource
+                .get(source, () -> indexReferences(source))
+                .subMap(scope.tree.location.start.offset, scope.tree.location.end.offset)
+                .values()
+                .stream()
+                .filter(reference -> reference.name().equals("__postriderTrack") && reference.scope().function == scope)
+                .map(reference -> ((CallExpressionTree) reference.parent()).arguments.arguments.get(1))
+                .mapToInt(id -> Integer.parseInt(((LiteralExpressionTree) id).literalToken.toString()))
+                .findFirst()
+                .orElse(-1);
     }
 
     /** Throws {@link IllegalArgumentException} if the function is async or uses a variable that cannot be shipped. */

@@ -33,6 +33,7 @@ final class HiddenStateCheck {
     private final Value visitedObjects;
     private final Supplier<Value> createComparison;
     private final Map<Variable, Setting> settings = new HashMap<>();
+    private final Map<Scope, Integer> scopeIds = new HashMap<>();
     private final Set<Path> filesSetByHandlers = new HashSet<>();
     private final Set<ScopedVariable> usedVariables = new HashSet<>();
 
@@ -41,7 +42,7 @@ final class HiddenStateCheck {
 
     private record Variable(Path file, String name) {}
 
-    private record ScopedVariable(Path file, int scopeLine, String name) {}
+    private record ScopedVariable(Path file, int scopeId, String name) {}
 
     /** With {@code needsDefault}, a variable that starts without a value is taken for a lazy cache. */
     private record Setting(String callText, boolean needsDefault) {
@@ -83,21 +84,24 @@ final class HiddenStateCheck {
         for (long index = 0; index < members.getArraySize(); index++) {
             Value function = members.getArrayElement(index);
             if (functions.isUserFunction(function) && !functions.isPackageFunction(function)) {
-                Path file = functions.getPath(function);
                 functions
                         .listCaptures(function)
-                        .forEach(reference -> addUsedVariable(file, Objects.requireNonNull(reference.findVariable())));
+                        .forEach(reference -> addUsedVariable(function, Objects.requireNonNull(reference.findVariable())));
             }
         }
     }
 
-    private void addUsedVariable(Path file, Scope.Variable variable) {
-        String name = variable.name;
-        int line = variable.scope.tree.location.start.line + 1;
+    private void addUsedVariable(Value function, Scope.Variable variable) {
         // BundlePrinter compares the top-level variables of the user's modules.
-        if (!variable.scope.isTopLevel() && usedVariables.add(new ScopedVariable(file, line, name))) {
+        if (variable.scope.isTopLevel()) {
+            return;
+        }
+        Path file = functions.getPath(function);
+        String name = variable.name;
+        int scopeId = scopeIds.computeIfAbsent(variable.scope, scope -> functions.findScopeId(function, scope));
+        if (usedVariables.add(new ScopedVariable(file, scopeId, name))) {
             loader.listLoadedScopes(file).stream()
-                    .filter(scope -> scope.line() == line && scope.getters().hasMember(name))
+                    .filter(scope -> scope.id() == scopeId && scope.getters().hasMember(name))
                     .forEach(scope -> addShippedValue(readVariable(scope.getters(), name)));
         }
     }
@@ -136,7 +140,7 @@ final class HiddenStateCheck {
         for (String name : scope.getters().getMemberKeys()) {
             if (scope.isPackage()
                     ? !filesSetByHandlers.contains(file)
-                    : usedVariables.contains(new ScopedVariable(file, scope.line(), name))) {
+                    : usedVariables.contains(new ScopedVariable(file, scope.id(), name))) {
                 Value expression = loader.getSnapshot().findChangedVariable(scope, name);
                 if (!expression.isNull()) {
                     return new Difference(name, " in " + file, expression);
@@ -164,7 +168,7 @@ final class HiddenStateCheck {
             Setting setting = findSetting(variable, scope);
             if (scope.isPackage()
                     ? setting == null
-                    : !usedVariables.contains(new ScopedVariable(variable.file, scope.line(), variable.name))) {
+                    : !usedVariables.contains(new ScopedVariable(variable.file, scope.id(), variable.name))) {
                 continue;
             }
             copies = copies == null ? listCopies.get() : copies;

@@ -101,8 +101,8 @@ final class LoadScopes {
                                         && offset < statement.location.end.offset));
     }
 
-    static int getLine(Scope scope) {
-        return scope.isTopLevel() ? 0 : scope.tree.location.start.line + 1;
+    static int getScopeId(Scope scope) {
+        return scope.isTopLevel() ? 0 : scope.tree.location.start.offset + 1;
     }
 
     private void collectFunctions(ParseTree body, int depth) {
@@ -159,7 +159,7 @@ final class LoadScopes {
         return names.isEmpty()
                 ? ""
                 : "__isLoaded&&!__postriderLoad.isLoading||__postriderTrack(" + path + ","
-                        + getLine(scope) + ","
+                        + getScopeId(scope) + ","
                         + StateTracker.formatObject(names, name -> "()=>" + name) + ",!!__isLoaded)";
     }
 

@@ -48,9 +48,9 @@ public final class ModuleLoader {
     private @Nullable Value support;
     private @Nullable LoadSnapshot snapshot;
 
-    /** A scope that {@link LoadScopes} has reported. {@code getters} has a function for each captured variable. {@code line} is 0 for the top level.
+    /** A scope that {@link LoadScopes} has reported. {@code getters} has a function for each captured variable. {@code id} identifies its function in the file, and is 0 for the top level.
      * A foreign scope was created while another module loaded. */
-    public record LoadedScope(boolean isPackage, int line, Value getters, boolean isForeign) {}
+    public record LoadedScope(boolean isPackage, int id, Value getters, boolean isForeign) {}
 
     /** Must precede the first import. {@code context} reads its files through a {@link ModuleFileSystem}. */
     public void attachContext(Context context) {
@@ -96,7 +96,7 @@ public final class ModuleLoader {
     /** Returns whether {@link SettingAnalysis} has found the variable {@code name} of {@code scope}. */
     public boolean isSetting(Path realPath, LoadedScope scope, String name) {
         return getFile(realPath).getSettings().stream()
-                .anyMatch(variable -> variable.name.equals(name) && LoadScopes.getLine(variable.scope) == scope.line);
+                .anyMatch(variable -> variable.name.equals(name) && LoadScopes.getScopeId(variable.scope) == scope.id);
     }
 
     /** A module that uses one of {@code names} is never shipped whole. Libraries mention timers without needing them. */

@@ -5,6 +5,7 @@ import com.google.javascript.jscomp.parsing.parser.trees.BinaryOperatorTree;
 import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.IdentifierExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.IfStatementTree;
 import com.google.javascript.jscomp.parsing.parser.trees.MemberExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.MemberLookupExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
@@ -65,6 +66,7 @@ final class SettingAnalysis {
         }
         Map<Scope.Variable, Set<Scope>> users = new HashMap<>();
         Map<Scope.Variable, Set<Scope>> writers = new HashMap<>();
+        Map<Scope.Variable, List<Reference>> writes = new HashMap<>();
         for (Reference reference : source.scopes().references) {
             Scope.Variable variable = reference.findVariable();
             if (variable != null && variable.scope.function != reference.scope().function) {
@@ -75,20 +77,58 @@ final class SettingAnalysis {
                 (isWrite(reference) ? writers : users)
                         .computeIfAbsent(variable, _ -> new HashSet<>())
                         .add(function);
+                if (isWrite(reference)) {
+                    writes.computeIfAbsent(variable, _ -> new ArrayList<>()).add(reference);
+                }
             }
         }
         writers.forEach((variable, functions) -> {
             Map<Scope, Set<Scope>> callers = callersByOwner.computeIfAbsent(variable.scope.function, this::findCallers);
             Set<Scope> readers = addCallers(users.getOrDefault(variable, Set.of()), callers);
             readers.removeAll(addCallers(functions, callers));
-            if (functions.stream().anyMatch(SettingAnalysis::hasParameter)
-                    && readers.stream().anyMatch(reader -> !callers.containsKey(reader))) {
+            List<Reference> references = Objects.requireNonNull(writes.get(variable));
+            boolean hasSetter = functions.stream().anyMatch(SettingAnalysis::hasParameter)
+                    || references.stream().allMatch(write -> getAssignedText(write).matches("true|false"));
+            if ((hasSetter && readers.stream().anyMatch(reader -> !callers.containsKey(reader)))
+                    || references.stream().allMatch(this::isInAccessor)) {
                 settings.add(variable);
             }
         });
     }
 
-    /** A function without one can only fill a table or reset a variable. */
+    /** Returns the right side of {@code name = ...}, or an empty string for another write. */
+    private String getAssignedText(Reference write) {
+        return write.isAssignment()
+                        && write.parent() instanceof BinaryOperatorTree operation
+                        && operation.operator.toString().equals("=")
+                ? source.getText(operation.right.location).replaceAll("\\s", "")
+                : "";
+    }
+
+    /** Returns whether {@code write} stores an optional argument, in a function that the file also calls without one to read it. */
+    private boolean isInAccessor(Reference write) {
+        if (!(write.scope().function.tree instanceof FunctionDeclarationTree function)
+                || function.formalParameterList.parameters.size() != 1
+                || !(function.formalParameterList.parameters.getFirst() instanceof IdentifierExpressionTree parameter)) {
+            return false;
+        }
+        String value = getAssignedText(write);
+        boolean isConditional = false;
+        for (ParseTree tree = write.parent(); tree != null && tree != function; tree = parents.get(tree)) {
+            isConditional |= tree instanceof IfStatementTree;
+        }
+        if (!value.equals(getName(parameter) + "??" + write.name()) && !(isConditional && value.equals(getName(parameter)))) {
+            return false;
+        }
+        Set<String> names = listNames(function);
+        return source.scopes().calls.stream()
+                .anyMatch(tree -> tree instanceof CallExpressionTree call
+                        && call.arguments.arguments.isEmpty()
+                        && call.operand instanceof IdentifierExpressionTree
+                        && names.contains(getName(call.operand)));
+    }
+
+    /** A function without one can only fill a table, reset a variable or set a flag. */
     private static boolean hasParameter(Scope function) {
         return !(function.tree instanceof FunctionDeclarationTree declaration)
                 || !declaration.formalParameterList.parameters.isEmpty();

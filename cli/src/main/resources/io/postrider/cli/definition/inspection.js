@@ -52,6 +52,15 @@
     return true;
   }
 
+  /** Returns whether `object` is a proxy with a value for a key that it does not list, which no copy has. @param {any} object */
+  function hasComputedMembers(object) {
+    try {
+      return ['Object', 'Array'].includes(getType(object)) && ['__postriderProbe', -1].some((key) => !Object.hasOwn(object, key) && object[key] !== undefined);
+    } catch {
+      return false; // It only refuses unknown keys.
+    }
+  }
+
   /** Returns the keys that a literal of `object` omits. @param {any} object */
   function listExtraKeys(object) {
     const type = getType(object);
@@ -127,6 +136,7 @@
     getType,
     getPrototypeOf,
     isData,
+    hasComputedMembers,
     listMembers,
     listExtraKeys,
     nestExpression,

@@ -46,7 +46,9 @@ class HandlerModulesTest {
                 "buffer-subclasses",
                 "pattern-indexes",
                 "stored-schemas",
-                "field-functions"
+                "field-functions",
+"one-line-scopes",
+"proxies"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())
@@ -80,15 +82,19 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
     void settingWhoseReaderAlsoAssignsItIsRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("accessor-setting", directory);
     }
 
     @Test
-    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
-    void settingWithoutAParameterOrInANestedObjectIsRefused(@TempDir Path directory) {
+    void settingWithoutAParameterIsRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("indirect-settings", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+    void settingInANestedObjectIsRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("nested-setting", directory);
     }
 
     @Test
