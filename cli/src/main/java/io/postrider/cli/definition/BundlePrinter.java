@@ -250,7 +250,8 @@ final class BundlePrinter extends DefinitionPrinter {
         if (builtIns.hasObject(value)) {
             return builtIns.formatPath(value, name -> name);
         }
-        if (moduleObjects.hasObject(value) && (!inspector.getFlag("isData", value) || inspector.getFlag("hasComputedMembers", value))) {
+        if (moduleObjects.hasObject(value)
+                && (!inspector.getFlag("isData", value) || inspector.getFlag("hasComputedMembers", value))) {
             return moduleObjects.formatPath(value, bundle::useRoot);
         }
         if (shippedObjects.hasObject(value)) {

@@ -86,7 +86,8 @@ final class HiddenStateCheck {
             if (functions.isUserFunction(function) && !functions.isPackageFunction(function)) {
                 functions
                         .listCaptures(function)
-                        .forEach(reference -> addUsedVariable(function, Objects.requireNonNull(reference.findVariable())));
+                        .forEach(reference ->
+                                addUsedVariable(function, Objects.requireNonNull(reference.findVariable())));
             }
         }
     }

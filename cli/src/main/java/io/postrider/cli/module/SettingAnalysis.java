@@ -88,7 +88,8 @@ final class SettingAnalysis {
             readers.removeAll(addCallers(functions, callers));
             List<Reference> references = Objects.requireNonNull(writes.get(variable));
             boolean hasSetter = functions.stream().anyMatch(SettingAnalysis::hasParameter)
-                    || references.stream().allMatch(write -> getAssignedText(write).matches("true|false"));
+                    || references.stream()
+                            .allMatch(write -> getAssignedText(write).matches("true|false"));
             if ((hasSetter && readers.stream().anyMatch(reader -> !callers.containsKey(reader)))
                     || references.stream().allMatch(this::isInAccessor)) {
                 settings.add(variable);
@@ -109,7 +110,8 @@ final class SettingAnalysis {
     private boolean isInAccessor(Reference write) {
         if (!(write.scope().function.tree instanceof FunctionDeclarationTree function)
                 || function.formalParameterList.parameters.size() != 1
-                || !(function.formalParameterList.parameters.getFirst() instanceof IdentifierExpressionTree parameter)) {
+                || !(function.formalParameterList.parameters.getFirst()
+                        instanceof IdentifierExpressionTree parameter)) {
             return false;
         }
         String value = getAssignedText(write);
@@ -117,7 +119,8 @@ final class SettingAnalysis {
         for (ParseTree tree = write.parent(); tree != null && tree != function; tree = parents.get(tree)) {
             isConditional |= tree instanceof IfStatementTree;
         }
-        if (!value.equals(getName(parameter) + "??" + write.name()) && !(isConditional && value.equals(getName(parameter)))) {
+        if (!value.equals(getName(parameter) + "??" + write.name())
+                && !(isConditional && value.equals(getName(parameter)))) {
             return false;
         }
         Set<String> names = listNames(function);

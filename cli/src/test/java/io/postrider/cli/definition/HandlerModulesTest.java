@@ -47,8 +47,8 @@ class HandlerModulesTest {
                 "pattern-indexes",
                 "stored-schemas",
                 "field-functions",
-"one-line-scopes",
-"proxies"
+                "one-line-scopes",
+                "proxies"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())

@@ -7,12 +7,14 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 
 /**
@@ -43,7 +45,8 @@ public final class PagedBriefcase {
 
     private record Property(String key, long rank, Slice value) {}
 
-    private record Page(int nextId, int entryCount, Slice header, Slice entries) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Page(int nextId, int[] referencedIds, int entryCount, Slice header, Slice entries) {}
 
     private PagedBriefcase(Map<String, byte[]> pages) {
         this.pages = pages;
@@ -82,9 +85,30 @@ public final class PagedBriefcase {
         checkValueCount(Slice.of(value), 1, 1);
     }
 
-    /** Throws {@link MalformedDataException} unless {@code bytes} has the fields of a page, and the tags and lengths of its entries. */
-    public static void checkPage(byte[] bytes) {
-        Page page = parsePage(bytes);
+    /**
+     * Throws {@link MalformedDataException} unless each page of {@code change} has its fields and the tags and lengths of its entries,
+     * and refers to no page that {@code change} deletes or, if it is complete, lacks.
+     */
+    public static void checkPages(BriefcaseChange.Patch change) {
+        Map<Integer, Boolean> existenceById = new HashMap<>();
+        change.keys().forEach(page -> existenceById.put(Integer.valueOf(page.key()), page.value() != null));
+        IntConsumer checkReference = id -> {
+            if (!existenceById.getOrDefault(id, !change.reset())) {
+                throw new MalformedDataException("briefcase has no page " + id);
+            }
+        };
+        for (BriefcaseChange.KeyChange key : change.keys()) {
+            if (key.value() != null) {
+                Page page = parsePage(key.value());
+                checkEntries(page);
+                // The last page of an object links to page 0, which every briefcase has.
+                checkReference.accept(page.nextId);
+                Arrays.stream(page.referencedIds).forEach(checkReference);
+            }
+        }
+    }
+
+    private static void checkEntries(Page page) {
         // A block of a buffer is one entry of any bytes, and only the first page of an object has its tag.
         boolean mayBeBlock = page.entryCount == 1
                 && (page.header.length() == 0 || new ByteReader(page.header).readByte() == ValueTag.TYPED_ARRAY);
@@ -113,10 +137,9 @@ public final class PagedBriefcase {
             throw new MalformedDataException("briefcase page has the tag " + tag + "; expected " + ValueTag.PAGE);
         }
         int nextId = page.readInt();
-        for (int count = page.readCount(); count > 0; count--) {
-            page.readVarInt();
-        }
-        return new Page(nextId, page.readVarInt(), page.readSlice(), page.readRemaining());
+        int[] referencedIds = new int[page.readCount()];
+        Arrays.setAll(referencedIds, _ -> page.readVarInt());
+        return new Page(nextId, referencedIds, page.readVarInt(), page.readSlice(), page.readRemaining());
     }
 
     /** Copies {@code range} up to its first page reference. */

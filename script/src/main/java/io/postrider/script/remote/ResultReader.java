@@ -114,14 +114,13 @@ final class ResultReader {
         for (int count = input.readCount(); count > 0; count--) {
             String key = Integer.toString(input.readVarInt());
             byte[] page = input.readBytes();
-            if (page.length > 0) {
-                PagedBriefcase.checkPage(page);
-            }
             pages.add(new BriefcaseChange.KeyChange(key, page.length == 0 ? null : page));
         }
+        BriefcaseChange.Patch change = new BriefcaseChange.Patch(form == BriefcaseForm.ALL_PAGES, pages);
+        PagedBriefcase.checkPages(change);
         entry.resizeBriefcase(input.readVarLong());
         entry.value = null;
-        return pages.isEmpty() ? null : new BriefcaseChange.Patch(form == BriefcaseForm.ALL_PAGES, pages);
+        return pages.isEmpty() ? null : change;
     }
 
     private static @Nullable BriefcaseChange replaceValue(SlotTable.Entry entry, byte[] value) {

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Also a Jazzer target: a worker's results are consistent with the batch, or are refused as a whole. */
 public class ResultReaderFuzzTest {
@@ -48,6 +49,10 @@ public class ResultReaderFuzzTest {
             050102010100000012, 0, a briefcase with an unknown tag
             0501020201000b160000000000010200008101, 2, a valid page
             0501020201000b160000000000020200008101, 0, a page that lacks an entry
+            0501020201000b160100000000010200008101, 0, a complete briefcase without its next page
+            0501020201000d1600000000010101020000170101, 0, a complete briefcase without a referenced page
+            0501020301000d1600000000010101020000170101, 2, a change that refers to an earlier page
+            0501020302000d16000000000101010200001701010001, 0, a change that deletes a referenced page
             """)
     void malformedResultDiscardsTheWholeFrame(String hex, int expectedCount, String description) {
         assertThat(readResults(HexFormat.of().parseHex("05000200" + hex)))
@@ -60,6 +65,14 @@ public class ResultReaderFuzzTest {
     void corruptPageDiscardsTheWholeFrame() {
         assertThat(readResults(
                         HexFormat.of().parseHex("0500020%d0100017f01".formatted(BriefcaseForm.ALL_PAGES.ordinal()))))
+                .isEmpty();
+    }
+
+    /** The slot was loaded without a briefcase, so it has no page 1. */
+    @Test
+    @ExpectedToFail(value = "K42", withExceptions = AssertionError.class)
+    void changeThatRefersToAnUnknownPageDiscardsTheWholeFrame() {
+        assertThat(readResults(HexFormat.of().parseHex("0500020301000d1600000000010101020000170101")))
                 .isEmpty();
     }
 
