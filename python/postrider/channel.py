@@ -6,13 +6,15 @@ import time
 from collections import deque
 from typing import Any
 
+from .connection import ATTEMPT_TIMEOUT_MS
 from .errors import PostriderError
 from .stalls import Deferral
 
 BATCH_BYTES = 1 << 20
 CONTENT_ERROR_CODES = ("LIMIT_EXCEEDED", "INVALID_ARGUMENT")
 _MIN_BATCH_BYTES = 32 << 10
-_BATCH_SECONDS = 0.5
+# Batches grow only while a request's latency, which includes two commits, is below this.
+_BATCH_SECONDS = 1
 _ITEM_OVERHEAD_BYTES = 256
 _MIN_SILENCE_SECONDS = 0.2
 _MAX_SILENCE_SECONDS = 2e6
@@ -147,6 +149,10 @@ class Channel:
     def find_silence_end_time(self, now: float) -> float:
         """Returns the latest end of a silence among the unacknowledged messages, or `now`."""
         return max((end_time for _, _, end_time in self._silences), default=now)
+
+    def get_attempt_timeout_ms(self) -> int:
+        """The two commits of a send to a distant owner can exceed the usual timeout."""
+        return ATTEMPT_TIMEOUT_MS * (2 if self.error and self.error.code == "TIMEOUT" else 1)
 
     def is_opening(self) -> bool:
         """Returns whether messages wait for the channel's id."""

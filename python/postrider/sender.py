@@ -292,6 +292,7 @@ class Sender:
     def _send_runs(self, pool: ConnectionPool, runs: Runs) -> Any:
         request_time = time.monotonic()
         query = pool.estimate_node_time(request_time) | {"clientId": self._reporter.client_id}
+        query["timeoutMs"] = max(channel.get_attempt_timeout_ms() for channel in runs)
         body = f"[{','.join(channel.format_item(bodies, request_time) for channel, bodies in runs.items())}]"
         return pool.call_once("POST", "/v1/messages", query, body, self._notify_waiters)
 

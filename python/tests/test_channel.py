@@ -1,6 +1,7 @@
 """Tests of a channel's answers to the queries of timers."""
 
 import json
+import threading
 import unittest
 from collections.abc import Sequence
 from unittest import mock
@@ -12,11 +13,33 @@ from postrider.channel import (
     OPEN_SEQUENCE,
     UNCERTAIN_SEQUENCE,
     Channel,
+    SendQueue,
 )
+from postrider.errors import PostriderError
 from postrider.stalls import Deferral
 
 
 class ChannelTest(unittest.TestCase):
+    def test_batches_grow_although_a_request_takes_630_ms(self) -> None:
+        channel = Channel("rig")
+        for _ in range(2000):
+            channel.add_body("1" * 1000, 0, 0)
+        queue = SendQueue(threading.Condition())
+        byte_count = 0
+        for _ in range(10):
+            queue.channels.append(channel)
+            byte_count = sum(map(len, queue.take_runs(byte_count / 0.63)[channel]))
+        self.assertGreater(byte_count, 1_000_000)
+
+    def test_attempt_after_a_timeout_gets_more_time(self) -> None:
+        channel = Channel("rig")
+        channel.add_body("1", 0, 0)
+        self.assertEqual(channel.get_attempt_timeout_ms(), 2000)
+        channel.apply_result(["1"], PostriderError("TIMEOUT", "", retryable=True, outcome="unknown"))
+        self.assertEqual(channel.get_attempt_timeout_ms(), 4000)
+        channel.apply_result(["1"], {})
+        self.assertEqual(channel.get_attempt_timeout_ms(), 2000)
+
     def test_short_stall_does_not_hide_a_long_silence(self) -> None:
         channel = Channel("rig")
         with mock.patch("time.monotonic", return_value=0) as get_time:

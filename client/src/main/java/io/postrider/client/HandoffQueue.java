@@ -57,13 +57,15 @@ final class HandoffQueue {
             if (isFull(channel)) {
                 return false;
             }
+            long nowNs = loop.getNanoTime();
+            batchClock.lastOfferNs.lazySet(nowNs);
             Segment segment = segments.peekLast();
             int recordBytes = Integer.BYTES + length;
             if (segment == null || recordBytes > SEGMENT_BYTES - segment.bytes.getSize()) {
                 segment = spareSegments.isEmpty() || recordBytes > SEGMENT_BYTES
                         ? new Segment(Math.max(recordBytes, SEGMENT_BYTES))
                         : spareSegments.removeLast();
-                segment.startedAtNs = loop.getNanoTime();
+                segment.startedAtNs = nowNs;
                 segments.addLast(segment);
             }
             segment.addMessage(channel, body, offset, length);

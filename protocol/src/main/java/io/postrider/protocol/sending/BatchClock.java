@@ -2,6 +2,7 @@ package io.postrider.protocol.sending;
 
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The times at which the streams of one event loop send their batches.
@@ -27,6 +28,9 @@ public final class BatchClock {
 
     public long handoffStartNs;
 
+    /** When a producer thread last sent a message, on the loop's clock. That can be two intervals after {@link #handoffStartNs}. */
+    public final AtomicLong lastOfferNs;
+
     private final EventLoop loop;
     private final int roundTripCount;
     private final long phaseNs;
@@ -39,6 +43,7 @@ public final class BatchClock {
         roundTripCount = isClient ? CLIENT_ROUND_TRIP_COUNT : 1;
         maxPressureDelayNs = isClient ? MAX_SATURATED_INTERVAL_NS : 0;
         phaseNs = loop.getNanoTime();
+        lastOfferNs = new AtomicLong(phaseNs);
     }
 
     /** Returns a time before which the application did not send the message that a channel is being given. */

@@ -60,7 +60,7 @@ public final class SendContext {
         batchClock = new BatchClock(loop, isClient);
         smallBatches = new SmallBatchLimiter(loop, batchClock);
         reporter = new SequenceReporter(loop, shards);
-        stalls = new StallDetector(loop);
+        stalls = new StallDetector(loop, batchClock);
         this.shards = shards;
         this.locator = locator;
         this.operations = operations;

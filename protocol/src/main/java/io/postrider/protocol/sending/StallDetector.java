@@ -19,6 +19,7 @@ final class StallDetector {
     private static final int MIN_LONG_STALL_MS = 10_000;
 
     private final EventLoop loop;
+    private final BatchClock batchClock;
     private final CoalescedTask check;
     private int waitingChannelCount;
     private long lastCheckMs;
@@ -43,8 +44,9 @@ final class StallDetector {
     private long silenceEndMs = deferralStartMs;
     private long deferredSilenceEndMs = deferralStartMs;
 
-    StallDetector(EventLoop loop) {
+    StallDetector(EventLoop loop, BatchClock batchClock) {
         this.loop = loop;
+        this.batchClock = batchClock;
         check = CoalescedTask.createDelayed(loop, CHECK_INTERVAL_MS, this::checkChannels);
     }
 
@@ -134,9 +136,10 @@ final class StallDetector {
         long nowMs = loop.getMonotonicMs();
         if (waitingChannelCount > 0) {
             check.request();
+            long lastOfferMs = Math.max(lastSendMs, Math.floorDiv(batchClock.lastOfferNs.get(), 1_000_000));
             // A late check follows a pause of this process, which is a silence.
-            if (nowMs - lastSendMs >= MIN_STALL_MS && nowMs - lastCheckMs < CHECK_INTERVAL_MS + MIN_STALL_MS) {
-                long elapsedMs = nowMs - Math.max(Math.max(lastSendMs, lastStallMs), lastCheckMs - MIN_STALL_MS);
+            if (nowMs - lastOfferMs >= MIN_STALL_MS && nowMs - lastCheckMs < CHECK_INTERVAL_MS + MIN_STALL_MS) {
+                long elapsedMs = nowMs - Math.max(Math.max(lastOfferMs, lastStallMs), lastCheckMs - MIN_STALL_MS);
                 lastStallMs = nowMs;
                 stalledMs += elapsedMs;
                 currentStallMs += isStallIgnored ? 0 : elapsedMs;

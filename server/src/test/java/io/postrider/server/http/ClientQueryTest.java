@@ -100,6 +100,26 @@ class ClientQueryTest {
         assertThat(pollQueries(answer + "[1]}]").readField("/queries")).isEmpty();
     }
 
+    @Test
+    @Timeout(120)
+    void clientThatPollsAgainAfterItsCloseIsQueried() throws Exception {
+        String source = "{ onMessage(message, ctx) { ctx.setTimer('silence', 1000); }, onTimer() {} }";
+        cluster.client
+                .attachGroup(Selector.of(mailbox), PostriderClient.defineGroup("watchdog", source))
+                .join();
+        callAsDevice("DELETE /v1/clients?clientId=" + clientId, "");
+        pollQueries("[]");
+        pollQueries("[]");
+        callAsDevice("POST /v1/messages?clientId=" + clientId, message);
+
+        JsonNode queries = pollQueries("[]").readField("/queries");
+        for (int attempt = 0; attempt < 30 && queries.isEmpty(); attempt++) {
+            queries = pollQueries("[]").readField("/queries");
+        }
+
+        assertThat(queries).isNotEmpty();
+    }
+
     private Result pollQueries(String answers) throws Exception {
         return callAsDevice("POST /v1/clients/queries?clientId=" + clientId, "{\"answers\": " + answers + "}");
     }

@@ -78,10 +78,11 @@ public final class ClientQueryServer {
 
     public void onPoll(DataRequest.PollQueries request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
-        // An HTTP device may use its id again. A poll that only overlaps the close finds its client still recorded.
+        // An HTTP device may use its id again. One poll can overlap the close, and finds its client still recorded.
         if (!client.isClosed) {
             closedKeys.remove(request.clientKey());
         }
+        client.isClosed = false;
         for (DataRequest.SequenceAnswer answer : request.answers()) {
             Query query = client.queries.get(answer.queryId());
             if (query != null) {
