@@ -30,6 +30,9 @@
   Refusing the whole request would have let frequent deletions of one name starve a batch of 1,000.
 - **Test:** `LateCreationTest`, which has the former expected failure as its first case. `DelayedFrameTest` delays each frame of an attach and of `setParams`, and found no fault.
 - **Cost:** One more round trip for each batch of creations, without a log entry.
+- **Still open:** A tester (a model) found that a delete with `allowEmpty` that finds no mailbox does not stop the late creation, although the first wording in the manual said so.
+  `lateCreationCannotFollowADeleteThatFindsNoMailbox` is expected to fail. Expiring the tickets of every name that such a delete selects was not built:
+  a cleanup loop on a glob would then starve each distant caller that creates a matching name.
 
 ## Controllers of a site or the cluster, and `setRebalancing`
 

@@ -1,5 +1,6 @@
 package io.postrider.simulator.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -59,6 +60,21 @@ class LateCreationTest {
 
         callDirectory(heldRequests.getFirst());
         scenario.scheduler.runFor(1000);
+
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N103", withExceptions = AssertionError.class)
+    void lateCreationCannotFollowADeleteThatFindsNoMailbox() {
+        ClusterClient caller = client.operations();
+        scenario.cluster.await(caller.createMailbox("other"));
+        holdCreations(true);
+        scenario.assertFailure(
+                caller.withOptions(CallOptions.DEFAULT.withTimeoutMs(300)).createMailbox("rig"), ErrorCode.TIMEOUT, "");
+        scenario.cluster.await(scenario.operator.withOptions(CallOptions.DEFAULT.withAllowEmpty(true)).deleteMailbox(Selector.of("rig"), true));
+
+        callDirectory(heldRequests.getFirst());
 
         assertThat(hasMailbox()).isFalse();
     }
