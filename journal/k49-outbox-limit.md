@@ -18,5 +18,7 @@ The group is paused by then, and the sends cannot be dropped. Consecutive letter
 
 If each send fails with its own text, the excess remains (`deadLettersWithDistinctErrorsExceedTheOutboxLimitByOneRunAtMost`, an expected failure). Charging each effect for its possible letter was rejected:
 runs with many small sends that fit the limit in 0.5.0 would fail.
+An attempt kept only the error's code once the mailbox was at its limit. The test still failed, and the operator lost the reason, so it was undone.
+No charge in advance can be exact, because a controller chooses the text of its veto after the send is committed. The manual promises that the group pauses at the limit, which it does.
 
 Counting an outbox's excess toward its mailbox's backlog was rejected: a mailbox that sends much to itself in one run could then accept nothing.

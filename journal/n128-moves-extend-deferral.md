@@ -29,4 +29,7 @@ The longest wait of a first message in that cycle, over 8 seeds:
 | 30 to 60 ms | 10.5 to 11.3 s | 4.3 to 6.4 s |
 | 60 to 120 ms | 11.7 to 12.2 s | 9.7 to 20.3 s |
 
-The last row was not traced. A round through a busy cycle takes about six passes, and each completed round restarts the 10 s.
+A round through a busy cycle takes about six passes, and each completed round restarts the 10 s. The last row stays: `firstMessageInACycleWithDistantLinksIsAcceptedAsSoon` is expected to fail.
+
+**Failed attempt.** Counting the 10 s from the message's send time cut the wait in that row from 10.9-18.5 s to 10.1-10.4 s. But a message that passes at that limit loses its silence:
+a pause of 3 s then raised no alarm with 4 of 8 seeds, where it had raised one with all 8. A missed alarm is worse than the wait, so the change was undone.

@@ -1,6 +1,5 @@
 package io.postrider.simulator.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
@@ -34,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delayed or repeated creation request must not bring a deleted mailbox back. */
 class LateCreationTest {
@@ -72,7 +72,9 @@ class LateCreationTest {
         holdCreations(true);
         scenario.assertFailure(
                 caller.withOptions(CallOptions.DEFAULT.withTimeoutMs(300)).createMailbox("rig"), ErrorCode.TIMEOUT, "");
-        scenario.cluster.await(scenario.operator.withOptions(CallOptions.DEFAULT.withAllowEmpty(true)).deleteMailbox(Selector.of("rig"), true));
+        scenario.cluster.await(scenario.operator
+                .withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
+                .deleteMailbox(Selector.of("rig"), true));
 
         callDirectory(heldRequests.getFirst());
 

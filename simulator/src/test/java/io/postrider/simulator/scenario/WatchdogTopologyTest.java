@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Watchdogs behind relays with several sources, and in cycles. {@code -Dwatchdog.seedCount} extends the random cases. */
 class WatchdogTopologyTest {
@@ -158,14 +159,24 @@ class WatchdogTopologyTest {
 
     @Test
     void firstMessageInACycleWithSlowLinksDoesNotWaitForItself() {
+        assertFirstMessageIsAccepted(20_000_000, 6000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N128", withExceptions = AssertionError.class)
+    void firstMessageInACycleWithDistantLinksIsAcceptedAsSoon() {
+        assertFirstMessageIsAccepted(60_000_000, 6000);
+    }
+
+    private void assertFirstMessageIsAccepted(long latencyNanos, long maxWaitMs) {
         createMailboxes("a", "b", "c");
-        scenario.cluster.getNetwork().setLatencyNanos(20_000_000);
+        scenario.cluster.getNetwork().setLatencyNanos(latencyNanos);
         oracle.startDevice("a", "b", "c");
         oracle.startDevice("b", "c", "a");
         oracle.startDevice("c", "a", "b");
         scheduler.runFor(30_000);
         SentMessage message = scenario.openSender(null).getStream("a").sendMessage(20);
-        scheduler.runFor(6000);
+        scheduler.runFor(maxWaitMs);
         assertThat(message.acceptance).isNotNull();
     }
 
