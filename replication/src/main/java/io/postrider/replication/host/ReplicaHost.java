@@ -1,5 +1,6 @@
 package io.postrider.replication.host;
 
+import java.util.Objects;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
@@ -114,7 +115,7 @@ public final class ReplicaHost {
         }
     }
 
-    /** Reports a committed membership of any age. If it is news that this node was removed, the replica is deleted. */
+    /** Reports a committed membership of any age. If it is news that this node was removed, the replica is deleted after a comparison with a member. */
     public void observeMembership(Membership membership) {
         if (replicas.containsKey(membership.shardId())) {
             environment.loop().execute(() -> adoptMembership(membership));
@@ -136,7 +137,7 @@ public final class ReplicaHost {
         for (Envelope envelope : Envelope.decodeFrame(frame)) {
             switch (envelope.message()) {
                 case Message.StateQuery query -> answerQuery(sender, query, envelope.incarnations());
-                case Message.StateResponse response -> adoptMembership(response.committed());
+                case Message.StateResponse response -> adoptResponse(sender, response);
                 case Message.SnapshotOffer offer -> adoptMembership(offer.committed());
                 default -> {}
             }
@@ -202,7 +203,10 @@ public final class ReplicaHost {
                         log.getTerm(),
                         log.getIndex().getLastPosition(),
                         log.getCommittedMembership(),
-                        log.listPendingMemberships()));
+                        log.listPendingMemberships(),
+                        Memberships.isMember(log.getCommittedMembership(), sender.getNodeId())
+                                ? null
+                                : new Message.History(log.getCommitIndex(), log.listTermStarts(log.getCommitIndex()))));
         // Queries are repeated, so only the first waits for a stalled disk.
         if (log.areIncarnationsDurable()) {
             batcher.send(sender, response);
@@ -218,6 +222,34 @@ public final class ReplicaHost {
                 log.getIncarnations(),
                 message,
                 List.of());
+    }
+
+    private void adoptResponse(Peer sender, Message.StateResponse response) {
+        Membership membership = response.committed();
+        ShardLog log = store.findLog(membership.shardId());
+        if (log == null || !needsComparison(log, membership) || !Memberships.isMember(membership, sender.getNodeId())) {
+            adoptMembership(membership);
+            return;
+        }
+        Message.History history = response.history();
+        if (history == null || history.commitIndex() < log.getCommitIndex()) {
+            // Another member may have more, and the next query or plan repeats the comparison.
+            return;
+        }
+        if (log.divergesFrom(history.termStarts())) {
+            Objects.requireNonNull(replicas.get(log.getShardId())).stopDivergedReplica(null);
+        } else {
+            resetReplica(log, membership);
+        }
+    }
+
+    /** Returns whether {@code membership} removes a replica that may have the only copy of a second history. */
+    private boolean needsComparison(ShardLog log, Membership membership) {
+        return replicas.containsKey(log.getShardId())
+                && log.getCommitIndex() > 0
+                && membership.version() > log.getCommittedMembership().version()
+                && isSameEpoch(log, membership)
+                && !Memberships.isMember(membership, environment.node().id());
     }
 
     /** Creates, updates or deletes this node's replica if a committed membership is newer than the one it knows. */
@@ -237,6 +269,8 @@ public final class ReplicaHost {
             }
         } else if (replica != null && isMember && isSameEpoch(log, membership)) {
             replica.adoptMembership(membership);
+        } else if (replica != null && needsComparison(log, membership)) {
+            replica.queryVoters(membership);
         } else {
             resetReplica(log, membership);
         }

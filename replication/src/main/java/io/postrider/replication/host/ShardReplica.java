@@ -277,6 +277,11 @@ final class ShardReplica implements ConsensusListener {
         onMembershipCommitted();
     }
 
+    void queryVoters(Membership membership) {
+        Message query = new Message.StateQuery(0, log.getCommittedMembership());
+        membership.voters().forEach(node -> context.send(context.getPeer(node), query));
+    }
+
     void trustDisk() {
         if (recovery != null && !isClosed) {
             recovery.trustDisk();
@@ -494,7 +499,7 @@ final class ShardReplica implements ConsensusListener {
     }
 
     /** Each history may have acknowledged entries, so all members stop and keep their data for the operator. */
-    private void stopDivergedReplica(@Nullable Peer sender) {
+    void stopDivergedReplica(@Nullable Peer sender) {
         if (!log.hasDiverged() && !isClosed) {
             LOGGER.error("shard {}: {}", log.getShardId(), DIVERGENCE_REASON);
             log.setDiverged(digests.listDigests());

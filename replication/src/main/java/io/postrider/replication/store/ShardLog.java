@@ -311,19 +311,22 @@ public final class ShardLog {
 
     /** Returns whether the digests of {@code offered}, which follows the commit index, show that it lacks a committed entry. */
     public boolean divergesFrom(SnapshotInfo offered) {
-        if (DigestSamples.hasConflict(offered.samples(), getSnapshotSamples(), index, commitIndex)) {
-            return true;
-        }
+        return DigestSamples.hasConflict(offered.samples(), getSnapshotSamples(), index, commitIndex)
+                || divergesFrom(offered.termStarts());
+    }
+
+    /** Compares the last committed term with {@code otherStarts}, the terms of a log that has committed at least as many entries. */
+    public boolean divergesFrom(List<TermStart> otherStarts) {
         List<TermStart> ownStarts = listTermStarts(commitIndex);
-        if (ownStarts.isEmpty() || offered.termStarts().isEmpty()) {
+        if (ownStarts.isEmpty() || otherStarts.isEmpty()) {
             return false;
         }
         TermStart own = ownStarts.getLast();
-        List<TermStart> earlierStarts = offered.termStarts().stream()
+        List<TermStart> earlierStarts = otherStarts.stream()
                 .filter(start -> start.position().index() <= commitIndex)
                 .toList();
         return earlierStarts.isEmpty()
-                ? offered.termStarts().getFirst().position().term()
+                ? otherStarts.getFirst().position().term()
                         <= own.position().term()
                 : !earlierStarts.getLast().equals(own);
     }

@@ -1,5 +1,6 @@
 package io.postrider.replication.wire;
 
+import io.postrider.replication.store.TermStart;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.topology.Membership;
@@ -72,9 +73,14 @@ public sealed interface Message {
     @Tag(6)
     record StateQuery(long nonce, Membership committed) implements Message {}
 
+    /** {@code history} is present only for a removed member, which compares its entries before it deletes them. */
     @Tag(7)
-    record StateResponse(long nonce, long term, LogPosition last, Membership committed, List<Membership> pending)
+    record StateResponse(
+            long nonce, long term, LogPosition last, Membership committed, List<Membership> pending, @Nullable History history)
             implements Message {}
+
+    /** The latest terms up to {@code commitIndex}. */
+    record History(long commitIndex, List<TermStart> termStarts) {}
 
     /** Tells a follower that the entries it needs are gone, and what to download instead. */
     @Tag(8)

@@ -31,7 +31,23 @@ class DivergenceTest {
         checkDivergence(2000, 20, 10);
     }
 
-    private void checkDivergence(int entryCount, int extraElectionCount, int entriesPerTerm) {
+    @Test
+    void replacedReplicaKeepsItsHistoryAndStopsTheShardWhenItIsAddedAgain() {
+        splitHistory(5, 0, 0);
+        cluster.waitUntil("the removal", () -> cluster.waitForLeader(0).removeMember(first.info.id()));
+        cluster.commitEntries(0, 5);
+
+        cluster.network.healPartitions();
+        cluster.scheduler.runFor(5000);
+
+        assertThat(first.shards).containsKey(0);
+        assertThat(first.getStatus(0).waitReason()).contains("different histories");
+        assertThat(cluster.waitForLeader(0).addLearner(first.info)).isTrue();
+        cluster.scheduler.runFor(5000);
+        checkThatAllReplicasHaveStopped();
+    }
+
+    private void splitHistory(int entryCount, int extraElectionCount, int entriesPerTerm) {
         members.forEach(ReplicaNode::kill);
         SimulatedDisk image = second.disk.copyAfterProcessCrash();
         startNodes(first, second);
@@ -51,6 +67,10 @@ class DivergenceTest {
             cluster.scheduler.runFor(10_000);
         }
         cluster.commitEntries(0, entryCount);
+    }
+
+    private void checkDivergence(int entryCount, int extraElectionCount, int entriesPerTerm) {
+        splitHistory(entryCount, extraElectionCount, entriesPerTerm);
 
         cluster.network.healPartitions();
         cluster.scheduler.runFor(2000);
