@@ -15,7 +15,9 @@ after a new node took the vacated machine.
 **Rejected.** Refusing the start needs the catalog, which may be down or on that same pair of nodes. The labels in memberships
 cannot be used, because they are the stale ones.
 
-**Limit.** If all three voters move into one failure domain, the shard stops and says so. It cannot commit its own repair.
+**Limit.** If all three voters move into one failure domain, the shard stops and says so. It cannot commit its own repair. The same holds for two voters there whose third is lost
+(`votersOnOneMachineReplaceALostThirdOne`, an expected failure). Committing the new member would commit the earlier entries too, so a learner would have to count as the second copy. That was not attempted.
+`onlyVoterAfterAForcedRecoveryAcknowledgesNothing` is an expected failure too, but contradicts the manual: a forced recovery must serve on one machine, as most cases of `LostJoinTest` require.
 
 **Test.** `SharedMachineTest`.
 

@@ -1,5 +1,7 @@
 package io.postrider.simulator.cluster;
 
+import io.postrider.protocol.cluster.RecoveryMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.sending.SenderSession;
@@ -49,6 +51,33 @@ class SharedMachineTest {
 
         fixture.waitUntilSettled();
         fixture.assertMessagesRetained();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N2", withExceptions = AssertionError.class)
+    void votersOnOneMachineReplaceALostThirdOne() {
+        fixture.getMachine(2).destroy();
+        fixture.addSite("site-0", 2).forEach(SimulatedMachine::start);
+
+        fixture.runFor(90_000);
+
+        assertThat(fixture.getStatus().degradedShards()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N2", withExceptions = AssertionError.class)
+    void onlyVoterAfterAForcedRecoveryAcknowledgesNothing() {
+        fixture.getMachine(1).destroy();
+        fixture.getMachine(2).destroy();
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+        AtomicLong acknowledgedSequence = new AtomicLong();
+
+        SenderSession.createUnnamed(fixture.getClient().router().getSendContext(), "")
+                .openChannel("machine-0", ClusterFixture.createListener(acknowledgedSequence::set))
+                .send(Values.encode(1));
+        fixture.runFor(15_000);
+
+        assertThat(acknowledgedSequence).hasValue(0);
     }
 
     @Test
