@@ -55,6 +55,8 @@ All surviving disks are equal in both runs, so every recovery acts alike in both
 - If the entry is a departure that only stopped machines know of, the copy must serve as it does in the run without the move, or no mailbox could
   serve while any machine is missing. It is a second owner until those machines return. Rule 3 keeps its messages, but cannot merge two histories.
 
+**On real processes.** A stale copy accepted a message while the other site was down. It was suspended after that site's return, and had both its messages after the deletion of the listed copy. The second recovery ran only in the simulator.
+
 **Test.** `LostHistoryTest.staleCopyRunsNoHandler`, `IncompleteRecoveryTest`, and in `LostJoinTest` `mailboxOfAShardThatMissedTheReconciliationHasOneOwner` and
 `messageThatAStaleCopyAcceptedSurvivesTheNextRecovery`.
 

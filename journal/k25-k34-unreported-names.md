@@ -20,6 +20,8 @@ may have messages that the deleted one lacked. So was a range of lost ids, which
 creation. The mailbox is kept. No fix exists: if both have lost the deletion, the surviving disks equal those of a run without it, in which discarding the
 mailbox would lose data. `LostHistoryTest.deletionThatTheShardAndTheDirectoryLostStaysInEffect` is an expected failure, and no document promises what it asserts.
 
+**On real processes.** Five nodes lost a deletion, two creations and two moves with the central site. The mailboxes on the other site kept their names and messages, the deletion stayed in effect, and `status` named the two lost mailboxes.
+
 **Test.** `LostHistoryTest`: `nameOfALostMailboxIsReportedAndItsCallsFail` and `mailboxWithoutANameIsReported`.
 
 **Cost.** `recover --accept-data-loss` makes one query for each name.

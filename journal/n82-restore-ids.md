@@ -29,12 +29,16 @@ offset is evidence. A leader whose shard has had no entry since its replica star
 - Each subscription records the end of its mailbox. Until its reader has polled from there or earlier, or opened it again, a poll or an acknowledgement beyond that end is refused. After a real power loss no reader has such an offset.
 - Channel ids jump, so an old sender gets `SENDER_EXPIRED`. The ids wrap at 2^30 and skip those in use. That also ends their exhaustion after about 350 restores, which a `chown` at each start could cause.
 
-**Rejected.** Offsets could jump after every restart of a whole shard. That would also protect the readers below, but every upgrade and power loss would show offsets of 15 digits, and add a gap to each mailbox for good.
+**Fourth fix.** A reader that opened its subscription again and discarded the offsets that it remembered still skipped messages. The disks equal those of a power loss, so offsets must either repeat after such a restore or jump after
+every restart of a whole shard. They now jump, in each mailbox that has a subscription. Runs that the new leader has already started are repeated, because they have the old offsets. The refusal remains for a clock that was set back.
+The first version used the floor of a restore. The restart after a backup then raised the lost offsets above those of a restore whose clock is behind, which
+`readerSkipsNoMessageIfTheClocksAreBehindTheBackup` showed. A restart now jumps to an eighth of that floor, unless the mailbox has passed it.
+On real processes, a backup of 0.5.0 that was restored twice gave offset 1 to two messages with 0.5.0, and increasing offsets with the fix.
 
-**What remains.** After such a restore, offsets and the ids of log lines and dead letters are used again. A reader that opens its subscription again and discards offsets that it remembers skips messages. So does an old reader
-whose first call follows that of a new reader of the same subscription.
+**What remains.** A mailbox without a subscription in the backup uses its offsets again, and the ids of its log lines and dead letters (`offsetsDoNotRepeatIfTheBackupHasNoSubscription`, an expected failure). A jump in every mailbox
+would end that, but would add a gap to each at every restart, and was not tried. Offsets can also repeat if the clocks were set back.
 
 **Test.** `BackupRestoreTest`, and in `FileDiskTest` `noticesThatTheDirectoryIsACopy`, `noticesARestoreThatKeepsTheInode` and `tellsABackupOfAnEarlierReleaseFromAnEmptiedDirectory`.
 
-**Cost.** Offsets can also jump when a single node starts on a copied directory. Each start has one more fsync per event loop. After a restart of a whole shard, each subscription's first poll waits for one commit.
-The test that expected an old reader to continue after a block-level restore now expects the refusal, and all messages after a new open.
+**Cost.** Offsets can also jump when a single node starts on a copied directory. Each start has one more fsync per event loop. After an upgrade, a power loss or any other restart of a whole shard, a mailbox with a subscription has offsets of 14 or more digits
+and one more gap for good. The first poll of a new message then waits for one commit. Earlier messages need none, so a full disk can be read (`FullDiskRestartTest`).

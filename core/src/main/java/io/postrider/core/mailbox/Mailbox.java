@@ -225,8 +225,18 @@ public final class Mailbox extends MailboxLeaderFields {
 
     /** Skips the offsets and ids that clients may hold from the entries that a forced recovery has lost. */
     public void skipLostIdentifiers(long wallClockMs) {
-        readerOffsets = readerOffsets.addRecovery(inbox.getNextOffset(), wallClockMs);
         lastChannelId += RECOVERY_CHANNEL_ID_GAP;
+        setReaderOffsets(readerOffsets.addRecovery(inbox.getNextOffset(), wallClockMs));
+    }
+
+    /** Skips the offsets that readers may hold if a restart was a restore. */
+    public void skipLostOffsets(long wallClockMs) {
+        setReaderOffsets(readerOffsets.addRestart(inbox.getNextOffset(), wallClockMs));
+    }
+
+    /** The ids of log lines and dead letters jump with the offsets. */
+    private void setReaderOffsets(ReaderOffsets offsets) {
+        readerOffsets = offsets;
         if (diagnostics != null) {
             diagnostics.skipIdsTo(readerOffsets.getTotalGap());
         }

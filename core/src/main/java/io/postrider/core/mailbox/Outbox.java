@@ -37,6 +37,12 @@ public final class Outbox {
     /** Whether the next control effect on this recovered mailbox may repeat one of its lost history. */
     public boolean expectsRepeatedControl;
 
+    /** Whether a sender of this recovered mailbox has mixed the repeats of one source with other messages. */
+    public boolean hasMixedInput;
+
+    /** The group and source of the sends since a recovery: empty before the first, and {@code MIXED} once they differ or one is new. */
+    private String sendSource;
+
     /** The id of the mailbox on which the first control effect acts, or 0 until it is committed. */
     private long controlTargetId;
 
@@ -76,8 +82,10 @@ public final class Outbox {
             @Nullable RequestOffsets requestOffsets,
             List<RunningControl> backgroundControls,
             boolean isDeletionRequeued,
-            boolean expectsRepeatedControl) {
-        static final Counters EMPTY = new Counters(0, 0, 0, 0, 0, null, List.of(), false, false);
+            boolean expectsRepeatedControl,
+            boolean hasMixedInput,
+            String sendSource) {
+        static final Counters EMPTY = new Counters(0, 0, 0, 0, 0, null, List.of(), false, false, false, "");
     }
 
     /**
@@ -120,6 +128,8 @@ public final class Outbox {
         requestOffsets = counters.requestOffsets();
         isDeletionRequeued = counters.isDeletionRequeued();
         expectsRepeatedControl = counters.expectsRepeatedControl();
+        hasMixedInput = counters.hasMixedInput();
+        sendSource = counters.sendSource();
         backgroundControls = List.copyOf(counters.backgroundControls().stream()
                 .map(control -> new RunningControl(
                         entryInterner.apply(control.entry()), control.sequence(), control.targetId()))
@@ -137,7 +147,9 @@ public final class Outbox {
                 requestOffsets,
                 backgroundControls,
                 isDeletionRequeued,
-                expectsRepeatedControl);
+                expectsRepeatedControl,
+                hasMixedInput,
+                sendSource);
     }
 
     Collection<OutboxEntry> getControls() {
@@ -204,8 +216,12 @@ public final class Outbox {
     }
 
     public @Nullable Route add(long causeOffset, String group, Effect effect, String repeatSource) {
-        Route route = restore(new OutboxEntry(sendCount, causeOffset, group, effect, repeatSource));
+        OutboxEntry entry = new OutboxEntry(sendCount, causeOffset, group, effect, repeatSource);
+        Route route = restore(entry);
         if (route != null) {
+            if (isRecovered()) {
+                recordSendSource(entry);
+            }
             sendCount++;
             route.idleMinutes = 0;
         }
@@ -414,6 +430,23 @@ public final class Outbox {
         return requestOffsets == null ? 0 : requestOffsets.lostDurationMs();
     }
 
+    /** Returns whether a lost history may have had its sends in another order, or without some of them. */
+    public boolean hasMixedSends() {
+        return sendSource.equals(RepeatCounts.MIXED);
+    }
+
+    /** The events of the survivor precede all others in both histories. */
+    private void recordSendSource(OutboxEntry send) {
+        if (!isInDoubt(send.causeOffset()) || send.repeatSource().equals(RepeatCounts.MIXED)) {
+            sendSource = RepeatCounts.MIXED;
+        } else if (!hasMixedSends()) {
+            String survivorSource = send.group() + "\n";
+            String source = survivorSource + send.repeatSource();
+            boolean isOrdered = sendSource.isEmpty() || sendSource.equals(survivorSource) || sendSource.equals(source);
+            sendSource = isOrdered ? source : RepeatCounts.MIXED;
+        }
+    }
+
     /** Puts all events that a recovered mailbox has now in doubt. */
     public void extendDoubt() {
         if (requestOffsets != null) {
@@ -462,6 +495,8 @@ public final class Outbox {
 
     /** The queued effects keep their identities, because the lost history may have delivered them. */
     public void recordRecovery(int recoveryCount, long lostDurationMs) {
+        hasMixedInput = false;
+        sendSource = "";
         for (Route route : routes.values()) {
             route.recordKnownChannel();
             if (route.firstUncertainSequence == 0) {

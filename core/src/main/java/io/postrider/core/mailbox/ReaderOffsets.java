@@ -31,6 +31,19 @@ public record ReaderOffsets(List<Long> recoveryOffsets, List<Long> gaps) {
         long floor = CounterFloors.computeFloor(wallClockMs) * FLOOR_FACTOR;
         long readerOffset = toReaderOffset(endOffset);
         long gap = floor >= Math.max(readerOffset, GAP) ? floor - readerOffset : GAP;
+        return addGap(endOffset, gap);
+    }
+
+    /** Uses a lower floor while it can, so that a later restore skips these offsets even if its clock is behind. */
+    ReaderOffsets addRestart(long endOffset, long wallClockMs) {
+        long floor = CounterFloors.computeFloor(wallClockMs);
+        long readerOffset = toReaderOffset(endOffset);
+        return floor >= Math.max(readerOffset, GAP)
+                ? addGap(endOffset, floor - readerOffset)
+                : addRecovery(endOffset, wallClockMs);
+    }
+
+    private ReaderOffsets addGap(long endOffset, long gap) {
         return new ReaderOffsets(ImmutableLists.append(recoveryOffsets, endOffset), ImmutableLists.append(gaps, gap));
     }
 

@@ -107,7 +107,7 @@ final class AppendApplier {
         destination.acceptMessage(state.timeMs, sequence, body, 0, body.length);
         destination.recordChannelChange(route.channelId);
         if (mayRepeat) {
-            RecoveryApplier.extendDoubt(destination);
+            RecoveryApplier.recordLocalRepeat(destination, outbox);
         }
         recordLastMessage(destination);
         state.listener.onSendDelivered(source, route, destination, body.length);

@@ -133,8 +133,8 @@ public final class CommandApplier {
             if (state.formatVersion >= 3) {
                 RestartGuard.wrapChannelIds(state, mailbox);
             }
-            if (migration.migrateMailbox(mailbox)) {
-                // The leader may have started runs with the earlier definitions.
+            if (migration.migrateMailbox(mailbox) || (command.mayFollowRestore() && RestartGuard.hasReaders(mailbox))) {
+                // The leader may have started runs with the earlier definitions or offsets.
                 Arrays.stream(mailbox.groups).forEach(groups::invalidateRuns);
             }
             if (isFailover && mailbox.needsEvent(Handler.FAILOVER)) {

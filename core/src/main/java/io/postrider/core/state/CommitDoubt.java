@@ -49,7 +49,10 @@ record CommitDoubt(String source, long durationMs) {
                 timers.isEmpty() && offset < commit.nextOffset() && sources.size() < 2;
                 offset++) {
             Event event = mailbox.inbox.readEvent(offset);
-            sources.add(event.kind() + " " + event.name());
+            sources.add(
+                    outbox.hasMixedInput && event.kind() == Handler.MESSAGE
+                            ? RepeatCounts.MIXED
+                            : event.kind() + " " + event.name());
         }
         if (sources.isEmpty()) {
             sources.add(commit.handler().name());

@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.ReaderOffsets;
 import io.postrider.core.mailbox.Timer;
 import io.postrider.protocol.rpc.Operation;
@@ -100,6 +101,7 @@ final class RecoveryApplier {
         Channel channel = mailbox.channels.findById(repeats.channelId());
         if (channel != null && mailbox.outbox != null && mailbox.outbox.isRecovered()) {
             channel.lastRepeatSequence = Math.max(channel.lastRepeatSequence, repeats.lastSequence());
+            mailbox.outbox.hasMixedInput |= repeats.isMixed();
             mailbox.recordChannelChange(channel.id);
         }
         return OperationResult.COMPLETED;
@@ -123,6 +125,14 @@ final class RecoveryApplier {
     /** Puts the events that a recovered mailbox has now, and its next lifecycle handler, in doubt. */
     static void extendDoubt(Mailbox mailbox) {
         if (mailbox.outbox != null) {
+            mailbox.outbox.extendDoubt();
+        }
+    }
+
+    /** Like an announcement and its message, for a send of {@code source} that a mailbox of the same shard has accepted. */
+    static void recordLocalRepeat(Mailbox mailbox, Outbox source) {
+        if (mailbox.outbox != null && mailbox.outbox.isRecovered()) {
+            mailbox.outbox.hasMixedInput |= source.hasMixedSends();
             mailbox.outbox.extendDoubt();
         }
     }

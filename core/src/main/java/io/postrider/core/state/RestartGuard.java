@@ -8,8 +8,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Protects clients after a restart of a whole shard, which its nodes cannot always tell from a restore. Channel ids jump. A reader
- * that holds an offset beyond the end at the restart has read a lost history, and is refused. See journal/n82-restore-ids.md.
+ * Protects clients after a restart of a whole shard, which its nodes cannot always tell from a restore. Channel ids jump, and so do
+ * the offsets of mailboxes with readers. That jump follows the clock, so a reader whose offset is beyond it is also refused. See journal/n82-restore-ids.md.
  */
 public final class RestartGuard {
     private static final int CHANNEL_ID_GAP = 1 << 22;
@@ -23,13 +23,18 @@ public final class RestartGuard {
         state.recovery.suspendedCopies.values().forEach(copy -> markMailbox(state, copy.mailbox()));
     }
 
+    static boolean hasReaders(Mailbox mailbox) {
+        return !mailbox.subscriptions.isEmpty();
+    }
+
     private static void markMailbox(ShardState state, Mailbox mailbox) {
         if (mailbox == state.findMailbox(mailbox.id)) {
             state.prepareUpdate(mailbox);
         }
         // The gap varies, because the lost history may have begun with a restart too.
         mailbox.lastChannelId += CHANNEL_ID_GAP + ((int) HashCommon.murmurHash3(state.timeMs) & (CHANNEL_ID_GAP - 1));
-        if (!mailbox.subscriptions.isEmpty()) {
+        if (hasReaders(mailbox)) {
+            mailbox.skipLostOffsets(state.timeMs);
             mailbox.subscriptions = mailbox.subscriptions.stream()
                     .map(subscription -> subscription.isUnverified()
                             ? subscription

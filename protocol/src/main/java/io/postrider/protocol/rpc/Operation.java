@@ -89,9 +89,9 @@ public sealed interface Operation {
     @Tag(154)
     record CountOtherSends(SenderIdentity outbox, int afterChannelId) implements Read {}
 
-    /** Nodes only. Says that a history which a forced recovery has lost may have had the channel's messages up to {@code lastSequence}. */
+    /** Nodes only. Says that a history which a forced recovery has lost may have had the channel's messages up to {@code lastSequence}, in another order if {@code isMixed}. */
     @Tag(155)
-    record AnnounceRepeats(int channelId, long lastSequence) implements Operation {}
+    record AnnounceRepeats(int channelId, long lastSequence, boolean isMixed) implements Operation {}
 
     /** Nodes only. Says that such a history may have had the next control effect on the mailbox. */
     @Tag(156)

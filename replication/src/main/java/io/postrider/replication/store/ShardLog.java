@@ -326,8 +326,7 @@ public final class ShardLog {
                 .filter(start -> start.position().index() <= commitIndex)
                 .toList();
         return earlierStarts.isEmpty()
-                ? otherStarts.getFirst().position().term()
-                        <= own.position().term()
+                ? otherStarts.getFirst().position().term() <= own.position().term()
                 : !earlierStarts.getLast().equals(own);
     }
 

@@ -1,11 +1,11 @@
 package io.postrider.replication.wire;
 
-import io.postrider.replication.store.TermStart;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.SnapshotInfo;
+import io.postrider.replication.store.TermStart;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +76,12 @@ public sealed interface Message {
     /** {@code history} is present only for a removed member, which compares its entries before it deletes them. */
     @Tag(7)
     record StateResponse(
-            long nonce, long term, LogPosition last, Membership committed, List<Membership> pending, @Nullable History history)
+            long nonce,
+            long term,
+            LogPosition last,
+            Membership committed,
+            List<Membership> pending,
+            @Nullable History history)
             implements Message {}
 
     /** The latest terms up to {@code commitIndex}. */

@@ -201,7 +201,7 @@ final class HandlingChecker extends Checker {
             case MESSAGE -> {
                 ReceivedMessage message = Objects.requireNonNull(invocation.message());
                 require(
-                        group.isCurrentAt(message.offset(), invocation.definition()),
+                        group.isCurrentAt(group.mailbox.toInboxOffset(message.offset()), invocation.definition()),
                         () -> run + " used code or params that were replaced before its message");
                 consumeEvent(group, Handler.MESSAGE, history.identifyMessage(message.body()));
             }

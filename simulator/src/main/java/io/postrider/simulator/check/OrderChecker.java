@@ -90,8 +90,9 @@ final class OrderChecker extends Checker {
         ReceivedMessage seen = run.getInvocation().message();
         if (seen != null) {
             SentMessage message = history.identifyMessage(seen.body());
-            boolean isReplay = seen.offset() < group.mailbox.events.size()
-                    && group.mailbox.events.get((int) seen.offset()).replay() != null;
+            long offset = group.mailbox.toInboxOffset(seen.offset());
+            boolean isReplay = offset < group.mailbox.events.size()
+                    && group.mailbox.events.get((int) offset).replay() != null;
             require(
                     isReplay ? message.hasEnvelopeOf(seen) : message.isAcceptedAs(seen),
                     () -> run + " saw " + seen + ", which is not the record of " + message);

@@ -83,7 +83,8 @@ final class TimerChecker extends Checker {
         if (message == null || !hasOnlyTimerEffects(run)) {
             return run.getStartMs();
         }
-        Acceptance acceptance = acceptances.get(new MessageKey(group.mailbox, message.offset()));
+        Acceptance acceptance =
+                acceptances.get(new MessageKey(group.mailbox, group.mailbox.toInboxOffset(message.offset())));
         long firstRunMs = firstRunTimesMs.getOrDefault(RunKey.of(run, message), run.getStartMs());
         return acceptance != null && acceptance.shardId() == shardId && acceptance.term() < term
                 ? acceptance.sendTimeMs()

@@ -76,6 +76,11 @@ public final class MailboxHistory {
         return phase == Phase.DELETED || state.deleting;
     }
 
+    /** Converts an offset that a handler or subscriber has seen to an index of {@link #events}. */
+    public long toInboxOffset(long readerOffset) {
+        return state.readerOffsets.toInboxOffset(readerOffset);
+    }
+
     @Override
     public String toString() {
         return "mailbox " + name + " (id " + id + ")";

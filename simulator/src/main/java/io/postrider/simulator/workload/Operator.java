@@ -276,7 +276,7 @@ final class Operator {
                     : message.origin.getInvocation().message();
             if (message.origin != null
                     && cause != null
-                    && cause.offset() < endOffset
+                    && group.mailbox.toInboxOffset(cause.offset()) < endOffset
                     && history.findCommittingGroup(message.origin) == group) {
                 require(
                         message.acceptance != null || message.isDeadLetter,

@@ -57,8 +57,10 @@ final class Subscriber {
             startCall("close", subscription.close(), _ -> subscription = null);
         } else if (lastReceivedOffset >= confirmedCursor && scheduler.drawChance(0.5)) {
             long offset = scheduler.getRandom().nextLong(confirmedCursor, lastReceivedOffset + 1);
+            long readerOffset =
+                    Objects.requireNonNull(source).state.readerOffsets.toReaderOffset(offset);
             possibleCursor = Math.max(possibleCursor, offset + 1);
-            startCall("acknowledge", subscription.acknowledge(offset), _ -> confirmedCursor = offset + 1);
+            startCall("acknowledge", subscription.acknowledge(readerOffset), _ -> confirmedCursor = offset + 1);
         } else {
             startCall("poll", subscription.poll(100), messages -> messages.forEach(this::checkMessage));
         }
@@ -90,13 +92,13 @@ final class Subscriber {
     private void checkMessage(Message received) {
         byte[] body = received.body().bytes().copyBytes();
         SentMessage message = checked.history().identifyMessage(body);
-        long offset = received.offset();
         checked.require(
                 Property.P2,
                 message.isAcceptedAs(new ReceivedMessage(
-                        offset, received.sender(), received.sequence(), received.acceptedAtMs(), body)),
+                        received.offset(), received.sender(), received.sequence(), received.acceptedAtMs(), body)),
                 () -> name + " received " + received + ", which is not the record of " + message);
         MailboxHistory accepting = Objects.requireNonNull(message.acceptance).mailbox();
+        long offset = message.acceptance.record().offset();
         if (accepting != source) {
             source = accepting;
             confirmedCursor = accepting.subscriptionStarts.getOrDefault(name, Long.MAX_VALUE);

@@ -3,6 +3,7 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.ShardIds;
@@ -120,8 +121,15 @@ class BackupRestoreTest {
     }
 
     @Test
-    void readerOfALostHistoryIsRefusedAfterABlockLevelRestore() {
+    void readerSkipsNoMessageAfterABlockLevelRestore() {
         isBlockLevelBackup = true;
+        checkReaderAcrossRestore();
+    }
+
+    @Test
+    void readerOfALostHistoryIsRefusedAfterABlockLevelRestoreWithEarlierClocks() {
+        isBlockLevelBackup = true;
+        restoredClockOffsetMs = -3_600_000;
         sendMessages(5);
         long lostOffset = fixture.await(reader.poll(60_000)).getLast().offset();
         restoreBackup();
@@ -137,7 +145,6 @@ class BackupRestoreTest {
 
     /** A reader that discards the offsets which it remembers would otherwise skip new messages. */
     @Test
-    @ExpectedToFail(value = "N82", withExceptions = AssertionError.class)
     void offsetsDoNotRepeatAfterABlockLevelRestore() {
         isBlockLevelBackup = true;
         sendMessages(5);
@@ -147,6 +154,24 @@ class BackupRestoreTest {
 
         Subscription reopened = fixture.await(fixture.getOperator().openSubscription("rig", "reader"));
         assertThat(fixture.await(reopened.poll(60_000)).getFirst().offset()).isGreaterThan(lostOffset);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N82", withExceptions = AssertionError.class)
+    void offsetsDoNotRepeatIfTheBackupHasNoSubscription() {
+        isBlockLevelBackup = true;
+        fixture.await(reader.delete());
+        fixture.runFor(2000);
+        fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
+        backups = captureBackups();
+        restoreBackup();
+        sendMessages(5);
+        long lostOffset = openAndPoll().getLast().offset();
+
+        restoreBackup();
+        sendMessages(8);
+
+        assertThat(openAndPoll().getFirst().offset()).isGreaterThan(lostOffset);
     }
 
     @Test
@@ -185,6 +210,11 @@ class BackupRestoreTest {
         restoreBackup();
 
         checkReaderAcrossRestore();
+    }
+
+    private List<Message> openAndPoll() {
+        return fixture.await(fixture.await(fixture.getOperator().openSubscription("rig", "reader"))
+                .poll(60_000));
     }
 
     private SimulatedMachine getOwnerMachine() {

@@ -3,7 +3,9 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
@@ -16,6 +18,7 @@ import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -129,6 +132,49 @@ class RepeatedEffectTest extends RecoveryTestBase {
 
         assertDeliveredCount(7);
         assertOneLetterInDoubt(relayName);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newMessagesDoNotHideTheRepeatedSendsOfATimerAtARelay(boolean sharesShard) {
+        int relayShardId = sharesShard ? sourceShardId : destinationShardId;
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of(OTHER_NAME), getTarget(DIRECTORY_SHARD_ID)));
+        createMailbox("relay", relayShardId);
+        Subscription reader = fixture.await(fixture.getOperator().openSubscription(OTHER_NAME, "reader"));
+        setMessageHandler(run -> run.emitEffect(new Effect.SetTimer("t", 5000, false)));
+        sendMessages(1);
+        fixture.await(fixture.getOperator().waitUntilHandled(Selector.of(NAME)));
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            String destination = run.getInvocation().mailbox().equals(NAME) ? "relay" : OTHER_NAME;
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                String timerName = run.getInvocation().timerName();
+                run.emitEffect(new Effect.Send(destination, Values.encode(timerName)));
+                if (timerName.length() < 6) {
+                    run.emitEffect(new Effect.SetTimer(timerName + "t", 500, false));
+                }
+            } else if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.Send(
+                        destination, run.getInvocation().message().body()));
+            }
+        });
+        loseChanges(
+                () -> fixture.runFor(8000),
+                IntStream.of(sourceShardId, relayShardId).distinct().toArray());
+
+        SendChannel channel = openChannel(0, new CompletableFuture<>());
+        for (int index = 0; index < 12_000; index++) {
+            channel.send(Values.encode(index));
+            fixture.runFor(1);
+        }
+        fixture.runFor(30_000);
+
+        List<Object> bodies = new ArrayList<>();
+        List<Message> page = fixture.await(reader.poll(1000));
+        while (!page.isEmpty()) {
+            page.forEach(message -> bodies.add(message.body().decode()));
+            page = fixture.await(reader.poll(1000));
+        }
+        assertThat(bodies).doesNotHaveDuplicates().contains("t", "tttttt", 11_999);
     }
 
     @Test

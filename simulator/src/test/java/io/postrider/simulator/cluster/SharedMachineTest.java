@@ -1,15 +1,15 @@
 package io.postrider.simulator.cluster;
 
-import io.postrider.protocol.cluster.RecoveryMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A data directory restarts on the machine of another voter. */
 class SharedMachineTest {

@@ -306,17 +306,19 @@ public final class OperationEvaluator {
         if (refusal != null) {
             return refusal;
         }
-        if (subscription.isUnverified()) {
-            // The next leader must accept the offsets that this one delivers.
-            leadership.propose(new Command.VerifyReader(mailbox.id, poll.name()));
-            return null;
-        }
         Inbox inbox = mailbox.inbox;
         int maxBytes = leadership.growth.budget.limitPageBytes(Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES));
         ByteWriter records = new ByteWriter();
         long offset = inbox.findMessage(
                 Math.max(mailbox.readerOffsets.toInboxOffset(poll.fromOffset()), subscription.cursor()));
-        for (; offset < inbox.getNextOffset() && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
+        // The messages from before a restart need no commit, which a full disk could not store.
+        long endOffset = subscription.isUnverified() ? subscription.offsetLimit() - 1 : inbox.getNextOffset();
+        if (offset >= endOffset && offset < inbox.getNextOffset()) {
+            // The next leader must accept the offsets that this one delivers.
+            leadership.propose(new Command.VerifyReader(mailbox.id, poll.name()));
+            return null;
+        }
+        for (; offset < endOffset && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
             if (!item.checkSpace(
                     (long) records.getSize() + Long.BYTES + state.store.getLength(inbox.getReference(offset)))) {
                 break;
@@ -326,7 +328,8 @@ public final class OperationEvaluator {
         }
         return records.getSize() == 0 && (poll.longHoldMs() != Operation.Poll.NO_HOLD || offset < inbox.getNextOffset())
                 ? null
-                : new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(offset), records.toSlice());
+                : new OperationResult.Messages(
+                        mailbox.readerOffsets.toReaderOffset(Math.min(offset, endOffset)), records.toSlice());
     }
 
     private static OperationResult listDeadLetters(List<DeadLetter> letters, long afterId) {

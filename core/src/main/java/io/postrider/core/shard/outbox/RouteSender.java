@@ -329,13 +329,18 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
                 announcedSequence = sequence;
             }
         }
-        callDestination(new Operation.AnnounceRepeats(route.channelId, announcedSequence), result -> {
-            // After any other failure, the sends fail too.
-            if (!(result instanceof Failure failure && retryIfTransient(failure, this::announceRepeats))) {
-                opening = null;
-                sendReleasedEntries();
-            }
-        });
+        callDestination(
+                new Operation.AnnounceRepeats(
+                        route.channelId,
+                        announcedSequence,
+                        mailbox.getOrCreateOutbox().hasMixedSends()),
+                result -> {
+                    // After any other failure, the sends fail too.
+                    if (!(result instanceof Failure failure && retryIfTransient(failure, this::announceRepeats))) {
+                        opening = null;
+                        sendReleasedEntries();
+                    }
+                });
     }
 
     private void callDestination(Operation operation, Consumer<OperationResult> callback) {
