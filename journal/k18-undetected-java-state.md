@@ -25,6 +25,10 @@ The search restores the briefcase many times, so each worker thread remembers th
 
 In a nested object, 0.5.0 accepted that expression, and it is correct if runs ignore the stale value, so a nested field that is read still passes (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`, an expected failure).
 
+**Failed attempt for nested fields.** Refusing a nested integer if a negative value makes the codec throw caught the field that is only validated, but also refused the correct ring of `fieldThatTheCodecReadsMayBeNormalized`, which 0.5.0 accepts.
+No check at a commit can be exact: two groups with the codec `isArmed ? count : 0` have the same live and restored briefcase, and differ only in whether a later run uses the stale `count`.
+Storing the lost fields beside the codec's value was rejected, because a codec may normalize some fields together, and restoring one of them would corrupt a correct ring.
+
 **Cost.** Each node runs the initializers of new code once more. A group of 0.5.0 that has the first or third mistake is suspended at its next commit, until its field is stored or `transient`.
 
 **A library's objects.** Their public fields are now compared (`JavaJarTest.stateInAnObjectOfAJarsLibraryFailsTheCommit`), because a cache is not public. Private fields cannot be told from caches:

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SandboxTest {
     @ParameterizedTest
@@ -70,6 +71,13 @@ class SandboxTest {
                             TaskResult.Failed.class,
                             failure -> assertThat(failure.message()).startsWith("TypeError"));
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "shadowed-properties", withExceptions = AssertionError.class)
+    void assignmentMayShadowAMethodOfABuiltInPrototype() {
+        assertThat(TestGroup.runStatements("const rows = []; rows.keys = ['id']; ctx.briefcase = rows.keys;"))
+                .isInstanceOf(TaskResult.Committed.class);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
@@ -353,6 +354,20 @@ class FaultyGroupTest {
     @Test
     void slowHealthyGroupWaitsForTwoTimeSlicesPerLoop() {
         assertSlowHealthyGroupRunsWithin(600 * 2 * 25);
+    }
+
+    /** The simulator has no shared cores. With a quarter of a core, the default timeout in CPU time lasts four times as long. */
+    @Test
+    @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
+    void loopOnASaturatedCoreIsSuspendedWithinFiveSeconds() {
+        GroupCode code = HandlerRuntime.defineGroup("loop", "version 1").code();
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("rig"), new GroupSpec("loop", code, null, null, 4 * TIMEOUT_MS)));
+        setMessageHandler("loop", run -> run.setDurationMs(LOOP_DURATION_MS));
+        long startMs = scenario.scheduler.getNowMs();
+        scenario.sendMessages(stream, 1);
+        cluster.waitUntil("the group is suspended", () -> rig.state.findGroup("loop").error != null);
+        assertThat(scenario.scheduler.getNowMs() - startMs).isLessThan(5000);
     }
 
     /** Six groups are healthy, because the seed decides the position of each in the queue. */
