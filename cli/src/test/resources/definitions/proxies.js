@@ -8,3 +8,8 @@ assertMatches(await findProjectError({ 'main.js': formatScript(`const LIMITS = $
 
 const strict = `new Proxy({ oven: 250 }, { get(limits, name) { if (typeof name === 'string' && !(name in limits)) throw new Error(name); return limits[name]; } })`;
 assertEqual(await runProject({ 'main.js': formatScript(`const LIMITS = ${strict}`, 'LIMITS.oven') }), [250, 250]);
+
+const filling = 'new Proxy({}, { get: (table, name) => (table[name] ??= 0) })';
+assertMatches(await findProjectError({ 'main.js': formatScript(`const COUNTS = ${filling}`, 'Object.keys(COUNTS)') }), /COUNTS is a Proxy/);
+const inspected = `const COUNTS = ${filling}; try { defineGroup('g', { createBriefcase: () => COUNTS.oven }); } catch {} throw new Error('has probe: ' + Object.hasOwn(COUNTS, '__postriderProbe'));`;
+assertEqual(await findProjectError({ 'main.js': inspected }), 'has probe: false');

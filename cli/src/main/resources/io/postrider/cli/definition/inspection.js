@@ -54,8 +54,13 @@
 
   /** Returns whether `object` is a proxy with a value for a key that it does not list, which no copy has. @param {any} object */
   function hasComputedMembers(object) {
+    function answersKey(key) {
+      if (Object.hasOwn(object, key) || object[key] === undefined) return false;
+      if (Object.hasOwn(object, key)) Reflect.deleteProperty(object, key); // Its trap has stored the answer.
+      return true;
+    }
     try {
-      return ['Object', 'Array'].includes(getType(object)) && ['__postriderProbe', -1].some((key) => !Object.hasOwn(object, key) && object[key] !== undefined);
+      return ['Object', 'Array'].includes(getType(object)) && ['__postriderProbe', -1].some(answersKey);
     } catch {
       return false; // It only refuses unknown keys.
     }
