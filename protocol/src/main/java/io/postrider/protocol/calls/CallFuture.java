@@ -5,7 +5,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The future of a call. It notices a caller whose {@code get} has timed out or was interrupted, and who has not asked for the result since. */
@@ -19,21 +18,10 @@ final class CallFuture<T> extends CompletableFuture<T> {
         return isAbandoned && !hasStage;
     }
 
-    /** Like {@code whenComplete}, for a callback that does not count as a reader of the result. */
+    /** Like {@code whenComplete}, for a callback that does not read the result. Call it before the application has the future. */
     void addObserver(BiConsumer<T, @Nullable Throwable> observer) {
-        var _ = ignoreStages(() -> whenComplete(observer));
-    }
-
-    @Override
-    public CompletableFuture<T> orTimeout(long timeout, TimeUnit unit) {
-        return ignoreStages(() -> super.orTimeout(timeout, unit));
-    }
-
-    private CompletableFuture<T> ignoreStages(Supplier<CompletableFuture<T>> action) {
-        boolean hadStage = hasStage;
-        CompletableFuture<T> result = action.get();
-        hasStage = hadStage;
-        return result;
+        var _ = whenComplete(observer);
+        hasStage = false;
     }
 
     @Override

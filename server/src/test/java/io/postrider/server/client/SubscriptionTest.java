@@ -110,7 +110,7 @@ class SubscriptionTest extends ClientFixture {
     void pollWhoseGetWasInterruptedLeavesItsPageToTheNextPoll(boolean hasTimeout) throws Exception {
         createMailbox(mailbox);
         Subscription subscription = client.openSubscription(mailbox, "reader").join();
-        var abandoned = subscription.poll(60_000).orTimeout(2, TimeUnit.MINUTES);
+        var abandoned = subscription.poll(60_000);
         Thread.currentThread().interrupt();
         assertThatThrownBy(hasTimeout ? () -> abandoned.get(1, TimeUnit.MINUTES) : abandoned::get)
                 .isInstanceOf(InterruptedException.class);
