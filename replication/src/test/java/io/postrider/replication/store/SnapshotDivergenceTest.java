@@ -1,5 +1,6 @@
 package io.postrider.replication.store;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.codec.Slice;
@@ -16,23 +17,36 @@ class SnapshotDivergenceTest {
     @Test
     void divergenceWithinOneTermIsDetected(@TempDir Path followerDirectory, @TempDir Path leaderDirectory)
             throws IOException {
+        checkDivergence(followerDirectory, leaderDirectory, 1, 10);
+    }
+
+    /** The leader does not know that the follower has 4 common entries, and keeps no digest of the fifth. */
+    @Test
+    @ExpectedToFail(value = "K1", withExceptions = AssertionError.class)
+    void divergenceOfOneEntryIsDetected(@TempDir Path followerDirectory, @TempDir Path leaderDirectory)
+            throws IOException {
+        checkDivergence(followerDirectory, leaderDirectory, 4, 100);
+    }
+
+    private static void checkDivergence(Path followerDirectory, Path leaderDirectory, int commonCount, int lastIndex)
+            throws IOException {
         try (StoreFixture follower = new StoreFixture(followerDirectory, ReplicationSettings.TINY);
                 StoreFixture leader = new StoreFixture(leaderDirectory, ReplicationSettings.TINY)) {
-            ShardLog followerLog = createCommittedLog(follower, 5, (byte) 1);
-            ShardLog leaderLog = createCommittedLog(leader, 10, (byte) 2);
-            assertThat(followerLog.listTermStarts(5)).hasSize(1).isEqualTo(leaderLog.listTermStarts(10));
+            ShardLog followerLog = createCommittedLog(follower, commonCount, 5, (byte) 1);
+            ShardLog leaderLog = createCommittedLog(leader, commonCount, lastIndex, (byte) 2);
+            assertThat(followerLog.listTermStarts(5)).hasSize(1).isEqualTo(leaderLog.listTermStarts(lastIndex));
             EntryIndex index = leaderLog.getIndex();
             assertThat(followerLog.getIndex().getDigest(5)).isNotEqualTo(index.getDigest(5));
 
             SnapshotInfo snapshot = new SnapshotInfo(
                     1,
                     1,
-                    index.getPosition(10),
+                    index.getPosition(lastIndex),
                     0,
                     ReplicationSettings.TINY.blockBytes(),
-                    index.getDigest(10),
-                    leaderLog.listTermStarts(10),
-                    leaderLog.selectSamples(10));
+                    index.getDigest(lastIndex),
+                    leaderLog.listTermStarts(lastIndex),
+                    leaderLog.selectSamples(lastIndex));
 
             assertThat(followerLog.divergesFrom(snapshot)).isTrue();
         }
@@ -41,7 +55,7 @@ class SnapshotDivergenceTest {
     @Test
     void samplesOfTwoCompactedLogsShareAnIndexAfterEveryFork(@TempDir Path directory) throws IOException {
         try (StoreFixture fixture = new StoreFixture(directory, ReplicationSettings.TINY)) {
-            EntryIndex index = createCommittedLog(fixture, 100, (byte) 1).getIndex();
+            EntryIndex index = createCommittedLog(fixture, 1, 100, (byte) 1).getIndex();
             for (long forkIndex = 1; forkIndex < 100; forkIndex++) {
                 List<DigestSample> offered = DigestSamples.selectSamples(List.of(), index, forkIndex, 100);
                 for (long commitIndex = forkIndex + 1; commitIndex <= 100; commitIndex++) {
@@ -53,12 +67,12 @@ class SnapshotDivergenceTest {
         }
     }
 
-    /** All entries are of term 1, and those after the first contain {@code payloadByte}. */
-    private static ShardLog createCommittedLog(StoreFixture fixture, int lastIndex, byte payloadByte) {
+    /** All entries are of term 1, and those after the first {@code commonCount} contain {@code payloadByte}. */
+    private static ShardLog createCommittedLog(StoreFixture fixture, int commonCount, int lastIndex, byte payloadByte) {
         ShardLog log = fixture.store.createLog(StoreFixture.MEMBERSHIP);
         log.appendEntry(new LogRecord(RecordType.TERM_START, log.getShardId(), 1, 1, Slice.of(new byte[] {7})));
         for (int index = 2; index <= lastIndex; index++) {
-            StoreFixture.appendEntry(log, index, 1, new byte[] {payloadByte});
+            StoreFixture.appendEntry(log, index, 1, new byte[] {index > commonCount ? payloadByte : 0});
         }
         fixture.runTasks();
         log.setCommitIndex(lastIndex);
