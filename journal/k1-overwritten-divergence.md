@@ -22,7 +22,7 @@ It deletes itself only if those agree with its last committed term. Otherwise it
 
 **On real processes.** Two of three nodes returned to old disks with `--trust-disks`, and took 30 MB of messages. The third's return stopped the shards, both at once and after a fourth machine had replaced it.
 
-**Limits.** The common index can precede the split if the member had more common entries than the leader knew, and few others. A replaced replica compares only terms, and only the last 16. All this needs faults outside the fault model.
+**Limits.** The common index can precede the split if the member had more common entries than the leader knew, and few others (`divergenceOfOneEntryIsDetected`, an expected failure). Only a digest of every entry would end that. A replaced replica compares only terms, and only the last 16. All this needs faults outside the fault model.
 
 **Test.** The cases of `DivergenceTest` with 2,000 entries, and `replicasStopIfTheirHistoriesDivergedMoreThan16TermsAgo`.
 

@@ -14,7 +14,8 @@ were not covered at all. It was not kept.
 
 ## K30: no free byte
 
-The follower that could not store the snapshot which would free it is fixed with [K29](k29-full-leader.md).
+The follower that could not store the snapshot which would free it is fixed with [K29](k29-full-leader.md). The first poll after a restart waited for a commit of [the restore guard](n82-restore-ids.md). It now needs none for the messages
+that precede the restart (`readerGetsEarlierMessagesAfterARestartWhileNoEntryCanBeStored`).
 
 An election must store a term and a vote, and draining must store acknowledgements. If another program takes every byte that the node frees, any preallocated space ends, and a
 copy-on-write file system has none. No fix exists for that. The limit of three restarts (`FullDiskRestartTest`) could be raised to hundreds by continuing the last segment at a start. That was not
