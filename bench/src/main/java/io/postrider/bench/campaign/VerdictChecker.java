@@ -16,7 +16,7 @@ final class VerdictChecker {
     /** A fault may delay a timer without delaying any sampled message. */
     private static final int MIN_TIMER_TOLERANCE_MS = 10_000;
 
-    private static final List<String> TIMING_KEYS = List.of("tickCount", "startedAtMs", "lastTickMs", "durationMs");
+    private static final List<String> TIMING_KEYS = List.of("tickCount", "startedAtMs", "lastTickMs", "maxTickGapMs", "durationMs");
 
     private final CampaignPlan plan;
     private final long timerToleranceMs;
@@ -24,6 +24,7 @@ final class VerdictChecker {
     private long silentRigCount;
     private long lateDeviceAlarmCount;
     private long tickCount;
+    private long maxTimerDelayMs;
 
     VerdictChecker(CampaignPlan plan, long maxLatencyMicros) {
         this.plan = plan;
@@ -40,7 +41,7 @@ final class VerdictChecker {
         double lastVerdictMs = RunClock.toMillis(RunClock.getMicros() - startMicros);
         plan.listAuditGroupNames().forEach(group -> checkDigests(reader, tallies, group));
         return new Verdicts(
-                rigs.size(), failedRigCount, silentRigCount, lateDeviceAlarmCount, tickCount, lastVerdictMs);
+                rigs.size(), failedRigCount, silentRigCount, lateDeviceAlarmCount, tickCount, maxTimerDelayMs, lastVerdictMs);
     }
 
     void checkDigests(BriefcaseReader reader, List<DeviceTally> tallies, String group) {
@@ -96,6 +97,11 @@ final class VerdictChecker {
         long minCount = lastTickMs / maxGapMs;
         long maxCount = Math.round((double) lastTickMs / periodMs);
         long count = readNumber(briefcase, "tickCount");
+        long delayMs = readNumber(briefcase, "maxTickGapMs") - periodMs;
+        maxTimerDelayMs = Math.max(maxTimerDelayMs, Math.max(delayMs, readNumber(briefcase, "durationMs") - lastTickMs - periodMs));
+        if (delayMs > timerToleranceMs) {
+            return Optional.of("maxTickGapMs <= %d for a period of %d ms".formatted(maxGapMs, periodMs));
+        }
         return count >= minCount && count <= maxCount && lastTickMs >= minLastTickMs
                 ? Optional.empty()
                 : Optional.of("tickCount in %d..%d and lastTickMs >= %d for a period of %d ms"

@@ -3,7 +3,7 @@
   createBriefcase(params) {
     const briefcase = { verdict: 'pass', messageCount: 0, alarmCount: 0, violationCount: 0 };
     if (params.watchdogMs === 0) return briefcase;
-    return { ...briefcase, done: false, silenceCount: 0, tickCount: 0, startedAtMs: 0, lastTickMs: 0, durationMs: 0 };
+    return { ...briefcase, done: false, silenceCount: 0, tickCount: 0, startedAtMs: 0, lastTickMs: 0, maxTickGapMs: 0, durationMs: 0 };
   },
   onMessage(message, ctx) {
     const body = message.body;
@@ -44,7 +44,9 @@
     const { briefcase, params, mailbox } = ctx;
     if (name === 'tick') {
       briefcase.tickCount++;
-      briefcase.lastTickMs = ctx.nowMs - briefcase.startedAtMs;
+      const elapsedMs = ctx.nowMs - briefcase.startedAtMs;
+      briefcase.maxTickGapMs = Math.max(briefcase.maxTickGapMs, elapsedMs - briefcase.lastTickMs);
+      briefcase.lastTickMs = elapsedMs;
       return;
     }
     briefcase.silenceCount++;

@@ -47,6 +47,14 @@ class VerdictCheckerTest {
     }
 
     @Test
+    void detectsOneLateExpirationAmongPunctualOnes() {
+        assertThat(checkRig(0, false, 0, Map.of("tickCount", 7, "maxTickGapMs", 48_000)))
+                .get()
+                .asString()
+                .contains("maxTickGapMs <= 18000");
+    }
+
+    @Test
     void detectsFalseAlarmUnlessGeneratorDelayedDevice() {
         assertThat(checkRig(0, false, 1, ALARM)).get().asString().contains("silenceCount=0");
         assertThat(checkRig(0, true, 1, ALARM)).isEmpty();
@@ -68,7 +76,7 @@ class VerdictCheckerTest {
         Map<String, Object> briefcase =
                 new HashMap<>(Map.of("verdict", "pass", "messageCount", 5, "alarmCount", 0, "violationCount", 0));
         briefcase.putAll(Map.of("done", true, "silenceCount", 0, "startedAtMs", 1));
-        briefcase.putAll(Map.of("tickCount", 12, "lastTickMs", 96_000, "durationMs", 100_000));
+        briefcase.putAll(Map.of("tickCount", 12, "lastTickMs", 96_000, "maxTickGapMs", 8000, "durationMs", 100_000));
         briefcase.putAll(changes);
         return new VerdictChecker(PLAN, 0)
                 .findMismatch(List.of(new DeviceTally(index, 0, 5, 0, 0, 0, late, receivedAlarmCount)), briefcase);
