@@ -11,25 +11,27 @@ record PendingSilence(
         Uncertainty uncertainty,
         int count,
         @Nullable PendingSilence previous) {
-    /** Only the first message that the mailbox lacks matters, and it is among the oldest. */
-    private static final int MAX_COUNT = 16;
+    /** Of a client's messages, only the first that the mailbox lacks matters, and it is among the oldest. */
+    static final int MAX_CLIENT_COUNT = 16;
+
+    /** A link carries the silences of many devices. This exceeds what a shared relay passes on during a deferral of 10 s. */
+    static final int MAX_LINK_COUNT = 128;
 
     /** Adds {@code offset} to the sequences, for messages that were sent before their channel was open. */
     static @Nullable PendingSilence renumber(@Nullable PendingSilence last, long offset) {
         return last == null
                 ? null
-                : append(
-                        renumber(last.previous, offset),
+                : new PendingSilence(
                         last.sequence + offset,
                         last.durationMs,
                         last.endMs,
-                        last.uncertainty);
+                        last.uncertainty,
+                        last.count,
+                        renumber(last.previous, offset));
     }
 
     static PendingSilence append(
             @Nullable PendingSilence last, long sequence, int durationMs, long endMs, Uncertainty uncertainty) {
-        return last != null && last.count == MAX_COUNT
-                ? last
-                : new PendingSilence(sequence, durationMs, endMs, uncertainty, last == null ? 1 : last.count + 1, last);
+        return new PendingSilence(sequence, durationMs, endMs, uncertainty, last == null ? 1 : last.count + 1, last);
     }
 }

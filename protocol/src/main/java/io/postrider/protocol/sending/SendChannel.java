@@ -224,7 +224,10 @@ public final class SendChannel extends MailboxTracker
 
     @Override
     public void markSilence(int durationMs, long endMs, Uncertainty uncertainty) {
-        lastSilence = PendingSilence.append(lastSilence, getLastSentSequence() + 1, durationMs, endMs, uncertainty);
+        int maxCount = session == null ? PendingSilence.MAX_LINK_COUNT : PendingSilence.MAX_CLIENT_COUNT;
+        if (lastSilence == null || lastSilence.count() < maxCount) {
+            lastSilence = PendingSilence.append(lastSilence, getLastSentSequence() + 1, durationMs, endMs, uncertainty);
+        }
     }
 
     /** Makes the mailbox's timers wait for {@code remoteClient}, or for this process if that is null. */

@@ -198,27 +198,36 @@ class WatchdogLimitsTest {
 
     @Test
     void sharedRelayForwards100LongSilences() {
-        checkSilencesAtSharedRelay((device, offsetMs) -> device.startSilence(1300 + offsetMs));
+        checkSilencesAtSharedRelay(100, (device, offsetMs) -> device.startSilence(1300 + offsetMs));
+    }
+
+    @Test
+    void sharedRelayForwards100ShortSilences() {
+        checkShortSilencesAtSharedRelay(100);
     }
 
     @Test
     @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
-    void sharedRelayForwards100ShortSilences() {
-        checkSilencesAtSharedRelay(
-                (device, offsetMs) -> scheduler.scheduleMs(offsetMs, () -> device.startSilence(1100)));
+    void sharedRelayForwards170ShortSilences() {
+        checkShortSilencesAtSharedRelay(170);
     }
 
-    private void checkSilencesAtSharedRelay(ObjLongConsumer<WatchdogOracle.Device> silenceStarter) {
-        List<WatchdogOracle.Device> devices = IntStream.range(0, 100)
+    private void checkShortSilencesAtSharedRelay(int deviceCount) {
+        checkSilencesAtSharedRelay(
+                deviceCount, (device, offsetMs) -> scheduler.scheduleMs(offsetMs, () -> device.startSilence(1100)));
+    }
+
+    private void checkSilencesAtSharedRelay(int deviceCount, ObjLongConsumer<WatchdogOracle.Device> silenceStarter) {
+        List<WatchdogOracle.Device> devices = IntStream.range(0, deviceCount)
                 .mapToObj(_ -> {
-                    scheduler.runFor(35);
+                    scheduler.runFor(3500 / deviceCount);
                     return oracle.startDevice("relay", "rig");
                 })
                 .toList();
         scheduler.runFor(3050);
         addDeadClient("rig");
         for (int index = 0; index < devices.size(); index++) {
-            silenceStarter.accept(devices.get(index), 35L * index);
+            silenceStarter.accept(devices.get(index), 3500L * index / deviceCount);
         }
         scheduler.runFor(15_000);
         assertThat(oracle.listFalseAlarms()).isEmpty();
