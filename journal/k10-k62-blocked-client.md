@@ -16,3 +16,12 @@
   `test_timers_wait_for_the_send_interval_after_a_long_stall`). After a block of 10 s or more, an idle channel with long intervals can postpone a timer by the whole blocked time.
 - **Tests, expected to fail:** `blockedDeviceRaisesNoAlarmInASharedMailbox` (K62), `blockedDeviceWithALongerPeriodThanBeforeRaisesNoAlarm` (K10).
 - **Still open:** In a shared mailbox or behind a relay, the false alarm still comes after 30 s, as `blockedClient`. After a block, timers wait only for the channel's last interval plus 30 s. Messages inside a plain HTTP device or behind a load balancer cannot be seen.
+
+## Failed attempt: a shared mailbox waits until another sender's message does
+
+Timers kept waiting for a blocked client unless a message was deferred. `blockedDeviceRaisesNoAlarmInASharedMailbox` passed. But a second device that stayed silent got its alarm after 601 s instead of 31 s,
+and `blockedClientDoesNotHideTheSilencesOfAnother` failed. The attempt was undone.
+
+No rule can serve both. Let the same timer be due in two histories, with one client blocked and the other silent. In the first, the blocked client's next message would reset it, so it must wait.
+In the second, only the silent device's would, so it must expire within the promised 30 s. Only the run of a message that is not sent yet shows which history it is.
+The sender that last set the timer is no evidence: senders can share a timer, and the runtime knows only the senders of a whole task.

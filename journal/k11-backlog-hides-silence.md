@@ -48,6 +48,13 @@ In a mailbox without sends, the timers of the message before a silence counted f
 A mailbox without routes seemed to have no sends, but a tester (a model) put its first request into the backlog, and its deadline expired at once
 (`timerBeforeTheFirstSendOfABacklogCountsFromItsRun`).
 
+## Considered: a report to the operator
+
+The owner knows when it accepts the end of a silence, but not whether the handler would have raised an alarm: only the run shows which timers the earlier message sets.
+A list of all pauses that reach the shortest timeout would be complete, but ordinary pauses would fill it, and like `uncertainExpirations` it would be lost at each move.
+A handler that compares `acceptedAtMs` has the same information, durably and for each device, so the guarantees recommend that. The dashboard lists the mailboxes that lag most, from 1 s on.
+No third mechanism was built. For a backlog it must break one of the three promises above, and for a slow run it needs the run times from both kinds of worker.
+
 ## Still open
 
 A slow run, a backlog at the watchdog or at a relay, and a silence inside an outage. A device that awaits a reply or an acknowledgement

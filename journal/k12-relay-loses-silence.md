@@ -21,6 +21,16 @@ The first cause has since been [removed](n128-moves-extend-deferral.md). The att
 `deferralOfAMessageEndsAfter10Seconds` requires that in the same history in which `longWaitForAnotherDeviceDoesNotHideASilence` requires a longer wait.
 An expiration ahead of the message is no alternative, because the undelivered messages of the other device may reset the same timer.
 
+## A link kept only 16 silences
+
+- **Found by:** the developers (models), through the expected failure `sharedRelayForwards100ShortSilences`.
+- **How it showed:** While timers waited for a dead client, 14 of 100 short silences behind a shared relay raised no alarm.
+- **Wrong guess:** The relay's budget of 64 rounds seemed to be the cause. Without that limit, the same 14 were missed.
+- **Cause:** A channel kept the silences of 16 unacknowledged messages. That suffices for a client, but a link carries those of many devices.
+- **Fix:** A link keeps 128, which covers that budget during a deferral of 10 s. The test passes.
+- **Cost:** None showed in five simulated hubs with 5 or 40 senders that always pause, at one-way latencies of 1 to 40 ms.
+- **Still open:** More silences than that (`sharedRelayForwards170ShortSilences`). Each needs a round before the link continues, so without a limit, a hub whose senders always pause could fall behind for good.
+
 ## A new channel lost a route's silences
 
 - **Found by:** the developers (models), in the code.

@@ -9,4 +9,6 @@
 - **Still open:** Time between two shards, or with all replicas down. Only wall clocks span those, and a wrong one would raise false alarms.
 - **Why a reboot has no fix:** After all machines have rebooted, an outage of an hour looks the same as one of a minute with a wall clock that has jumped.
   Counting that hour breaks the promises that no timer is early and that a clock jump shifts none.
-- **Not attempted:** If only the processes restart, the kernel's boot id and monotonic clock could span the outage.
+- **Failed attempt:** If only the processes restart, the kernel's boot id and monotonic clock could span the outage. The simulator's exact wall clock stood in for them, and `restartOfAllNodesLosesNoTime` passed.
+  But a working device that connects once a minute, with a watchdog of 90 s, then got a false alarm after an outage of 60 s in which its attempt had failed. It gets none while timers stand still.
+  No node can ask such a device, and 0.5.0 promises that timers stand still. The attempt was undone.

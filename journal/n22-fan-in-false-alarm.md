@@ -40,4 +40,6 @@ In 300 simulated histories with random lags of 1 to 18 s, heartbeat periods and 
 
 In the remaining histories the lag is below 8 s, and so can end within the silence. The next period then [starts at that late run](k11-backlog-hides-silence.md). They were not traced one by one.
 
-- **Still open:** Of 100 silences of 1.2 s that begin within 3.5 s, some are missed while timers wait, as on 0.5.0 (`sharedRelayForwards100ShortSilences`).
+- **Still open:** [Very many silences at once](k12-relay-loses-silence.md#a-link-kept-only-16-silences).
+- **Cost with slow links:** 40 senders whose pauses always exceed the timeout behind one relay, in the simulator and with a dead client: at a one-way latency of 40 ms their mean delay is 12.2 s, against 1.0 s on 0.5.0.
+  Without the dead client it is 4.0 against 3.0 s. At 1 and 15 ms, the versions are about equal.

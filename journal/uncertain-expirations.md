@@ -19,5 +19,8 @@
 | K8 | See [the suspended relay](k8-suspended-relay.md). | `suspendedRelayRaisesNoAlarm` |
 | K46 | A client reports an undelivered message, which would or would not reset the due timer. Only its run can show that. The test demands the expiration after 60 s, and `deviceThatStaysBlockedRaisesAlarmAfterTenMinutes` and the guarantees demand the wait. | `clientThatNeverDeliversDoesNotDelayTheAlarmOfAnother` |
 
+For K46, take a client that reports an undelivered message for a minute. In one history its path is blocked, and the message, which resets the due timer, then arrives. In the other it answers falsely.
+The nodes receive the same in both, so an expiration within that minute breaks the promise of no false alarm in the first. Any limit only chooses between the two errors.
+
 K46 is smaller now. Such a client delays the timers once, and is then ignored until its next message (`clientThatNeverDeliversDelaysTimersOnce`).
 A client id whose shard the catalog does not have, as after a restore, times out after 5 s instead of 10 minutes (`clientOfAnUnknownShardTimesOut`).

@@ -16,7 +16,8 @@ final class VerdictChecker {
     /** A fault may delay a timer without delaying any sampled message. */
     private static final int MIN_TIMER_TOLERANCE_MS = 10_000;
 
-    private static final List<String> TIMING_KEYS = List.of("tickCount", "startedAtMs", "lastTickMs", "maxTickGapMs", "durationMs");
+    private static final List<String> TIMING_KEYS =
+            List.of("tickCount", "startedAtMs", "lastTickMs", "maxTickGapMs", "durationMs");
 
     private final CampaignPlan plan;
     private final long timerToleranceMs;
@@ -41,7 +42,13 @@ final class VerdictChecker {
         double lastVerdictMs = RunClock.toMillis(RunClock.getMicros() - startMicros);
         plan.listAuditGroupNames().forEach(group -> checkDigests(reader, tallies, group));
         return new Verdicts(
-                rigs.size(), failedRigCount, silentRigCount, lateDeviceAlarmCount, tickCount, maxTimerDelayMs, lastVerdictMs);
+                rigs.size(),
+                failedRigCount,
+                silentRigCount,
+                lateDeviceAlarmCount,
+                tickCount,
+                maxTimerDelayMs,
+                lastVerdictMs);
     }
 
     void checkDigests(BriefcaseReader reader, List<DeviceTally> tallies, String group) {
@@ -98,7 +105,8 @@ final class VerdictChecker {
         long maxCount = Math.round((double) lastTickMs / periodMs);
         long count = readNumber(briefcase, "tickCount");
         long delayMs = readNumber(briefcase, "maxTickGapMs") - periodMs;
-        maxTimerDelayMs = Math.max(maxTimerDelayMs, Math.max(delayMs, readNumber(briefcase, "durationMs") - lastTickMs - periodMs));
+        maxTimerDelayMs = Math.max(
+                maxTimerDelayMs, Math.max(delayMs, readNumber(briefcase, "durationMs") - lastTickMs - periodMs));
         if (delayMs > timerToleranceMs) {
             return Optional.of("maxTickGapMs <= %d for a period of %d ms".formatted(maxGapMs, periodMs));
         }
