@@ -20,10 +20,13 @@ A tester (a model) found that rings of `BigDecimal`, of maps and of nulls were r
 
 **A third regression.** The first answer to that passed every integer that is read if some container's elements could not be varied, so an unwritten counter beside an array of nulls or a list of maps was lost silently, which 0.5.0 had refused.
 Now nothing passes without an observed effect. The probe replaces the first element, and then all elements, of each container by samples of its declared type (`SampleValues`), and compares what the codec wrote up to an exception,
-because it may reject a sample. The test is `onlyTheIndexMayBeOmittedBesideNullsOrEqualObjects`. An empty ring whose element type has no sample, such as an interface that is not sealed, is refused as in 0.5.0.
+because it may reject a sample. The test is `onlyTheIndexMayBeOmittedBesideNullsOrEqualObjects`. An empty ring whose element type has no sample, such as an abstract class, is refused as in 0.5.0.
 The search restores the briefcase many times, so each worker thread remembers the indexes that it has found. A data flow analysis of the bytecode was not built: it would have to follow an index through iterators, lambdas and the JDK.
 
 In a nested object, 0.5.0 accepted that expression, and it is correct if runs ignore the stale value, so a nested field that is read still passes (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`, an expected failure).
+
+A tester (a model) found two faults in that probe. It passed any integer that is written with each element, such as the next sequence number of an empty reorder buffer; a control with equal elements must now show no effect
+(`fieldThatIsWrittenWithEachElementFailsTheCommitWithoutElements`). And it called constructors, which changed a static list or rejected the sample; objects are now allocated without one (`searchForAnIndexCallsNoConstructor`).
 
 **Failed attempt for nested fields.** Refusing a nested integer if a negative value makes the codec throw caught the field that is only validated, but also refused the correct ring of `fieldThatTheCodecReadsMayBeNormalized`, which 0.5.0 accepts.
 No check at a commit can be exact: two groups with the codec `isArmed ? count : 0` have the same live and restored briefcase, and differ only in whether a later run uses the stale `count`.

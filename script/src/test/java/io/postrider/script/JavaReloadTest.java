@@ -402,6 +402,9 @@ class JavaReloadTest {
             List<Reading> items = Arrays.asList(new Reading[4]);     | index < size ? items.get(slot).celsius() : 20
             List<Map<String, Integer>> items = new ArrayList<>(Collections.nCopies(4, Map.of("k", 20))); | items.get(slot).get("k")
             Locale[] items = Collections.nCopies(4, Locale.US).toArray(Locale[]::new); | items[slot].getCountry().length() * 10
+            record Job(int id) { Job { Objects.checkIndex(-id, 1); } } Job[] items = new Job[4]; | index < size ? items[slot].id() : 20
+            java.time.LocalTime[] items = new java.time.LocalTime[4]; | index < size ? items[slot].getHour() : 20
+            interface Job { int id(); } Job[] items = new Job[4];     | index < size ? items[slot].id() : 20
             Object[] others = new Object[4]; String[] items = new String[4]; | others[0] == null && items[slot] != null ? 0 : 20
             """)
     void onlyTheIndexMayBeOmittedBesideNullsOrEqualObjects(String members, String element) {
@@ -412,6 +415,30 @@ class JavaReloadTest {
         assertThat(ReloadComparison.compareSchedules(defineWindow(stateClass, "0", "head++"), List.of(1, 2, 3)))
                 .isEqualTo("[20,20,20,20]");
         assertCountIsReportedLost(defineWindow(stateClass, "0", "count++"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            String[] items = new String[4]; | items[index] == null ? 20 : count
+            String[] items = new String[4]; | items[(count + index) % 4] == null ? 20 : count
+            long[] items = new long[4];     | items[index] == 0 ? 20 : count
+            """)
+    void fieldThatIsWrittenWithEachElementFailsTheCommitWithoutElements(String members, String element) {
+        String stateClass = TOP_LEVEL_STATE.replace(
+                "Window getWindow()",
+                members + " int getValue(int index) { return " + element + "; } Window getWindow()");
+        assertCountIsReportedLost(defineWindow(stateClass, "0", "count++"));
+    }
+
+    @Test
+    void searchForAnIndexCallsNoConstructor() {
+        String stateClass = TOP_LEVEL_STATE.replace("Window getWindow()", """
+                static class Level { static transient int createdCount; Level() { createdCount++; } }
+                Level[] items = new Level[4];
+                int getValue(int index) { return items[(head + index) % 4] == null ? 20 + Level.createdCount : 0; }
+                Window getWindow()""");
+        assertThat(ReloadComparison.compareSchedules(defineWindow(stateClass, "0", "head++"), List.of(1, 2, 3)))
+                .isEqualTo("[20,20,20,20]");
     }
 
     @Test

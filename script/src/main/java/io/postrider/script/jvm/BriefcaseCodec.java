@@ -44,8 +44,12 @@ final class BriefcaseCodec {
     /** What {@code writeBriefcase} wrote for a probe, until it returned or threw an exception of the class {@code failure}. */
     private record Output(ByteBuffer bytes, @Nullable Class<?> failure) {}
 
+    private interface ProbeTest {
+        boolean test(@Nullable DistinctElements elements) throws ReflectiveOperationException;
+    }
+
     private interface ProbeChange {
-        void apply(Object probe) throws ReflectiveOperationException;
+        void apply(DistinctElements elements, Object probe) throws ReflectiveOperationException;
     }
 
     BriefcaseCodec(HandlerGroup<Object> handlers, HandlerClassLoader loader, Constants constants, JavaContext context) {
@@ -170,16 +174,17 @@ final class BriefcaseCodec {
         if (!(expected instanceof Integer || expected instanceof Long)) {
             return false;
         }
-        DistinctElements elements = new DistinctElements(constants, this::listFields, loader::isOwnClass);
+        DistinctElements elements = new DistinctElements(constants, this::listFields, loader::isOwnClass, false);
+        DistinctElements control = new DistinctElements(constants, this::listFields, loader::isOwnClass, true);
         Object restored = restore.get();
-        List<ProbeChange> changes = new ArrayList<>(List.of(elements::varyContainers));
+        List<ProbeChange> changes = new ArrayList<>(List.<ProbeChange>of(DistinctElements::varyContainers));
         for (Field container : elements.listContainers(restored)) {
             // One other element shows an index even if the codec cannot write it. A codec that skips nulls needs
             // several.
             for (int count : List.of(1, Integer.MAX_VALUE)) {
-                changes.add(probe -> {
-                    elements.varyContainers(probe);
-                    elements.replaceElements(probe, container, count);
+                changes.add((writer, probe) -> {
+                    writer.varyContainers(probe);
+                    writer.replaceElements(probe, container, count);
                 });
             }
         }
@@ -190,22 +195,30 @@ final class BriefcaseCodec {
                                 .filter(count -> count.getType() == int.class || count.getType() == long.class))
                 .distinct()
                 .toList();
-        return changes.stream()
-                .anyMatch(change -> counts.stream().anyMatch(count -> {
-                    try {
-                        Object uniform = restore.get();
-                        Object distinct = restore.get();
-                        if (!count.equals(field)) {
-                            count.setInt(uniform, 1);
-                            count.setInt(distinct, 1);
-                        }
-                        change.apply(distinct);
-                        return affectsOutput(distinct, List.of(), field, expected)
-                                && !affectsOutput(uniform, List.of(), field, expected);
-                    } catch (ReflectiveOperationException | RuntimeException _) {
-                        return false;
+        for (ProbeChange change : changes) {
+            for (Field count : counts) {
+                ProbeTest hasEffect = writer -> {
+                    Object probe = restore.get();
+                    if (!count.equals(field)) {
+                        count.setInt(probe, 1);
                     }
-                }));
+                    if (writer != null) {
+                        change.apply(writer, probe);
+                    }
+                    return affectsOutput(probe, List.of(), field, expected);
+                };
+                try {
+                    // An index only selects elements. A field that is written with each one also affects equal
+                    // elements.
+                    if (hasEffect.test(elements) && !hasEffect.test(control) && !hasEffect.test(null)) {
+                        return true;
+                    }
+                } catch (ReflectiveOperationException | RuntimeException _) {
+                    // The briefcase refuses this change.
+                }
+            }
+        }
+        return false;
     }
 
     private @Nullable Output writeWithField(Object probe, List<Field> ownerPath, Field field, @Nullable Object value) {

@@ -16,15 +16,23 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Overwrites the arrays and lists of a disposable briefcase with distinct elements, so that an index into them has an effect. */
+/** Overwrites the arrays and lists of a disposable briefcase with distinct elements, so that an index into them has an effect.
+ * As a control it makes the elements equal instead. */
 final class DistinctElements {
     private static final int MAX_DEPTH = 3;
+    private static final int MAX_SAMPLE_COUNT = 7;
 
     private final Constants constants;
     private final Function<Class<?>, List<Field>> listFields;
     private final Predicate<Class<?>> isOwnClass;
+    private final boolean isControl;
 
-    DistinctElements(Constants constants, Function<Class<?>, List<Field>> listFields, Predicate<Class<?>> isOwnClass) {
+    DistinctElements(
+            Constants constants,
+            Function<Class<?>, List<Field>> listFields,
+            Predicate<Class<?>> isOwnClass,
+            boolean isControl) {
+        this.isControl = isControl;
         this.constants = constants;
         this.listFields = listFields;
         this.isOwnClass = isOwnClass;
@@ -49,7 +57,7 @@ final class DistinctElements {
 
     /**
      * Replaces up to {@code maxCount} leading elements of one container, for elements without a scalar to vary, such as nulls and maps.
-     * An element becomes null if its type has no sample.
+     * An element becomes null if its type has no sample. The control replaces all elements.
      */
     @SuppressWarnings("unchecked")
     void replaceElements(Object owner, Field field, int maxCount) throws ReflectiveOperationException {
@@ -61,8 +69,10 @@ final class DistinctElements {
         Class<?> type = container instanceof List
                 ? findElementType(field)
                 : container.getClass().getComponentType();
-        for (int index = 0; index < Math.min(maxCount, countElements(container)); index++) {
-            Object sample = varyValue(SampleValues.createSample(type, index + 1, isOwnClass, 0), index + 1, 1);
+        @Nullable Object[] samples = new Object[isControl ? 1 : Math.min(maxCount, MAX_SAMPLE_COUNT)];
+        Arrays.setAll(samples, index -> SampleValues.createSample(type, index + 1, isOwnClass, 0));
+        for (int index = 0; index < countElements(container) && (isControl || index < maxCount); index++) {
+            Object sample = samples[index % samples.length];
             if (container instanceof List<?> list) {
                 ((List<@Nullable Object>) list).set(index, sample);
             } else {
@@ -122,7 +132,8 @@ final class DistinctElements {
     private Object varyObject(Object object, int seed, int depth) throws ReflectiveOperationException {
         if (object.getClass().isArray()) {
             for (int index = 0; index < Array.getLength(object); index++) {
-                Array.set(object, index, varyValue(Array.get(object, index), seed + index + 1, depth));
+                Array.set(
+                        object, index, varyValue(Array.get(object, index), seed + (isControl ? 0 : index) + 1, depth));
             }
         } else if (object instanceof List<?> list && !Constants.isImmutable(list)) {
             Object[] elements = list.toArray();

@@ -2,7 +2,9 @@ package io.postrider.script.jvm;
 
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -25,7 +27,7 @@ final class SampleValues {
 
     private SampleValues() {}
 
-    /** Returns null if no value of {@code type} can be created. Only the constructors of the group's own classes are called. */
+    /** Returns null if no value of {@code type} can be created. It runs no code of the group. */
     static @Nullable Object createSample(Class<?> type, int seed, Predicate<Class<?>> isOwnClass, int depth) {
         if (type.isPrimitive()) {
             return DistinctElements.varyScalar(Array.get(Array.newInstance(type, 1), 0), seed);
@@ -35,12 +37,11 @@ final class SampleValues {
             return choices.length == 0 ? null : choices[seed % choices.length];
         }
         if (type.isArray()) {
-            return Array.newInstance(type.getComponentType(), seed % 3 + 1);
+            Object array = Array.newInstance(type.getComponentType(), seed % 3 + 1);
+            Array.set(array, 0, createSample(type.getComponentType(), seed, isOwnClass, depth + 1));
+            return array;
         }
-        if (isOwnClass.test(type)) {
-            return depth < MAX_DEPTH ? createInstance(type, seed, isOwnClass, depth + 1) : null;
-        }
-        return Stream.of(
+        Object common = Stream.of(
                         seed,
                         (long) seed,
                         (double) seed,
@@ -63,24 +64,47 @@ final class SampleValues {
                 .filter(type::isInstance)
                 .findFirst()
                 .orElse(null);
+        if (common != null || depth >= MAX_DEPTH || !(isOwnClass.test(type) || type.getClassLoader() == null)) {
+            return common;
+        }
+        if (type.isSealed() && Modifier.isAbstract(type.getModifiers())) {
+            return createSample(type.getPermittedSubclasses()[0], seed, isOwnClass, depth + 1);
+        }
+        return type.isInterface() ? createProxy(type) : createInstance(type, seed, isOwnClass, depth + 1);
     }
 
-    private static @Nullable Object createInstance(Class<?> type, int seed, Predicate<Class<?>> isOwnClass, int depth) {
-        if (Modifier.isAbstract(type.getModifiers())) {
-            return type.isSealed() ? createSample(type.getPermittedSubclasses()[0], seed, isOwnClass, depth) : null;
+    /** Returns an object whose methods throw. */
+    private static @Nullable Object createProxy(Class<?> type) {
+        try {
+            return Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, _, _) -> {
+                throw new UnsupportedOperationException();
+            });
+        } catch (IllegalArgumentException _) {
+            return null;
         }
-        for (Constructor<?> constructor : type.getDeclaredConstructors()) {
-            try {
-                constructor.setAccessible(true);
-                return constructor.newInstance(Stream.of(constructor.getParameterTypes())
-                        .map(parameter -> createSample(parameter, seed, isOwnClass, depth))
-                        .toArray());
-            } catch (ReflectiveOperationException exception) {
-                if (exception.getCause() instanceof Error error && !(error instanceof AssertionError)) {
-                    throw error; // The run was stopped. Any other cause only refuses these arguments.
+    }
+
+    /** Calls no constructor, because one may change static state. The fields of a record or of the JDK keep their defaults. */
+    private static @Nullable Object createInstance(Class<?> type, int seed, Predicate<Class<?>> isOwnClass, int depth) {
+        try {
+            Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
+            Constructor<?> allocator =
+                    (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+                            .invoke(
+                                    factory.getMethod("getReflectionFactory").invoke(null),
+                                    type,
+                                    Object.class.getConstructor());
+            Object instance = allocator.newInstance();
+            for (Class<?> owner = type; isOwnClass.test(owner) && !owner.isRecord(); owner = owner.getSuperclass()) {
+                for (Field field : owner.getDeclaredFields()) {
+                    if (!Modifier.isStatic(field.getModifiers()) && field.trySetAccessible()) {
+                        field.set(instance, createSample(field.getType(), seed, isOwnClass, depth));
+                    }
                 }
             }
+            return instance;
+        } catch (ReflectiveOperationException | RuntimeException _) {
+            return null;
         }
-        return null;
     }
 }
