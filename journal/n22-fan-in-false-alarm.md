@@ -29,6 +29,10 @@
   that the destination had deferred for those timers. They now stop at each ordered mark (`RouteSilenceTest.timersAwaitTheSendsBehindUnorderedMarksOnly`).
 - **Wrong guess:** The number of expirations seemed to be all that mattered. But no message follows the late ones, so they added to those of the device's next ordinary pause, and
   a watchdog that counts successive expirations raised a false alarm. The previous fix had the same fault. The next period is now longer by the silence (`lateExpirationsOfOnePauseDoNotAddToThoseOfTheNext`).
+- **Regressions of that fix, fixed:** A tester (a model) found two. The longer period hid a second silence after the lag, so the next message now restores the period (`silenceAfterTheLagHasItsExpirations`).
+  Only the leader's memory has that due time, so after a rollback, move or failover in between, the period stays longer once.
+  A route on which the relay's own timer kept sending got the device's whole silence, as on 0.5.0. A mark ahead of a lagging group now begins at the last such send (`routeWithTheSendsOfATimerHasNoSilence`).
+  The mark of a lagging group that itself forwards the end of the silence still has the whole duration.
 
 In 300 simulated histories with random lags of 1 to 18 s, heartbeat periods and routes, half of them with a silence of 3.7 s, the longest series of expirations was:
 

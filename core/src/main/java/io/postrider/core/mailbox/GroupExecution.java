@@ -111,6 +111,9 @@ public abstract class GroupExecution {
     /** The last ones under the current leader. */
     public List<UncertainExpiration> uncertainExpirations = List.of();
 
+    /** Whether the next message must call {@link LiveTimers#endPostponements}. */
+    public boolean hasPostponedTimers;
+
     /** An earlier leader may have run the events below this offset. */
     public long inheritedOffset;
 

@@ -42,6 +42,11 @@ public final class LiveTimers {
     private long silenceEndMs;
     private boolean isSilenceEndAccepted;
 
+    /** The timers whose next period is longer until the next message. */
+    private List<Postponement> postponements = List.of();
+
+    private record Postponement(String name, long dueMs, long postponedDueMs) {}
+
     private static final class Entry implements Comparable<Entry> {
         final String name;
         boolean isUnsorted;
@@ -191,7 +196,12 @@ public final class LiveTimers {
         long phaseMs = entry.repeatMs == 0 || lateMs > MAX_PHASE_ERROR_MS ? 0 : lateMs % entry.repeatMs;
         long nextMs = findNextPeriodMs(entry, silenceStartMs, silenceEndMs);
         if (nextMs >= silenceEndMs) {
-            nextMs = expirationTimeMs - phaseMs + entry.repeatMs + computeSeparationMs(entry);
+            long dueMs = expirationTimeMs - phaseMs + entry.repeatMs;
+            nextMs = dueMs + computeSeparationMs(entry);
+            if (nextMs > dueMs) {
+                postponements = postponements.isEmpty() ? new ArrayList<>() : postponements;
+                postponements.add(new Postponement(name, dueMs, nextMs));
+            }
         }
         updateEntry(entry, entry.repeatMs > 0, nextMs, entry.repeatMs, entry.senderMask);
     }
@@ -202,6 +212,22 @@ public final class LiveTimers {
         return isSilenceEndAccepted && entry.dueMs < silenceEndMs && durationMs > entry.repeatMs
                 ? Math.min(durationMs, MAX_CATCH_UP_PERIODS * entry.repeatMs)
                 : 0;
+    }
+
+    public boolean hasPostponement() {
+        return !postponements.isEmpty();
+    }
+
+    /** Gives the timers that no run has changed since their postponement their ordinary due time, or {@code nowMs} if that is later. */
+    public void endPostponements(long nowMs) {
+        for (Postponement postponement : postponements) {
+            Entry entry = findEntry(postponement.name());
+            long dueMs = Math.max(postponement.dueMs(), Math.max(nowMs, proposedTickMs));
+            if (entry != null && entry.isSet && entry.dueMs == postponement.postponedDueMs() && dueMs < entry.dueMs) {
+                updateEntry(beginChange(entry.name), true, dueMs, entry.repeatMs, entry.senderMask);
+            }
+        }
+        postponements = List.of();
     }
 
     /** Records that the message which ends the silence of {@link #separatePeriods} precedes the remaining expirations. */

@@ -27,6 +27,7 @@ class LaggingRelayTest {
     private boolean sendsCancellation;
     private boolean sendsEarlyResult;
     private boolean sendsLateResult;
+    private boolean sendsKeepalives;
     private int slowRunMs = 200;
     private int lagBeforeSilenceMs;
     private int resumedPeriodMs = 100;
@@ -113,6 +114,29 @@ class LaggingRelayTest {
         assertThat(maxExpirationCount).isEqualTo(4);
     }
 
+    @Test
+    void silenceAfterTheLagHasItsExpirations() {
+        sendsEarlyResult = true;
+        SendStream stream = startLag("rig");
+        scenario.scheduler.runFor(4000);
+        sendHeartbeats(stream, 30, 100);
+        assertThat(maxExpirationCount).isGreaterThanOrEqualTo(8);
+        maxExpirationCount = 0;
+        scenario.scheduler.runFor(2600);
+        assertThat(maxExpirationCount).isGreaterThanOrEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void routeWithTheSendsOfATimerHasNoSilence(boolean isRouteUsed) {
+        sendsEarlyResult = isRouteUsed;
+        sendsKeepalives = true;
+        SendStream stream = startLag("rig");
+        scenario.scheduler.runFor(4000);
+        sendHeartbeats(stream, 50, 100);
+        assertThat(maxExpirationCount).isOne();
+    }
+
     private SendStream startLag(String destination) {
         scenario.createMailbox("rig", scenario.getMachine(0), "group");
         scenario.createMailbox("middle", scenario.getMachine(2), "group");
@@ -141,6 +165,10 @@ class LaggingRelayTest {
     }
 
     private void runHandler(Run run, String destination) {
+        if (run.getInvocation().handler() == Handler.TIMER && run.getInvocation().mailbox().equals("relay")) {
+            sendMessage(run, destination, false);
+            return;
+        }
         maxExpirationCount = Math.max(maxExpirationCount, countSuccessiveExpirations(run));
         if (run.getInvocation().message() == null) {
             return;
@@ -158,6 +186,9 @@ class LaggingRelayTest {
         } else if (run.getInvocation().mailbox().equals("middle")) {
             sendMessage(run, "rig", isCancellation);
         } else if (run.getInvocation().definition().name().equals("group")) {
+            if (sendsKeepalives && sequence == 1) {
+                run.emitEffect(new Effect.SetTimer("keepalive", 100, true));
+            }
             sendMessage(run, destination, false);
         } else if (sendsEarlyResult && sequence == 50) {
             sendMessage(run, destination, false);

@@ -329,6 +329,9 @@ public final class HandlerScheduler {
         List<Effect> otherEffects = List.of();
         String refusal = null;
         int messageCount = task.handler == Handler.MESSAGE ? runCount : 0;
+        if (messageCount > 0 && group.hasPostponedTimers) {
+            timers.endPostponements(group, nowMs);
+        }
         long startMs = leadership.timerStarts.findStartMs(group, messageCount, effects, nowMs);
         int senderMask = task.handler == Handler.MESSAGE && TimerDriver.hasTimerEffect(effects)
                 ? SenderMask.hashRecords(lane.batch.records.getArray(), task.recordPosition, runCount)
@@ -348,6 +351,7 @@ public final class HandlerScheduler {
         }
         if (expiring != null) {
             group.executedOffset += expiring.hasExpiration() ? 0 : 1;
+            timers.forwarder.recordTimerSends(group.mailbox, otherEffects);
             if (task.uncertainty != Uncertainty.NONE) {
                 group.recordUncertainExpirations(task.timerNames.subList(0, runCount), task.nowMs, task.uncertainty);
             }

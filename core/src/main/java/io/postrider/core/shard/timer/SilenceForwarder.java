@@ -9,10 +9,12 @@ import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.DataRequest;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Marks the sends of a relay that end a silence.
@@ -41,6 +43,20 @@ public final class SilenceForwarder {
         return isAdmitted;
     }
 
+    /** A route on which a timer's handler sends is not silent, although the relay's client is. */
+    public void recordTimerSends(Mailbox relay, List<Effect> effects) {
+        for (Effect effect : effects) {
+            Route route = findRoute(relay, effect);
+            if (route != null) {
+                route.lastTimerSendMs = leadership.clock.getNowMs();
+            }
+        }
+    }
+
+    private static @Nullable Route findRoute(Mailbox relay, Effect effect) {
+        return effect instanceof Effect.Send send && relay.outbox != null ? relay.outbox.findRoute(send.mailbox()) : null;
+    }
+
     /** Returns whether a send of an earlier message may be behind a marked one. */
     public boolean hasUnorderedSend(Mailbox relay) {
         return leadership.clock.getNowMs() - relay.lastUnorderedSendMs < UNORDERED_SEND_DURATION_MS;
@@ -62,15 +78,20 @@ public final class SilenceForwarder {
         boolean isAdmitted = true;
         Set<Route> markedRoutes = new HashSet<>();
         for (Effect effect : effects) {
-            Route route = effect instanceof Effect.Send send ? relay.outbox.findRoute(send.mailbox()) : null;
+            Route route = findRoute(relay, effect);
             if (route == null || !markedRoutes.add(route)) {
                 continue;
             }
             Silence mark = ended;
             if (ended.uncertainty() == Uncertainty.BACKLOG) {
-                if (!mayPrecedeLaggingGroups(relay, firstOffset, route)) {
-                    mark = ended.withUncertainty(Uncertainty.ROUTE_BACKLOG);
+                long durationMs = Math.min(ended.durationMs(), ended.endMs() - route.lastTimerSendMs);
+                if (durationMs < DataRequest.EndedSilence.MIN_DURATION_MS) {
+                    continue;
                 }
+                Uncertainty uncertainty = mayPrecedeLaggingGroups(relay, firstOffset, route)
+                        ? Uncertainty.BACKLOG
+                        : Uncertainty.ROUTE_BACKLOG;
+                mark = new Silence(ended.sequence(), (int) durationMs, ended.endMs(), uncertainty);
                 relay.unorderedOffset = Math.max(relay.unorderedOffset, firstOffset);
             }
             long sequence = route.deliveredSequence + route.entries.size() + 1;
@@ -108,7 +129,7 @@ public final class SilenceForwarder {
     }
 
     private static boolean followsMark(Mailbox relay, long firstOffset, Effect.Send send) {
-        Route route = relay.outbox == null ? null : relay.outbox.findRoute(send.mailbox());
+        Route route = findRoute(relay, send);
         // Only the route shows the marks of an earlier leader.
         Silence first = route == null ? null : route.findSilence(route.deliveredSequence + 1);
         return route != null

@@ -211,7 +211,16 @@ public final class TimerDriver {
 
     public void completeExpirations(Group group, List<String> names) {
         names.forEach(group.getLiveTimers()::completeExpiration);
+        group.hasPostponedTimers = group.getLiveTimers().hasPostponement();
         scheduleGroup(group, findDueMs(group));
+    }
+
+    public void endPostponements(Group group, long nowMs) {
+        group.hasPostponedTimers = false;
+        if (group.hasLiveTimers()) {
+            group.getLiveTimers().endPostponements(nowMs + group.mailbox.clockOffsetMs);
+            scheduleGroup(group, findDueMs(group));
+        }
     }
 
     /** Starts again from the committed timers. */
