@@ -25,7 +25,6 @@ final class VerdictChecker {
     private long silentRigCount;
     private long lateDeviceAlarmCount;
     private long tickCount;
-    private long maxTimerDelayMs;
 
     VerdictChecker(CampaignPlan plan, long maxLatencyMicros) {
         this.plan = plan;
@@ -47,7 +46,6 @@ final class VerdictChecker {
                 silentRigCount,
                 lateDeviceAlarmCount,
                 tickCount,
-                maxTimerDelayMs,
                 lastVerdictMs);
     }
 
@@ -104,10 +102,7 @@ final class VerdictChecker {
         long minCount = lastTickMs / maxGapMs;
         long maxCount = Math.round((double) lastTickMs / periodMs);
         long count = readNumber(briefcase, "tickCount");
-        long delayMs = readNumber(briefcase, "maxTickGapMs") - periodMs;
-        maxTimerDelayMs = Math.max(
-                maxTimerDelayMs, Math.max(delayMs, readNumber(briefcase, "durationMs") - lastTickMs - periodMs));
-        if (delayMs > timerToleranceMs) {
+        if (readNumber(briefcase, "maxTickGapMs") > maxGapMs) {
             return Optional.of("maxTickGapMs <= %d for a period of %d ms".formatted(maxGapMs, periodMs));
         }
         return count >= minCount && count <= maxCount && lastTickMs >= minLastTickMs

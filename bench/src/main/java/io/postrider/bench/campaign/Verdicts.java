@@ -7,7 +7,6 @@ import io.postrider.bench.load.Report;
  *
  * @param lateDeviceAlarmCount silence alarms of devices that the generator itself delayed
  * @param tickCount expirations of repeating timers
- * @param maxTimerDelayMs the longest time for which a repeating timer was overdue
  * @param lastVerdictMs the time from the last send until every verdict was read and checked
  */
 public record Verdicts(
@@ -16,7 +15,6 @@ public record Verdicts(
         long silentRigCount,
         long lateDeviceAlarmCount,
         long tickCount,
-        long maxTimerDelayMs,
         double lastVerdictMs) {
     Verdicts mergeWith(Verdicts other) {
         return new Verdicts(
@@ -25,7 +23,6 @@ public record Verdicts(
                 silentRigCount + other.silentRigCount,
                 lateDeviceAlarmCount + other.lateDeviceAlarmCount,
                 tickCount + other.tickCount,
-                Math.max(maxTimerDelayMs, other.maxTimerDelayMs),
                 Math.max(lastVerdictMs, other.lastVerdictMs));
     }
 
@@ -35,7 +32,6 @@ public record Verdicts(
                 .addFigure("silentRigCount", silentRigCount)
                 .addFigure("lateDeviceAlarmCount", lateDeviceAlarmCount)
                 .addFigure("timerTickCount", tickCount)
-                .addFigure("maxTimerDelayMs", maxTimerDelayMs)
                 .addFigure("lastVerdictMs", lastVerdictMs);
     }
 }
