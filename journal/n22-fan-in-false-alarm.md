@@ -33,6 +33,8 @@
   Only the leader's memory has that due time, so after a rollback, move or failover in between, the period stays longer once.
   A route on which the relay's own timer kept sending got the device's whole silence, as on 0.5.0. A mark ahead of a lagging group now begins at the last such send (`routeWithTheSendsOfATimerHasNoSilence`).
   The mark of a lagging group that itself forwards the end of the silence still has the whole duration.
+- **Regression, fixed:** At 40 ms between sites, half of these silences still merged, as a tester (a model) showed. The relay passed one on only while it held a query, and not between two attempts of that query.
+  A relay with a lagging group now remembers the query for 1 s (`periodsDoNotMergeIfTheSilenceEndsBetweenTwoQueries`).
 
 In 300 simulated histories with random lags of 1 to 18 s, heartbeat periods and routes, half of them with a silence of 3.7 s, the longest series of expirations was:
 

@@ -41,12 +41,7 @@ final class VerdictChecker {
         double lastVerdictMs = RunClock.toMillis(RunClock.getMicros() - startMicros);
         plan.listAuditGroupNames().forEach(group -> checkDigests(reader, tallies, group));
         return new Verdicts(
-                rigs.size(),
-                failedRigCount,
-                silentRigCount,
-                lateDeviceAlarmCount,
-                tickCount,
-                lastVerdictMs);
+                rigs.size(), failedRigCount, silentRigCount, lateDeviceAlarmCount, tickCount, lastVerdictMs);
     }
 
     void checkDigests(BriefcaseReader reader, List<DeviceTally> tallies, String group) {

@@ -16,6 +16,9 @@ public abstract class MailboxLeaderFields extends MailboxHotFields {
     /** When a lagging group's first send to a destination last followed such a silence, on the shard's clock. */
     public long lastUnorderedSendMs;
 
+    /** When timers downstream last awaited this relay, on the shard's clock. */
+    public long lastForwardingWaitMs;
+
     // The timeout that this leader has announced to the sources of the channels up to that id.
     public long announcedTimeoutMs;
     public int announcedChannelId;

@@ -114,6 +114,17 @@ class LaggingRelayTest {
         assertThat(maxExpirationCount).isEqualTo(4);
     }
 
+    /** The timer's query is held at the relay for 250 ms, and then needs a round trip to return. */
+    @ParameterizedTest
+    @ValueSource(ints = {2600, 2660, 2720, 2780, 2840, 2900})
+    void periodsDoNotMergeIfTheSilenceEndsBetweenTwoQueries(int silenceMs) {
+        scenario.cluster.getNetwork().setLatencyNanos(40_000_000);
+        SendStream stream = startLag("rig");
+        scenario.scheduler.runFor(silenceMs);
+        sendHeartbeats(stream, 80, 100);
+        assertThat(maxExpirationCount).isGreaterThanOrEqualTo(4);
+    }
+
     @Test
     void silenceAfterTheLagHasItsExpirations() {
         sendsEarlyResult = true;
@@ -165,7 +176,8 @@ class LaggingRelayTest {
     }
 
     private void runHandler(Run run, String destination) {
-        if (run.getInvocation().handler() == Handler.TIMER && run.getInvocation().mailbox().equals("relay")) {
+        if (run.getInvocation().handler() == Handler.TIMER
+                && run.getInvocation().mailbox().equals("relay")) {
             sendMessage(run, destination, false);
             return;
         }

@@ -54,6 +54,7 @@ final class ForwardingWait {
         if (getStage(item) == 0) {
             startWait(item, relay, route, operation);
         }
+        relay.lastForwardingWaitMs = leadership.clock.getNowMs();
         restartStallTimeout(item, relay);
         if (getStage(item) == ACCEPTANCE && (!operation.awaitsClients() || awaitAcceptance(item, relay, operation))) {
             item.sourcePositions = UpstreamWatermarks.readSourcePositions(relay, operation);

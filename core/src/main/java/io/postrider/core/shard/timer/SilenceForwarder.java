@@ -54,7 +54,9 @@ public final class SilenceForwarder {
     }
 
     private static @Nullable Route findRoute(Mailbox relay, Effect effect) {
-        return effect instanceof Effect.Send send && relay.outbox != null ? relay.outbox.findRoute(send.mailbox()) : null;
+        return effect instanceof Effect.Send send && relay.outbox != null
+                ? relay.outbox.findRoute(send.mailbox())
+                : null;
     }
 
     /** Returns whether a send of an earlier message may be behind a marked one. */

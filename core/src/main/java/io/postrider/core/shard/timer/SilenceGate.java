@@ -37,6 +37,9 @@ public final class SilenceGate {
     /** Exceeds the holds and the timeout of a client. After it, accepting messages matters more than their order with a timer. */
     static final int MAX_DEFERRAL_MS = 10_000;
 
+    /** Exceeds the hold of a query and the time until its caller repeats it. */
+    private static final int MAX_QUERY_INTERVAL_MS = 1000;
+
     private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
     private final Leadership leadership;
@@ -176,7 +179,7 @@ public final class SilenceGate {
         boolean isRelayed = mailbox.outbox != null
                 && (reachesTimeout(reported, mailbox.downstreamTimeoutMs)
                         // A repeating timer downstream may be waiting for this sender.
-                        || ((isLink || mailbox.watched) && hasOneSender(mailbox)));
+                        || ((isLink || mailbox.watched || isAwaitedForLag(mailbox)) && hasOneSender(mailbox)));
         if (!isNext) {
             // A client's delayed message resets the timer, but the earlier messages of a link can be those of other
             // devices.
@@ -235,6 +238,15 @@ public final class SilenceGate {
                             deferral.laterOffset);
         }
         return true;
+    }
+
+    /** A query that awaits a lagging group is absent between its attempts. */
+    private boolean isAwaitedForLag(Mailbox relay) {
+        if (relay.groups.length < 2
+                || leadership.clock.getNowMs() - relay.lastForwardingWaitMs > MAX_QUERY_INTERVAL_MS) {
+            return false;
+        }
+        return RelayedSilences.findForwardedOffset(relay) < relay.inbox.getNextOffset();
     }
 
     /** The expirations for the periods of {@code silence} then follow the message that ends it. */
