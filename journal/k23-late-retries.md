@@ -16,18 +16,12 @@ A client's retry created a deleted mailbox again once the directory had evicted 
 Outcomes are evicted in order, so while that one remains, a request without an outcome has not applied. Otherwise a caller with an unanswered copy only checks whether the mailbox exists,
 and fails with `TIMEOUT` and the outcome `unknown` if it does not. Test: `LateCreationTest.retryAfterTheEvictionOfItsOutcomeCreatesNothing`.
 
-A create effect uses tickets too, but its next leader or owner lacks them. The source therefore commits the directory's latest token before the first attempt, in place of a target's id.
-A repeat whose outcome may have been evicted becomes a dead letter with `inDoubt`, unless the mailbox exists (`repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome`).
-That also hits an effect that had never arrived, if its source fails over or moves while the directory shard applies 16,384 other creations.
+**Still open.** A create effect that is repeated after its mailbox's deletion and 16,384 later creations of that directory shard creates the mailbox again
+(`repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome`, an expected failure).
 
-Each create effect costs two more round trips and one more log entry. On three nodes that shared four cores of a busy host, in two runs each:
-
-| After a warm-up | 0.5.0 | With both fixes |
-|---|---|---|
-| 300 calls in sequence | 2.1 and 2.3 s | 2.5 and 1.9 s |
-| 30,000 mailboxes in one call | 0.47 and 0.44 s | 0.49 and 0.36 s |
-| 300 effects of one run | 2.1 and 2.5 s | 3.0 and 2.3 s |
-| One effect in each of 5,000 mailboxes | 1.0 and 1.3 s | 1.9 and 1.1 s |
+**Failed attempt.** The source committed the directory's latest token before the first attempt, and a repeat whose outcome might have been evicted became a dead letter.
+Two testers (models) then moved or killed a node during a burst of effects. Up to 12,018 of 120,000 creations that had never arrived became letters that could not be replayed.
+That needs no deletion, so it was worse, and the change was undone (`effectThatWaitsBehindManyCreationsApplies`). A rule that also counts deletions was not tried.
 
 ## 1,000 batches
 

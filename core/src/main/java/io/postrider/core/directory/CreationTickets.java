@@ -1,6 +1,5 @@
 package io.postrider.core.directory;
 
-import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest.Create;
 import io.postrider.protocol.rpc.DirectoryRequest.CreationTicket;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
@@ -55,8 +54,6 @@ final class CreationTickets {
         CreationTicket ticket = request.ticket();
         return ticket != null
                 && mailbox.needsTicket()
-                // An effect is never abandoned.
-                && mailbox.requestId().equals(RequestId.NONE)
                 && Math.max(evictedNumber, deletionNumbers.get(mailbox.name().hashCode())) > ticket.deletionCount();
     }
 }

@@ -107,11 +107,6 @@ public final class DirectoryShard implements ShardService {
             case DirectoryRequest.CheckRepeat check ->
                 getLog().confirmLeadership(() -> responder.accept(
                         state.mayHaveApplied(check) ? Failures.describeRepeat(check.name()) : Response.DONE));
-            // A stale token is merely evicted earlier.
-            case DirectoryRequest.CheckCreation check
-            when check.sinceToken() == 0 -> responder.accept(state.checkCreation(check));
-            case DirectoryRequest.CheckCreation check ->
-                getLog().confirmLeadership(() -> responder.accept(state.checkCreation(check)));
             case DirectoryRequest.Create create -> createMailboxes(create, responder);
             case DirectoryRequest.AllocateGeneration _ -> allocateGeneration(responder);
             case DirectoryRequest.ReleaseLostName release -> {
@@ -152,10 +147,7 @@ public final class DirectoryShard implements ShardService {
                 lookUp.names().stream()
                         .anyMatch(name ->
                                 state.getNames().getLocation(name) == null && !namesDeletedInSuspension.contains(name));
-            case DirectoryRequest.Create _,
-                    DirectoryRequest.CheckCreation _,
-                    DirectoryRequest.ListNames _,
-                    DirectoryRequest.AllocateGeneration _ -> true;
+            case DirectoryRequest.Create _, DirectoryRequest.ListNames _, DirectoryRequest.AllocateGeneration _ -> true;
             default -> false;
         };
     }

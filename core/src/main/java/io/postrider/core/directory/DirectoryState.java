@@ -17,7 +17,6 @@ import io.postrider.protocol.rpc.DataRequest.NamedId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
-import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -267,14 +266,6 @@ final class DirectoryState {
                         || tombstones.listEffectIds(check.name()).stream()
                                 .anyMatch(id -> id.sessionId() == requestId.sessionId()
                                         && id.sequence() >= requestId.sequence());
-    }
-
-    DirectoryResponse.CreationStatus checkCreation(DirectoryRequest.CheckCreation check) {
-        List<DirectoryCommand.Omission> outcome = creations.findOutcome(computeToken(check.requestId()));
-        return new DirectoryResponse.CreationStatus(
-                creations.getLastToken(),
-                check.sinceToken() != 0
-                        && (outcome == null ? !creations.hasOutcomesAfter(check.sinceToken()) : outcome.isEmpty()));
     }
 
     /** Returns null unless the request with {@code token} has been applied recently. */

@@ -214,12 +214,6 @@ public final class Router implements ClusterAccess {
     }
 
     @Override
-    public Cancellable confirmCreation(MailboxSpec spec, RequestId requestId, Consumer<@Nullable Failure> callback) {
-        return creations.failUnlessExists(
-                spec, CreationDispatcher.describeEvictedOutcome(spec.name()), requestId, callback);
-    }
-
-    @Override
     public OutboundChannel resumeChannel(
             String mailbox, long mailboxId, int channelId, long nextSequence, ChannelListener listener) {
         return SendChannel.resume(sendContext, mailbox, mailboxId, channelId, nextSequence, listener);

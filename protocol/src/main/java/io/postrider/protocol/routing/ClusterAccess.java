@@ -45,9 +45,6 @@ public interface ClusterAccess {
     Cancellable createMailbox(
             MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback);
 
-    /** Ends a create effect that may have applied, without creating the mailbox. Reports null on success. */
-    Cancellable confirmCreation(MailboxSpec spec, RequestId requestId, Consumer<@Nullable Failure> callback);
-
     /** Continues a channel that is already open. The first message passed to it gets {@code nextSequence}. */
     OutboundChannel resumeChannel(
             String mailbox, long mailboxId, int channelId, long nextSequence, ChannelListener listener);

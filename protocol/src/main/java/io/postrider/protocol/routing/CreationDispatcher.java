@@ -54,14 +54,6 @@ public final class CreationDispatcher {
                 .startAttempt();
     }
 
-    public static Failure describeEvictedOutcome(String name) {
-        return new Failure(
-                ErrorCode.TIMEOUT,
-                "mailbox '" + name
-                        + "' does not exist, and the directory no longer knows whether this request created it before a deletion",
-                true);
-    }
-
     private final class Creation implements PendingItem {
         private final MailboxSpec spec;
         /** Reported if the name does not exist, by an item that only waits. */
@@ -96,7 +88,12 @@ public final class CreationDispatcher {
             ticket = issued.ticket();
             if (issued.mayHaveApplied() && hasUnansweredCopy && item.needsTicket()) {
                 item = DirectoryRequest.NewMailbox.createWaitOnly(spec.name(), item.requestId());
-                targetFailure = describeEvictedOutcome(spec.name());
+                targetFailure = new Failure(
+                        ErrorCode.TIMEOUT,
+                        "mailbox '" + spec.name()
+                                + "' does not exist, and the directory no longer knows whether this call"
+                                + " created it before a deletion",
+                        true);
             }
         }
 

@@ -17,12 +17,7 @@ public sealed interface DirectoryRequest extends Request {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
             case ListNames _, ListTombstones _, Create _, ReleaseLostName _, FindLostNames _, ResumeDirectory _ ->
                 Role.OPERATOR;
-            case UpdateLocations _,
-                    ReconcileLocations _,
-                    RestoreNames _,
-                    SkipMailboxIds _,
-                    CheckRepeat _,
-                    CheckCreation _ -> Role.NODE;
+            case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _, CheckRepeat _ -> Role.NODE;
         };
     }
 
@@ -75,14 +70,6 @@ public sealed interface DirectoryRequest extends Request {
     @Tag(154)
     record CheckRepeat(String name, RequestId requestId, boolean isCreation) implements DirectoryRequest {}
 
-    /**
-     * Nodes only. Answered with {@code CreationStatus}.
-     *
-     * @param sinceToken the directory's last token before the first attempt of the effect {@code requestId}, or 0 if there was none
-     */
-    @Tag(162)
-    record CheckCreation(RequestId requestId, long sinceToken) implements DirectoryRequest {}
-
     /** Nodes only. Raises epochs like {@link UpdateLocations}, and is then answered with {@code ReconciledLocations}. */
     @Tag(46)
     record ReconcileLocations(List<NamedLocation> entries) implements DirectoryRequest {}
@@ -129,9 +116,9 @@ public sealed interface DirectoryRequest extends Request {
             return new NewMailbox(name, ShardIds.CATALOG, requestId);
         }
 
-        /** An item that only waits is harmless at any time. */
+        /** An effect is never abandoned, and an item that only waits is harmless at any time. */
         public boolean needsTicket() {
-            return ShardIds.isDataShard(shardId);
+            return requestId.equals(RequestId.NONE) && ShardIds.isDataShard(shardId);
         }
     }
 

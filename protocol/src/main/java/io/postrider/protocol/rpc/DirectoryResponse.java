@@ -47,10 +47,6 @@ public sealed interface DirectoryResponse extends Response {
     @Tag(46)
     record TicketIssued(DirectoryRequest.CreationTicket ticket, boolean mayHaveApplied) implements DirectoryResponse {}
 
-    /** {@code mayHaveApplied} is true if the effect has created its mailbox, or if its outcome may have been evicted. */
-    @Tag(47)
-    record CreationStatus(long lastToken, boolean mayHaveApplied) implements DirectoryResponse {}
-
     /** {@code evictedDestinations} are names and globs that cover the destinations of matches that are no longer retained. */
     @Tag(45)
     record Tombstones(List<DirectoryRequest.Tombstone> tombstones, List<String> evictedDestinations)

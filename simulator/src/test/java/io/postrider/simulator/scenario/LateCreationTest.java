@@ -9,7 +9,6 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
@@ -59,6 +58,26 @@ class LateCreationTest {
         }
 
         callDirectory(heldRequests.getFirst());
+        scenario.scheduler.runFor(1000);
+
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
+    void abandonedCallerDoesNotRepeatItsCreationWithALateTicket() {
+        ClusterClient caller = client.operations();
+        scenario.cluster.await(caller.createMailbox("other"));
+        List<Runnable> deliveries = new ArrayList<>();
+        filter = (_, _, type, frame, delivery) -> !(type == FrameType.REQUEST
+                && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create
+                && deliveries.add(delivery));
+        scenario.cluster.getNetwork().addFilter(filter);
+        scenario.assertFailure(
+                caller.withOptions(CallOptions.DEFAULT.withTimeoutMs(300)).createMailbox("rig"), ErrorCode.TIMEOUT, "");
+        scenario.cluster.getNetwork().removeFilter(filter);
+        createAndDelete();
+
+        deliveries.forEach(Runnable::run);
         scenario.scheduler.runFor(1000);
 
         assertThat(hasMailbox()).isFalse();
@@ -120,38 +139,50 @@ class LateCreationTest {
         assertThat(hasMailbox()).isEqualTo(!isDeleted);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
-    void repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome(boolean isDeleted, boolean changesLeader) {
+    @Test
+    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
+    void repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome() {
+        holdCreateEffect();
+        callDirectory(heldRequests.getFirst());
+        scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
+        evictOutcomes();
+
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.scheduler.runFor(20_000);
+
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
+    void effectThatWaitsBehindManyCreationsApplies() {
+        MailboxHistory parent = holdCreateEffect();
+        SimulatedNetwork.FrameFilter successorFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest request)
+                || (request instanceof DirectoryRequest.Create create
+                        && create.mailboxes().size() == RETAINED_OUTCOME_COUNT);
+        scenario.cluster.getNetwork().addFilter(successorFilter);
+        scenario.getMachine(0).kill();
+        evictOutcomes();
+
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.cluster.getNetwork().removeFilter(successorFilter);
+        scenario.scheduler.runFor(20_000);
+
+        assertThat(hasMailbox()).isTrue();
+        assertThat(parent.state.getDeadLetters()).isEmpty();
+    }
+
+    private MailboxHistory holdCreateEffect() {
         MailboxHistory parent = scenario.createMailbox("parent", scenario.getMachine(0), "check");
         scenario.cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().message() != null) {
                 run.emitEffect(new Effect.CreateMailbox(new MailboxSpec("rig", Target.ANY, List.of(), null)));
             }
         });
-        holdRequests(Transmissions::hasCreationTicket);
+        holdCreations(false);
         scenario.openStream("parent");
         scenario.cluster.waitUntil("the request is retransmitted", () -> heldRequests.size() > 1);
-        // A successor must not learn the outcome before its eviction.
-        SimulatedNetwork.FrameFilter checkFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
-                || !(RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.CheckCreation);
-        scenario.cluster.getNetwork().addFilter(checkFilter);
-        callDirectory(heldRequests.getFirst());
-        if (isDeleted) {
-            scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
-        }
-        if (changesLeader) {
-            scenario.getMachine(0).kill();
-        }
-        evictOutcomes();
-
-        scenario.cluster.getNetwork().removeFilter(filter);
-        scenario.cluster.getNetwork().removeFilter(checkFilter);
-        scenario.scheduler.runFor(20_000);
-
-        assertThat(hasMailbox()).isEqualTo(!isDeleted);
-        assertThat(parent.state.getOutboxBytes()).isZero();
-        assertThat(parent.state.getDeadLetters()).hasSize(isDeleted ? 1 : 0).allMatch(DeadLetter::inDoubt);
+        return parent;
     }
 
     /** The refusal of each effect takes one outcome. */

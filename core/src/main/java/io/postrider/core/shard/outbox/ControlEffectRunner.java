@@ -9,7 +9,6 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -104,6 +103,7 @@ final class ControlEffectRunner {
     private Cancellable startCall(Mailbox source, RunningControl control, Consumer<@Nullable Failure> callback) {
         RequestId requestId = getFirstAttemptId(source.getOrCreateOutbox().getRequestId(control.sequence()));
         Effect effect = control.entry().effect();
+        ClusterAccess cluster = leadership.context.cluster();
         ClusterAccess.OperationCallback onResult =
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null);
         return switch (effect) {
@@ -115,8 +115,11 @@ final class ControlEffectRunner {
                         false,
                         targetId -> attemptMove(move, targetId, requestId, new CancellableSlot(), callback),
                         callback);
-            case Effect.CreateMailbox create ->
-                createMailbox(source, control, create.spec(), requestId, new CancellableSlot(), callback);
+            case Effect.CreateMailbox create -> {
+                Outbox outbox = source.getOrCreateOutbox();
+                long doubtMs = outbox.mayRepeatControl(control.sequence()) ? outbox.getLostDurationMs() + 1 : 0;
+                yield cluster.createMailbox(create.spec(), requestId, doubtMs, callback);
+            }
             case Effect.AttachGroups attach -> {
                 Operation operation = new Operation.AttachGroups(attach.groups(), true);
                 ClusterAccess.OperationCallback onAttached = (targetId, result) -> onResult.onResult(
@@ -143,45 +146,6 @@ final class ControlEffectRunner {
             case Effect.DeleteMailbox delete -> deleteMailbox(source, control, delete, requestId, callback);
             default -> throw new IllegalArgumentException("not a control effect: " + effect);
         };
-    }
-
-    /** Commits the directory's last token first, so that a retry can tell whether the effect's outcome may have been evicted. */
-    private Cancellable createMailbox(
-            Mailbox source,
-            RunningControl control,
-            MailboxSpec spec,
-            RequestId requestId,
-            CancellableSlot slot,
-            Consumer<@Nullable Failure> callback) {
-        ClusterAccess cluster = leadership.context.cluster();
-        Outbox outbox = source.getOrCreateOutbox();
-        long doubtMs = outbox.mayRepeatControl(control.sequence()) ? outbox.getLostDurationMs() + 1 : 0;
-        Runnable create = () -> slot.setStep(cluster.createMailbox(spec, requestId, doubtMs, callback));
-        DirectoryRequest check = new DirectoryRequest.CheckCreation(requestId, control.targetId());
-        slot.setStep(leadership.callShard(ShardIds.getDirectoryShard(spec.name()), check, response -> {
-            if (!(response instanceof DirectoryResponse.CreationStatus status)) {
-                slot.setStep(leadership.schedule(
-                        RETRY_DELAY_MS, () -> createMailbox(source, control, spec, requestId, slot, callback)));
-            } else if (control.targetId() == 0) {
-                slot.setStep(bindControl(source, control, status.lastToken(), null, create));
-            } else if (status.mayHaveApplied()) {
-                slot.setStep(cluster.confirmCreation(spec, requestId, callback));
-            } else {
-                create.run();
-            }
-        }));
-        return slot;
-    }
-
-    private Cancellable bindControl(
-            Mailbox source, RunningControl control, long targetId, @Nullable Failure detachFailure, Runnable onBound) {
-        return leadership.track(complete -> {
-            leadership.propose(
-                    new Command.BindControl(source.id, source.epoch, control.sequence(), targetId, detachFailure),
-                    0,
-                    _ -> complete.accept(onBound));
-            return Cancellable.NONE;
-        });
     }
 
     /** A refusal would make the group miss even more, because a handler cannot repeat its effect with force. */
@@ -320,8 +284,13 @@ final class ControlEffectRunner {
                 return;
             }
             Runnable onBound = () -> slot.setStep(action.apply(targetId));
-            Consumer<@Nullable Failure> bind =
-                    detachFailure -> slot.setStep(bindControl(source, control, targetId, detachFailure, onBound));
+            Consumer<@Nullable Failure> bind = detachFailure -> slot.setStep(leadership.track(complete -> {
+                leadership.propose(
+                        new Command.BindControl(source.id, source.epoch, control.sequence(), targetId, detachFailure),
+                        0,
+                        _ -> complete.accept(onBound));
+                return Cancellable.NONE;
+            }));
             if (awaitsDetaches) {
                 slot.setStep(awaitDetaches(source, target, targetId, bind));
             } else {
