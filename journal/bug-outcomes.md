@@ -7,7 +7,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | Id | Outcome | Record |
 |---|---|---|
 | N1 | Fixed, except in some data of 0.5.0 | [A cancelled detach made the next group read released events](n1-cancelled-detach.md) |
-| N2 | Fixed | [A quorum on one machine](n2-quorum-on-one-machine.md) |
+| N2 | Fixed in part | [A quorum on one machine](n2-quorum-on-one-machine.md) |
 | N3 | Fixed | [A failover gave a first HTTP attempt `ignoredCount`](n3-false-ignored-count.md) |
 | N4 | Fixed | [One subscription delete applied twice](n4-repeated-subscription-delete.md) |
 | N5 | Fixed, except in some data of 0.5.0 | [A failed detach stayed in effect](n5-failed-detach.md) |
@@ -46,7 +46,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N38 | Fixed | [A commit made the next run time out](n38-paged-timeouts.md) |
 | N39 | Fixed | [A commit encoded objects that the briefcase no longer held](n39-removed-objects.md) |
 | N40 | Fixed | [The briefcase limit skipped messages](n40-limit-skipped-messages.md) |
-| N41 | Fixed in part | [Handlers ignored Unicode and locale arguments](n41-unicode.md) |
+| N41 | Fixed | [Handlers ignored Unicode and locale arguments](n41-unicode.md) |
 | N42 | Fixed | [A module's local date had two values in one run](n42-module-time-zone.md) |
 | N43 | Fixed | [a Java handler used the locale of its node](n43-java-locale.md) |
 | N44 | Fixed | [A transitive wait ignored the effects of a mailbox on itself](n44-own-effects.md) |
@@ -130,7 +130,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N123 | Fixed | [`defineGroup` reported a syntax error for a template literal](template-literals.md) |
 | N124 | Fixed in part | [`sendMessage` bypassed a new `allowSender` veto](send-message-veto.md) |
 | N125 | Fixed | [`deleteDeadLetters` returned 0 for unlisted letters](unlisted-dead-letters.md) |
-| N126 | Fixed in part | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
+| N126 | Fixed | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
 | N127 | Changed, and not run under systemd | [systemd stopped a node when only a worker was killed](systemd-oom-policy.md) |
 | N128 | Fixed in part | [Moves kept a message waiting for 112 s](n128-moves-extend-deferral.md) |
 | N129 | Fixed | [A signal handler's `flush` or `close` stranded a Python message](signal-handler-in-send.md) |
@@ -139,6 +139,11 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N132 | Fixed | [A blocked Python `flush` raised a false alarm for another sender](blocked-python-thread.md) |
 | N133 | Fixed by a refusal | [A message within a raised `maxMessageBytes` halted two nodes](oversized-message.md) |
 | N134 | Fixed | [Scripts refused params of exactly `maxNestingDepth`](depth-of-params.md) |
+| N135 | Fixed | [Concurrent listings of names halted a node](concurrent-listings.md) |
+| N136 | Fixed | [A client on busy cores hid its silences](false-stalls.md) |
+| N137 | Fixed | [Python sends to a distant owner slowed down or never finished](python-distant-owner.md) |
+| N138 | Fixed in part | [Timers ignored an HTTP device that used its `clientId` again](reused-client-id.md) |
+| N139 | Attempt failed | [An assignment cannot shadow a property of a frozen prototype](shadowed-properties.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |
@@ -153,7 +158,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K12 | Fixed in part | [A relay lost the end of a silence](k12-relay-loses-silence.md) |
 | K13 | Fixed | [A dead client hid the silence of senders that share a timer](k13-shared-timer.md) |
 | K14 | Fixed in part | [A change of leader shifted timers](k14-failover-shifts-timers.md) |
-| K15 | Not attempted | Inexact timers in overloaded runs on 100 machines |
+| K15 | Impossible, by argument | [A device that changed sites under overload got a false alarm](k15-timers-under-overload.md) |
 | K16 | Fixed in part | [A setting in a closure or a package's variable is lost](k16-hidden-settings.md) |
 | K17 | Fixed | [Changes to a package outlasted their run](k17-lasting-package-state.md) |
 | K18 | Fixed in part | [K18: Java state outside the briefcase changed at a move](k18-undetected-java-state.md) |
@@ -176,10 +181,10 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K35 | Fixed in part | [a follower cannot refuse its leader's state](k35-follower-shortage.md) |
 | K36 | Fixed in part | [On a saturated core, a faulty group was suspended only after a minute](k36-slow-suspension.md) |
 | K37 | Fixed in part | [K37: a healthy group waited for the loops of its code](k37-lost-probes.md) |
-| K38 | Not reproduced in the simulator | [K38 and K65: collapse under overload, and stalled outputs](k38-k65-stalls.md) |
+| K38 | Not reproduced | [K38 and K65: collapse under overload, and stalled outputs](k38-k65-stalls.md) |
 | K39 | Fixed in part | [A slow control effect delayed those of other groups](k52-slow-control-effect.md) |
 | K40 | Fixed | [Two copies of a node displaced each other for ever](k40-displacing-copies.md) |
-| K41 | Not attempted; [an hour of churn](k41-hour-of-churn.md) showed no leak | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
+| K41 | Attempt failed; [an hour of churn](k41-hour-of-churn.md) showed no leak | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
 | K42 | Fixed in part | [The node trusted the length of a worker's frame](k42-worker-frame-length.md) |
 | K43 | Fixed in part | [The shared token can fence an operator's sender](k43-shared-token.md) |
 | K44 | Fixed in part | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
@@ -189,7 +194,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K48 | Needs a new feature | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
 | K49 | Fixed in part | [An outbox exceeded its limit, and stopped a cycle](k49-outbox-limit.md) |
 | K50 | Fixed in part | [`sendMessage` can fail after a recreation](k50-send-after-recreation.md) |
-| K51 | Not attempted | Known issues |
+| K51 | Not attempted; only speed work | [K51: some small changes are replicated whole](k51-whole-values.md) |
 | K52 | Fixed in part | [A slow control effect delayed those of other groups](k52-slow-control-effect.md) |
 | K53 | Not reproduced; its earlier fix has a test | [Which run a worker's end fails](worker-crashes.md) |
 | K54 | Fixed | [an interrupt reached the runs of other groups](n79-interrupt-flag.md) |
@@ -203,7 +208,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K62 | Fixed in part | [A client that was blocked for over 30 s got a false alarm](k10-k62-blocked-client.md) |
 | K63 | Fixed | [A short poll returned nothing although messages were saved](k63-short-poll.md) |
 | K64 | Fixed | [Draining a disk without a free byte sometimes stopped](k64-draining-without-a-free-byte.md) |
-| K65 | Not reproduced in the simulator | [K38 and K65: collapse under overload, and stalled outputs](k38-k65-stalls.md) |
+| K65 | Not reproduced | [K38 and K65: collapse under overload, and stalled outputs](k38-k65-stalls.md) |
 | K66 | Fixed in part | [A bulk delete did not know the targets of onDetach](k66-detach-order.md) |
 | K67 | Fixed in part | [A move repeated a sweep](k67-repeated-sweep.md) |
 | K68 | Traced; no bug | [Move between batches](move-between-batches.md) |
@@ -214,7 +219,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K73 | Reviewed; not restored | See [weak tests](#weak-tests) |
 | K74 | Reviewed; not restored | See [weak tests](#weak-tests) |
 | K75 | Fixed in part | `ChannelApplierTest` has its case again. The simulated operator still repairs K31 and K32 |
-| K76 | Not attempted | The benchmark gate tolerates late timers |
+| K76 | Fixed in part | [The benchmark's gate tolerated late timers](k76-late-timers-in-the-gate.md) |
 | K77 | Fixed in part | [The availability check blamed the cluster for its own clients' start-up](k77-availability-check.md) |
 | K78 | Fixed | CI fails without numpy, tmux or shared memory, and runs both upgrades |
 | K79 | Not attempted | The full size ran only once |
@@ -236,37 +241,36 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | | Fixed | [Timers used up the reserve of a full disk](timers-use-the-reserve.md) |
 | | Traced to their kinds | [Missed alarms of earlier load runs](untraced-missed-alarms.md) |
 | | Fixed | [A failed transitive wait omitted mailboxes](wait-result-lists.md) |
+| | Fixed in part | [Two waits for timers raised a false alarm in the client's other mailbox](consecutive-deferrals.md) |
+| | Fixed | [Five ordinary uses of modules failed](ordinary-modules.md) |
+| | Fixed | [New messages hid repeated sends at a recovered relay](relay-hides-repeats.md) |
+| | Fixed in part | [A restore went unnoticed if the clock was behind the backup](restore-with-a-slow-clock.md) |
+| | Fixed | [A leader kept the heap charge of briefcases that had left](stale-briefcase-charge.md) |
+| | Fixed | [An opening waited for ever for the shard of another client](usage-query-timeout.md) |
 
 ## Contradictions in the manual
 
 Fifteen pairs of statements contradicted each other, such as where a first subscription starts, and whether a forced delete runs `onDetach`.
 The pages now state what the code does. Thirteen places promised less than the brief. Each is one of the rows above, or one of these documented choices:
 `'deadLetter'` and `skip` leave gaps, `ctx.detachGroup` discards the final briefcase, and a suspended group's full backlog stops its mailbox's senders.
+[Six promises about timers](timer-promises-since-0.5.0.md) are weaker than in 0.5.0.
 
 ## Remainders without a test
 
 Most were read in the code, and not reproduced.
 
-- N2: a shard whose reachable voters share one failure domain stops, and cannot repair itself. The single voter after a forced recovery acknowledges alone.
-- N7: a repeat can pass after over 1,000 new sends, or once the tombstone of its target is evicted.
-- N22: periods merge if a relay's lagging group sends to the same mailbox, or lags over 10 s.
-- N41: a sign such as U+212A inside `\q{}` is not folded.
-- N73: an equal body under a used sequence counts as a retry.
-- N86: a new `_` array or object of strings in a stored package object is dropped as a cache. A stored cache of an unknown shape that gains a function fails the run.
-- N114: a single frame that needs over 60 s requires a longer `timeoutMs`.
-- N124: after another client's `allowSender` veto, `sendMessage` passes one more message, or 1 s of them.
-- N126: an interrupted `get` on a Java poll, or a timeout on a derived stage, loses the page unless the poll is cancelled.
-- N103: a change whose repeat takes over 2 s can starve behind continuous changes of the same mailbox.
-- N128: at 60 to 120 ms of one-way latency, a first message into a busy ring waits 10 to 20 s.
-- K1: a replaced replica is deleted without a comparison, and a short split can be missed.
-- K2: deleting the listed copy and then recovering the stale copy's shard again deletes both. Replicas can disagree on discarding a copy that has had no message since 0.4.0.
-- K10: two consecutive waits for overdue timers can raise an unmarked false alarm in the client's other mailbox.
-- K18: an unwritten integer beside an array of nulls or a list of maps passes, which 0.5.0 caught.
-- K23: the bounds of 1,000 batches and 16,384 creations.
-- K42: the references within a worker's pages are not checked.
-- K16: two scopes on one line with the same variable name cause a false refusal.
-- K43: holders of one token name can act as each other.
+- N7: the control effects of a mailbox that a repeated run creates again are not compared, and a creation's evidence ends with its tombstone.
+- N22: a rollback, move or failover after late expirations can lengthen one period. A lagging group can overstate a silence. In 34 of 300 random lags a silence had too few expirations, and in 32 with 0.5.0; those are not traced.
+- N73: an equal body under a used sequence counts as a retry. Nothing can tell the two apart.
+- N82: offsets repeat if the clocks were set back too. A restore can go unnoticed if, in addition, its first leader fails at once.
+- N86: a stored cache of an unknown shape that gains a function fails the run.
+- N103: a change whose repeat takes over 30 s can starve behind continuous changes of the same mailbox. At a round trip of 2.6 s, `setParams` times out on a mailbox that moves every 0.5 s, as in 0.5.0.
+- N132: the CPU time of blocked Python senders grows with the square of their number. 400 used 1.1 cores, and 0.45 with 0.5.0.
+- N138: timers ignore a reused `clientId` during its first poll.
+- K2: a second forced recovery of a shard can undo a lost deletion that followed a lost move.
 - K45: the holder of the node key can run a false node that confirms a false list of voters.
+- K76: the benchmark's gate tolerates a timer that is 10 s late.
+- In handlers, the `name` of a field's arrow function that uses `this` is empty.
 
 ## Weak tests
 
@@ -275,7 +279,8 @@ Models read the changes of tests since 0.5.0, and those of K73 and K74. These ar
 - `WatchdogOracle` counts from the end of a batch for [slow handlers](k11-backlog-hides-silence.md) in `RandomTopologyTest`. The strict check is an expected failure in `LateRunTest`.
 - `TimerChecker` lets a repeated run that only sets timers count from its first execution, as the manual now does.
 - Four cases of `FaultyGroupTest` allow a slower repair without `immediate`. Their earlier bounds are expected failures of K20.
-- The tests of K5 and N82 expect a refusal instead of delivery, and the simulator's operator attaches with `force`. That of K59 covers only Java groups.
+- `WatchdogOracle` tolerates 150 ms where the manual says 100, and `TimerChecker` bounds no lateness. The checkers convert offsets with the product's own mapping.
+- The test of K5 expects a refusal instead of delivery, and the simulator's operator attaches with `force`. That of K59 covers only Java groups.
 - `cluster_checks.py` does not count the time in which all senders of a mailbox restart.
 - `StaleCatalogTest` allows 21 s instead of 20, `OutboxLimitsTest` 8 s instead of 5, and `upgrade.js` 10 s for a tick.
 - `MoveFailoverTest`, `MembershipFaultsTest` and `scenario_disks.py` use other faults than before. `MoveThrottlingTest` has no case of fast traffic with a small backlog; that is throttled.

@@ -1,4 +1,4 @@
-# N135: Concurrent listings of names halted a node
+# Concurrent listings of names halted a node
 
 - **Found by:** a tester (a model), in the code. A script reproduced it on node processes.
 - **Symptom:** With 60,000 mailboxes, 60 parallel `GET /v1/mailboxes` requests halted a node with a heap of 256 MiB. The monitor token may send them.

@@ -1,4 +1,4 @@
-# N137: Python sends to a distant owner slowed down or never finished
+# Python sends to a distant owner slowed down or never finished
 
 - **Found by:** a tester (a model), on real processes.
 - **Symptom:** At 75 ms of one-way delay between sites, 3 MB took 60 s, and 3.4 s with 0.5.0. At 270 ms, a `flush` timed out although its message was saved.

@@ -1,4 +1,4 @@
-# N138: Timers ignored an HTTP device that used its `clientId` again
+# Timers ignored an HTTP device that used its `clientId` again
 
 - **Found by:** a tester (a model), in the code. The test reproduced it on node processes.
 - **Symptom:** A device that polled again within 6 s of `DELETE /v1/clients` never got another query, so no timer waited for its buffered messages.

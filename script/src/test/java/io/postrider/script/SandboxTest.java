@@ -74,7 +74,7 @@ class SandboxTest {
     }
 
     @Test
-    @ExpectedToFail(value = "shadowed-properties", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "N139", withExceptions = AssertionError.class)
     void assignmentMayShadowAMethodOfABuiltInPrototype() {
         assertThat(TestGroup.runStatements("const rows = []; rows.keys = ['id']; ctx.briefcase = rows.keys;"))
                 .isInstanceOf(TaskResult.Committed.class);

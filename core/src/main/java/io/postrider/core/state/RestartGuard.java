@@ -60,7 +60,8 @@ public final class RestartGuard {
         return new Failure(
                 ErrorCode.INVALID_ARGUMENT,
                 "subscription '" + subscription.name() + "' of '" + mailbox.name + "' has not delivered offset "
-                        + (nextReaderOffset - 1) + ": the cluster was restored from a backup, and offsets from "
+                        + (nextReaderOffset - 1)
+                        + " since its shard restarted. If the cluster was restored from a backup, offsets from "
                         + mailbox.readerOffsets.toReaderOffset(subscription.offsetLimit() - 1)
                         + " belong to new messages; open the subscription again");
     }
