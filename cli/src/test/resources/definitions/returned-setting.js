@@ -43,3 +43,13 @@ const parsed = {
   'main.js': formatScript(`import { parse } from 'views'; parse('b')`, `['a', 'b'].map(parse).join('')`),
 };
 assertEqual(await runProject(parsed), ['ab', 'ab']);
+
+// As in d3-format, the reader of a scratch variable calls its writer through a table.
+const table = {
+  'node_modules/formats/index.js': `let exponent;
+    function scale(value) { exponent = Math.floor(Math.log10(value) / 3); return value / 1000 ** exponent; }
+    const types = { s: scale };
+    export const format = (type, value) => types[type](value) + ' kM'[exponent];`,
+  'main.js': formatScript(`import { format } from 'formats'; const text = format('s', 2000)`, `format('s', 5e6)`),
+};
+assertEqual(await runProject(table), ['5M', '5M']);

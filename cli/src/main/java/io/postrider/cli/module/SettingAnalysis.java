@@ -1,6 +1,7 @@
 package io.postrider.cli.module;
 
 import com.google.javascript.jscomp.parsing.parser.trees.ArgumentListTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ArrayLiteralExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.BinaryOperatorTree;
 import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
@@ -8,6 +9,7 @@ import com.google.javascript.jscomp.parsing.parser.trees.IdentifierExpressionTre
 import com.google.javascript.jscomp.parsing.parser.trees.IfStatementTree;
 import com.google.javascript.jscomp.parsing.parser.trees.MemberExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.MemberLookupExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ObjectLiteralExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import com.google.javascript.jscomp.parsing.parser.trees.PropertyNameAssignmentTree;
 import com.google.javascript.jscomp.parsing.parser.trees.VariableDeclarationTree;
@@ -175,10 +177,15 @@ final class SettingAnalysis {
                 functionsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(function);
             }
         }
+        Map<String, List<Scope>> functionsByTable = indexTables(owner, functionsByName);
         Map<Scope, Set<Scope>> callers = new HashMap<>();
         for (Scope caller : functions) {
             for (ParseTree tree : listDescendants(caller.tree)) {
-                for (Scope callee : functionsByName.getOrDefault(getName(tree), List.of())) {
+                List<Scope> callees = new ArrayList<>(functionsByName.getOrDefault(getName(tree), List.of()));
+                if (tree instanceof MemberLookupExpressionTree lookup) {
+                    callees.addAll(functionsByTable.getOrDefault(getName(lookup.operand), List.of()));
+                }
+                for (Scope callee : callees) {
                     if (callee != caller) {
                         callers.computeIfAbsent(callee, _ -> new HashSet<>()).add(caller);
                     }
@@ -186,6 +193,25 @@ final class SettingAnalysis {
             }
         }
         return callers;
+    }
+
+    /** Returns the functions that the literal of each variable of {@code owner} names, which a computed key may select. */
+    private Map<String, List<Scope>> indexTables(Scope owner, Map<String, List<Scope>> functionsByName) {
+        Map<String, List<Scope>> functionsByTable = new HashMap<>();
+        for (Reference reference : source.scopes().references) {
+            ParseTree literal = reference.parent() instanceof PropertyNameAssignmentTree
+                    ? parents.get(reference.parent())
+                    : reference.parent();
+            if (reference.scope().function == owner
+                    && (literal instanceof ObjectLiteralExpressionTree || literal instanceof ArrayLiteralExpressionTree)
+                    && parents.get(literal) instanceof VariableDeclarationTree table) {
+                functionsByTable
+                        .computeIfAbsent(getName(table.lvalue), _ -> new ArrayList<>())
+                        .addAll(functionsByName.getOrDefault(reference.name(), List.of()));
+            }
+        }
+        functionsByTable.remove("");
+        return functionsByTable;
     }
 
     /** Returns the name of {@code function} and those of the variables, members and objects that it is stored in. */
