@@ -260,6 +260,7 @@ The pages now state what the code does. Thirteen places promised less than the b
 Most were read in the code, and not reproduced.
 
 - N7: the control effects of a mailbox that a repeated run creates again are not compared, and a creation's evidence ends with its tombstone.
+- N22, reproduced by a tester (a model): if a lagging relay's timer also sends to the watchdog, a silence of 5 s gives 1 to 3 unmarked expirations, and 9 to 11 with 0.5.0. By the code, b9210688 cuts the silence at that timer's last send. No fix was tried. On loaded cores at 40 ms of delay, 3 of 16 silences still merged.
 - N22: a rollback, move or failover after late expirations can lengthen one period. A lagging group can overstate a silence. In 34 of 300 random lags a silence had too few expirations, and in 32 with 0.5.0; those are not traced.
 - N73: an equal body under a used sequence counts as a retry. Nothing can tell the two apart.
 - N82: offsets repeat if the clocks were set back too. A restore can go unnoticed if, in addition, its first leader fails at once.
@@ -280,6 +281,7 @@ Models read the changes of tests since 0.5.0, and those of K73 and K74. These ar
 - `TimerChecker` lets a repeated run that only sets timers count from its first execution, as the manual now does.
 - Four cases of `FaultyGroupTest` allow a slower repair without `immediate`. Their earlier bounds are expected failures of K20.
 - `WatchdogOracle` tolerates 150 ms where the manual says 100, and `TimerChecker` bounds no lateness. The checkers convert offsets with the product's own mapping.
+- `LateCreationTest` has no case of an applied create effect that is repeated after its eviction while its mailbox exists.
 - The test of K5 expects a refusal instead of delivery, and the simulator's operator attaches with `force`. That of K59 covers only Java groups.
 - `cluster_checks.py` does not count the time in which all senders of a mailbox restart.
 - `StaleCatalogTest` allows 21 s instead of 20, `OutboxLimitsTest` 8 s instead of 5, and `upgrade.js` 10 s for a tick.
