@@ -144,6 +144,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N137 | Fixed | [Python sends to a distant owner slowed down or never finished](python-distant-owner.md) |
 | N138 | Fixed in part | [Timers ignored an HTTP device that used its `clientId` again](reused-client-id.md) |
 | N139 | Attempt failed | [An assignment cannot shadow a property of a frozen prototype](shadowed-properties.md) |
+| N140 | Fixed | [`status` reported a shard without a leader during a planned transfer](status-during-transfer.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |

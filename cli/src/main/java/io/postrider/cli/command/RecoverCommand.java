@@ -73,7 +73,7 @@ public final class RecoverCommand implements Runnable {
         }
     }
 
-    /** Returns the shards that have no leader in any poll, because a single poll can fall into a leadership transfer. */
+    /** Returns the shards that have no leader in any poll, because a busy leader can miss a single poll. */
     static List<DegradedShard> listLeaderlessShards(Supplier<List<DegradedShard>> poll, Duration interval) {
         List<DegradedShard> shards =
                 poll.get().stream().filter(shard -> !shard.hasLeader()).toList();

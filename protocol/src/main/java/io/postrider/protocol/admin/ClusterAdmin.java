@@ -53,7 +53,7 @@ public final class ClusterAdmin {
     }
 
     public Cancellable getStatus(Consumer<ClusterStatus> callback) {
-        return collectReports(true, builder -> callback.accept(builder.buildStatus()));
+        return StatusCollection.start(this, router, callback);
     }
 
     public Cancellable listNodes(Consumer<List<NodeStatus>> callback) {

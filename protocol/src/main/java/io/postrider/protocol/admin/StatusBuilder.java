@@ -20,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the topology with the reports of the reachable nodes. */
@@ -162,6 +164,45 @@ final class StatusBuilder {
                 .filter(replica -> replica.report().isLeader())
                 .max(Comparator.comparingLong(replica -> replica.report().term()))
                 .orElse(null);
+    }
+
+    /** Returns the shards without a leader of which enough voters have reported to elect one. */
+    Set<Integer> listElectingShardIds() {
+        return listShardIds().stream()
+                .filter(shardId -> findLeader(shardId) == null && canElectLeader(shardId))
+                .collect(Collectors.toSet());
+    }
+
+    List<NodeInfo> listReplicaNodes(Set<Integer> shardIds) {
+        Set<Long> nodeIds = shardIds.stream()
+                .flatMap(shardId -> listReplicas(shardId).stream())
+                .map(LocatedReplica::nodeId)
+                .collect(Collectors.toSet());
+        return topology.getNodes().stream()
+                .map(Topology.NodeEntry::info)
+                .filter(node -> nodeIds.contains(node.id()))
+                .toList();
+    }
+
+    /** Takes only {@code shardIds} from {@code laterReports}, in which another shard may be changing its leader. */
+    StatusBuilder replaceShards(Set<Integer> shardIds, List<NodeReport> laterReports) {
+        Map<Long, NodeReport> merged = new LinkedHashMap<>(reportsByNode);
+        laterReports.forEach(later ->
+                merged.computeIfPresent(later.nodeId(), (_, earlier) -> earlier.replaceShards(shardIds, later)));
+        return new StatusBuilder(topology, List.copyOf(merged.values()));
+    }
+
+    private boolean canElectLeader(int shardId) {
+        List<LocatedReplica> active = listReplicas(shardId).stream()
+                .filter(replica -> !replica.report().isRecovering()
+                        && replica.report().digests().isEmpty())
+                .toList();
+        return active.stream()
+                .map(replica -> replica.report().voterIds())
+                .anyMatch(voterIds -> active.stream()
+                                .filter(replica -> voterIds.contains(replica.nodeId()))
+                                .count()
+                        > voterIds.size() / 2);
     }
 
     private List<ShardReport> listShardReports() {

@@ -1,6 +1,9 @@
 package io.postrider.protocol.cluster;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,26 @@ public record NodeReport(
                 delayMs,
                 new ClockOffset(clockOffset.minMs + added.minMs, clockOffset.maxMs + added.maxMs),
                 problems);
+    }
+
+    /** Returns this report with the replicas and reports of {@code shardIds} from {@code later}. */
+    public NodeReport replaceShards(Set<Integer> shardIds, NodeReport later) {
+        return new NodeReport(
+                nodeId,
+                process,
+                replaceItems(replicas, later.replicas, replica -> shardIds.contains(replica.shardId())),
+                replaceItems(shards, later.shards, shard -> shardIds.contains(shard.shardId())),
+                isDiskStalled,
+                delayMs,
+                clockOffset,
+                problems);
+    }
+
+    private static <T> List<T> replaceItems(List<T> earlier, List<T> later, Predicate<T> isReplaced) {
+        return Stream.concat(
+                        earlier.stream().filter(isReplaced.negate()),
+                        later.stream().filter(isReplaced))
+                .toList();
     }
 
     /**
