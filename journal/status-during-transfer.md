@@ -12,4 +12,9 @@ another shard may be in a transfer by then. The scenario is unchanged. In three 
 
 **Cost.** `status` takes 1.5 s longer while a shard's voters answer but elect nobody.
 
+**Effect on two simulator tests.** The wait changed the timing of their set-up, which polls the status, and so the rest of their runs. `ReconnectTest` then counted 614 frames
+at one node, against a bound of 600; in 15 other runs, with and without the fix, it counted 358 to 553. In `StaleCatalogTest`, `recover` took over 21 s, because the revived catalog listed another shard and
+[the stages started again](n83-recovery-from-stale-topology.md). That test also fails for 3 of 30 other seeds without the fix. Neither bound nor seed changed: the set-up polls without the wait, as it did before.
+Both bounds therefore hold for their seeds, and not for all.
+
 **Test.** `StatusDuringElectionTest`; its first case fails without the fix.

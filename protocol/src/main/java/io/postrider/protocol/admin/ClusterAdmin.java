@@ -56,6 +56,11 @@ public final class ClusterAdmin {
         return StatusCollection.start(this, router, callback);
     }
 
+    /** Unlike {@link #getStatus}, reports a shard that is changing its leader as having none. */
+    public Cancellable sampleStatus(Consumer<ClusterStatus> callback) {
+        return collectReports(true, reports -> callback.accept(reports.buildStatus()));
+    }
+
     public Cancellable listNodes(Consumer<List<NodeStatus>> callback) {
         return collectReports(false, builder -> callback.accept(builder.listNodes()));
     }

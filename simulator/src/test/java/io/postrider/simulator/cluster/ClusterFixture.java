@@ -2,6 +2,8 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.access.Router;
+import io.postrider.protocol.admin.ClusterAdmin;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -120,7 +122,7 @@ final class ClusterFixture {
         long deadlineMs = cluster.getScheduler().getNowMs() + SimulatedCluster.DEFAULT_TIMEOUT_MS;
         while (true) {
             runFor(100);
-            ClusterStatus status = getStatus();
+            ClusterStatus status = sampleStatus();
             Set<NodeInfo> listed = new HashSet<>(status.nodes().stream()
                     .filter(node -> !node.state().equals("down"))
                     .map(NodeStatus::info)
@@ -136,6 +138,14 @@ final class ClusterFixture {
                 throw new AssertionError("settled: " + status.settled() + ", reasons: " + status.reasons());
             }
         }
+    }
+
+    /** A cluster with an election in progress is not settled, so this does not wait for one. */
+    private ClusterStatus sampleStatus() {
+        CompletableFuture<ClusterStatus> status = new CompletableFuture<>();
+        Router router = getClient().router();
+        router.getLoop().execute(() -> new ClusterAdmin(router).sampleStatus(status::complete));
+        return await(status);
     }
 
     List<SimulatedMachine> listReplicaMachines(int shardId) {
