@@ -30,9 +30,19 @@
   Refusing the whole request would have let frequent deletions of one name starve a batch of 1,000.
 - **Test:** `LateCreationTest`, which has the former expected failure as its first case. `DelayedFrameTest` delays each frame of an attach and of `setParams`, and found no fault.
 - **Cost:** One more round trip for each batch of creations, without a log entry.
-- **Still open:** A tester (a model) found that a delete with `allowEmpty` that finds no mailbox does not stop the late creation, although the first wording in the manual said so.
-  `lateCreationCannotFollowADeleteThatFindsNoMailbox` is expected to fail. Expiring the tickets of every name that such a delete selects was not built:
-  a cleanup loop on a glob would then starve each distant caller that creates a matching name.
+
+### A delete that finds no mailbox
+
+- **Found by:** a tester (a model), with a proxy that held the request.
+- **Symptom:** The late creation applied after a delete with `allowEmpty`, which is the usual cleanup.
+- **Cause:** Only the removal of a mailbox expired tickets. Such a delete just read the directory.
+- **Fix:** A delete first fences its names and globs at the directory's leader, which expires their tickets. The leader answers once the reservations that it has already proposed are applied, so the delete sees those.
+- **Starvation:** A loop of deletes would expire every ticket of a distant creator. A creation that was refused for this reason therefore asks for a lease on its name, for the duration of its last attempt plus 1 s, and at most 30 s.
+  Fences of that name wait until the creation is proposed or the lease ends (`CreationLeases`).
+- **Rejected:** A lease at each refusal needs no field in the request, but each late request of an abandoned call would block the next cleanup.
+- **Tests:** In `LateCreationTest`, `lateCreationCannotFollowADeleteThatFindsNoMailbox` and the four that follow it.
+- **Cost:** One more round trip, without a log entry, for a forced delete by name and for a name that does not exist. Globs need none. A creation that overlaps a matching delete takes two more round trips.
+  A caller that ends during that repeat delays matching deletes until its lease ends.
 
 ## Controllers of a site or the cluster, and `setRebalancing`
 

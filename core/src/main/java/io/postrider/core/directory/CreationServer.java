@@ -3,13 +3,17 @@ package io.postrider.core.directory;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.mailbox.SpecHash;
+import io.postrider.core.name.Glob;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,10 +31,6 @@ import org.jspecify.annotations.Nullable;
  * so the first copy of a request in the log decides the result of all copies.
  */
 final class CreationServer {
-    /** A caller that is still waiting repeats the creation. */
-    private static final Failure PRECEDES_DELETION =
-            new Failure(ErrorCode.UNAVAILABLE, "the name was deleted while this creation request was in progress");
-
     private final ShardContext context;
     private final DirectoryState state;
     private final ReplicatedLog log;
@@ -42,6 +42,9 @@ final class CreationServer {
 
     /** By token, the responders of the creations that are being checked or logged, and of their copies. */
     private final Map<Long, Set<Consumer<Response>>> pendingCreations = new HashMap<>();
+
+    /** For each reservation that is proposed and not yet applied, oldest first, the fences that wait for it. */
+    private final ArrayDeque<List<Runnable>> fencesByProposal = new ArrayDeque<>();
 
     private boolean isStopped;
 
@@ -57,7 +60,7 @@ final class CreationServer {
         this.log = log;
         this.admission = admission;
         this.proposer = proposer;
-        tickets = new CreationTickets(term, state.getCreations());
+        tickets = new CreationTickets(term, state.getCreations(), context.loop());
         installer = new Installer(context, state, proposer);
         shortageProbe = new ShortageProbe(context);
     }
@@ -76,6 +79,33 @@ final class CreationServer {
         tickets.recordDeletion(name);
     }
 
+    void fenceNames(List<String> names, Consumer<Response> responder) {
+        List<Integer> blockedIndexes = new ArrayList<>();
+        for (int index = 0; index < names.size(); index++) {
+            if (!tickets.tryFenceName(names.get(index))) {
+                blockedIndexes.add(index);
+            }
+        }
+        awaitReservations(() -> responder.accept(new DirectoryResponse.Fenced(blockedIndexes)));
+    }
+
+    void fenceGlob(String glob, Consumer<Response> responder) {
+        if (tickets.tryFenceGlob(glob)) {
+            awaitReservations(() -> responder.accept(state.getNames().listNames(new Glob(glob), "")));
+        } else {
+            responder.accept(new Failure(ErrorCode.UNAVAILABLE, "a creation that matches '" + glob + "' is in progress"));
+        }
+    }
+
+    /** A reservation that was proposed before a fence has passed its check, so the deletion must see its names. */
+    private void awaitReservations(Runnable callback) {
+        if (fencesByProposal.isEmpty()) {
+            log.confirmLeadership(callback);
+        } else {
+            fencesByProposal.getLast().add(() -> log.confirmLeadership(callback));
+        }
+    }
+
     boolean isPending(DirectoryRequest.Create request) {
         return pendingCreations.containsKey(request.token());
     }
@@ -89,6 +119,11 @@ final class CreationServer {
         List<DirectoryCommand.Omission> outcome = state.findOutcome(request.token());
         Response ticket = outcome == null ? tickets.checkTicket(request) : null;
         if (ticket != null) {
+            if (request.leaseMs() > 0) {
+                request.mailboxes().stream()
+                        .filter(mailbox -> mailbox.needsTicket() && state.getNames().getLocation(mailbox.name()) == null)
+                        .forEach(mailbox -> tickets.addLease(mailbox.name(), request.leaseMs()));
+            }
             if (request.ticket() == null) {
                 responder.accept(ticket);
             } else {
@@ -142,8 +177,9 @@ final class CreationServer {
             DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
             Failure failure = failures[index] != null ? failures[index] : installer.checkCapacity(mailbox.shardId());
             if (failure == null && tickets.precedesDeletion(request, mailbox)) {
-                failure = PRECEDES_DELETION;
+                failure = Refusals.PRECEDES_DELETION;
             }
+            tickets.removeLease(mailbox.name());
             if (failure != null) {
                 refusals.addOmission(index, failure);
             }
@@ -159,6 +195,7 @@ final class CreationServer {
         boolean isRefused = Arrays.stream(failures).allMatch(Objects::nonNull);
         List<GroupSpec> groups = isRefused ? List.of() : request.groups();
         String controller = isRefused ? null : request.controller();
+        fencesByProposal.add(new ArrayList<>());
         proposer.accept(
                 new DirectoryCommand.ReserveNames(
                         request.token(),
@@ -167,7 +204,10 @@ final class CreationServer {
                         controller,
                         refusals.buildOutcome(),
                         SpecHash.computeHash(groups, controller, context.getLimits())),
-                () -> respondToCreate(request, Objects.requireNonNull(state.findOutcome(request.token()))));
+                () -> {
+                    respondToCreate(request, Objects.requireNonNull(state.findOutcome(request.token())));
+                    fencesByProposal.remove().forEach(Runnable::run);
+                });
     }
 
     private void respondToCreate(DirectoryRequest.Create request, List<DirectoryCommand.Omission> outcome) {

@@ -100,6 +100,8 @@ public final class DirectoryShard implements ShardService {
             case DirectoryRequest.ListNames list ->
                 getLog().confirmLeadership(() ->
                         responder.accept(state.getNames().listNames(new Glob(list.glob()), list.afterName())));
+            case DirectoryRequest.FenceNames fence -> fenceNames(fence.names(), responder);
+            case DirectoryRequest.FenceGlob fence -> Objects.requireNonNull(creations).fenceGlob(fence.glob(), responder);
             case DirectoryRequest.ListTombstones list ->
                 getLog().confirmLeadership(() -> responder.accept(new DirectoryResponse.Tombstones(
                         state.getTombstones().listMatches(list.patterns()),
@@ -147,7 +149,7 @@ public final class DirectoryShard implements ShardService {
                 lookUp.names().stream()
                         .anyMatch(name ->
                                 state.getNames().getLocation(name) == null && !namesDeletedInSuspension.contains(name));
-            case DirectoryRequest.Create _, DirectoryRequest.ListNames _, DirectoryRequest.AllocateGeneration _ -> true;
+            case DirectoryRequest.Create _, DirectoryRequest.ListNames _, DirectoryRequest.FenceGlob _, DirectoryRequest.AllocateGeneration _ -> true;
             default -> false;
         };
     }
@@ -164,6 +166,15 @@ public final class DirectoryShard implements ShardService {
         }
         getLog().confirmLeadership(() -> responder.accept(new DirectoryResponse.Locations(
                 names.stream().map(this::lookUpName).toList())));
+    }
+
+    private void fenceNames(List<String> names, Consumer<Response> responder) {
+        Failure refusal = checkNames(names);
+        if (refusal == null) {
+            Objects.requireNonNull(creations).fenceNames(names, responder);
+        } else {
+            responder.accept(refusal);
+        }
     }
 
     private NameResult lookUpName(String name) {

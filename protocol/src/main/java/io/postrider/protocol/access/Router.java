@@ -12,6 +12,7 @@ import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.routing.CreationDispatcher;
 import io.postrider.protocol.routing.DirectoryCaller;
 import io.postrider.protocol.routing.DirectoryRelay;
+import io.postrider.protocol.routing.FenceDispatcher;
 import io.postrider.protocol.routing.Locator;
 import io.postrider.protocol.routing.OperationDispatcher;
 import io.postrider.protocol.routing.RemoteTopologySource;
@@ -54,6 +55,7 @@ public final class Router implements ClusterAccess {
     private final Locator locator;
     private final OperationDispatcher operations;
     private final CreationDispatcher creations;
+    private final FenceDispatcher fences;
     private final TargetResolver targets;
     private final SendContext sendContext;
 
@@ -75,6 +77,7 @@ public final class Router implements ClusterAccess {
         locator = new Locator(loop, directory, self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
         operations = new OperationDispatcher(loop, shards, locator);
         creations = new CreationDispatcher(loop, shards, operations);
+        fences = new FenceDispatcher(loop, shards);
         targets = new TargetResolver(loop, caller, shards, topology);
         sendContext = new SendContext(loop, shards, locator, operations, topology, self == null);
     }
@@ -99,6 +102,10 @@ public final class Router implements ClusterAccess {
 
     public CreationDispatcher getCreations() {
         return creations;
+    }
+
+    public FenceDispatcher getFences() {
+        return fences;
     }
 
     public OperationDispatcher getOperations() {

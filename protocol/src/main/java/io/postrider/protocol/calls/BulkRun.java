@@ -225,6 +225,21 @@ final class BulkRun<R> implements Cancellable {
             });
         }
 
+        /** Runs a deletion. If it finds no mailbox, no abandoned creation of the name applies afterwards. */
+        void executeDeletion(Operation.Delete deletion, Consumer<OperationResult> onSuccess) {
+            if (mailbox.location() != null) {
+                executeOperation(deletion, onSuccess);
+                return;
+            }
+            step = router.getFences().fenceName(getName(), failure -> {
+                if (failure == null) {
+                    executeOperation(deletion, onSuccess);
+                } else {
+                    fail(failure);
+                }
+            });
+        }
+
         /** Records that an attempt changed the mailbox, so that a later failure cannot claim to be not applied. */
         void markChanged() {
             changed = true;

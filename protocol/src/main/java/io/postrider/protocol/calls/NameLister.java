@@ -21,9 +21,20 @@ import java.util.function.Consumer;
 /** Expands globs by reading pages from all directory shards in parallel. */
 final class NameLister {
     private final Router router;
+    private final boolean fencesCreations;
 
     NameLister(Router router) {
+        this(router, false);
+    }
+
+    private NameLister(Router router, boolean fencesCreations) {
         this.router = router;
+        this.fencesCreations = fencesCreations;
+    }
+
+    /** Like {@code expandSelector}, but no abandoned creation that matches a glob applies after its listing. */
+    void expandForDeletion(Call<?> call, Selector selector, Consumer<List<SelectedMailbox>> callback) {
+        new NameLister(router, true).expandSelector(call, selector, callback);
     }
 
     /** Reports each selected mailbox once, or fails {@code call} with {@code NO_MATCH}. */
@@ -95,7 +106,7 @@ final class NameLister {
         }
 
         void requestPage(int shardId, String afterName, int matchCount) {
-            Request request = new DirectoryRequest.ListNames(glob, afterName);
+            Request request = fencesCreations && afterName.isEmpty() ? new DirectoryRequest.FenceGlob(glob) : new DirectoryRequest.ListNames(glob, afterName);
             requests.put(shardId, router.callUntilAvailable(shardId, request, response -> {
                 if (response instanceof DirectoryResponse.Names page) {
                     onPage(shardId, page, matchCount + page.entries().size());

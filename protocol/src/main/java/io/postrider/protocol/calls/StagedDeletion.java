@@ -203,7 +203,7 @@ final class StagedDeletion {
     }
 
     private void deleteStage(List<String> names) {
-        Operation operation = new Operation.Delete(false, true);
+        Operation.Delete operation = new Operation.Delete(false, true);
         List<SelectedMailbox> mailboxes = names.stream().map(this::getMailbox).toList();
         names.forEach(remaining::remove);
         BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, results -> {
@@ -214,7 +214,7 @@ final class StagedDeletion {
             deleted.putAll(exception.getPartialResults());
             return extendException(exception);
         });
-        run.startItems(item -> item.executeOperation(operation, result -> {
+        run.startItems(item -> item.executeDeletion(operation, result -> {
             pauser.removeMailbox(item.getName());
             item.succeed(result);
         }));

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates mailboxes in batches. If a name is in use, its mailbox decides whether the creation succeeds. */
 public final class CreationDispatcher {
+    private static final long MIN_LEASE_MS = 1000;
+
     private final EventLoop loop;
     private final Locator locator;
     private final OperationDispatcher operations;
@@ -64,6 +66,8 @@ public final class CreationDispatcher {
         private Cancellable step = Cancellable.NONE;
         private DirectoryRequest.@Nullable CreationTicket ticket;
         private int retryCount;
+        private long attemptStartedAtMs;
+        private long leaseMs;
         /** Set once the name is reserved. If the mailbox is deleted before a retry, that must not create it again. */
         private boolean isReserved;
 
@@ -80,6 +84,7 @@ public final class CreationDispatcher {
 
         Creation startAttempt() {
             ticket = null;
+            attemptStartedAtMs = loop.getMonotonicMs();
             step = batcher.addItem(ShardIds.getDirectoryShard(spec.name()), this);
             return this;
         }
@@ -99,6 +104,8 @@ public final class CreationDispatcher {
 
         void finishAttempt(DirectoryResponse.NameResult result) {
             Failure failure = result.failure();
+            // The attempt took two round trips, and a lease must last for one.
+            leaseMs = Refusals.PRECEDES_DELETION.equals(failure) ? MIN_LEASE_MS + loop.getMonotonicMs() - attemptStartedAtMs : 0;
             if (result.location() != null && !result.existed()) {
                 isReserved = true;
                 item = DirectoryRequest.NewMailbox.createWaitOnly(spec.name(), item.requestId());
@@ -179,7 +186,8 @@ public final class CreationDispatcher {
                     entries.stream().map(entry -> entry.item.item).toList(),
                     first.groups(),
                     first.controller(),
-                    entries.getFirst().item.ticket);
+                    entries.getFirst().item.ticket,
+ entries.stream().mapToLong(entry -> entry.item.leaseMs).max().orElseThrow());
         }
 
         @Override

@@ -15,7 +15,7 @@ public sealed interface DirectoryRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
-            case ListNames _, ListTombstones _, Create _, ReleaseLostName _, FindLostNames _, ResumeDirectory _ ->
+            case ListNames _, ListTombstones _, Create _, ReleaseLostName _, FindLostNames _, ResumeDirectory _, FenceNames _, FenceGlob _ ->
                 Role.OPERATOR;
             case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _, CheckRepeat _ -> Role.NODE;
         };
@@ -29,12 +29,21 @@ public sealed interface DirectoryRequest extends Request {
     @Tag(42)
     record ListNames(String glob, String afterName) implements DirectoryRequest {}
 
+    /** Precedes a deletion: no creation of {@code names} with an earlier ticket applies later. Answered with {@code Fenced}. */
+    @Tag(230)
+    record FenceNames(List<String> names) implements DirectoryRequest {}
+
+    /** Like {@link FenceNames} for all names that match. Answered with the first page of {@link ListNames}, or {@code UNAVAILABLE} if it is blocked. */
+    @Tag(231)
+    record FenceGlob(String glob) implements DirectoryRequest {}
+
     /**
      * Answered with {@code Locations} once each mailbox serves or has been refused. An existing name is left unchanged.
      *
      * @param token random, and the same for each retry, so that a late duplicate does not recreate a deleted mailbox
      * @param groups attached to each new mailbox as it is created
      * @param ticket null in the first transmission, which is then answered with {@code TicketIssued} if an item needs one
+     * @param leaseMs how long the issue of a ticket blocks the fences of these names; 0 unless a deletion has refused an earlier attempt
      */
     @Tag(43)
     record Create(
@@ -42,13 +51,18 @@ public sealed interface DirectoryRequest extends Request {
             List<NewMailbox> mailboxes,
             List<GroupSpec> groups,
             @Nullable String controller,
-            @Nullable CreationTicket ticket)
-            implements DirectoryRequest {}
+            @Nullable CreationTicket ticket,
+            long leaseMs)
+            implements DirectoryRequest {
+        public Create(long token, List<NewMailbox> mailboxes, List<GroupSpec> groups, @Nullable String controller, @Nullable CreationTicket ticket) {
+            this(token, mailboxes, groups, controller, ticket, 0);
+        }
+    }
 
     /**
      * A directory's state at a time when the caller was still waiting for its creation.
      *
-     * @param deletionCount the number of deletions in {@code term}
+     * @param deletionCount the number of deletions and fences in {@code term}
      * @param lastToken that of the latest creation. While the directory has its outcome, it has all later ones.
      */
     record CreationTicket(long term, long deletionCount, long lastToken) {}

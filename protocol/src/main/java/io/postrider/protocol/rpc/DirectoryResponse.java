@@ -47,6 +47,10 @@ public sealed interface DirectoryResponse extends Response {
     @Tag(46)
     record TicketIssued(DirectoryRequest.CreationTicket ticket, boolean mayHaveApplied) implements DirectoryResponse {}
 
+    /** The names at {@code blockedIndexes}, which ascend, are not fenced, because a repeated creation has a lease on them. */
+    @Tag(230)
+    record Fenced(List<Integer> blockedIndexes) implements DirectoryResponse {}
+
     /** {@code evictedDestinations} are names and globs that cover the destinations of matches that are no longer retained. */
     @Tag(45)
     record Tombstones(List<DirectoryRequest.Tombstone> tombstones, List<String> evictedDestinations)

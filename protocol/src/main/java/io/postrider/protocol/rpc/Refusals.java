@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Refusals that do not depend on the state of a shard. */
 public final class Refusals {
+    /** A caller that is still waiting repeats the creation. */
+    public static final Failure PRECEDES_DELETION =
+            new Failure(ErrorCode.UNAVAILABLE, "the name was deleted while this creation request was in progress");
+
     private Refusals() {}
 
     /** Returns null if {@code role} includes the rights of {@code requiredRole}. */

@@ -26,6 +26,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,18 +84,88 @@ class LateCreationTest {
         assertThat(hasMailbox()).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(value = "N103", withExceptions = AssertionError.class)
-    void lateCreationCannotFollowADeleteThatFindsNoMailbox() {
-        ClusterClient caller = client.operations();
-        scenario.cluster.await(caller.createMailbox("other"));
-        holdCreations(true);
-        scenario.assertFailure(
-                caller.withOptions(CallOptions.DEFAULT.withTimeoutMs(300)).createMailbox("rig"), ErrorCode.TIMEOUT, "");
-        scenario.cluster.await(scenario.operator
-                .withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
-                .deleteMailbox(Selector.of("rig"), true));
+    @ParameterizedTest
+    @CsvSource({"rig,true", "rig,false", "r*,true", "r*,false"})
+    void lateCreationCannotFollowADeleteThatFindsNoMailbox(String pattern, boolean force) {
+        abandonCreation();
+        scenario.cluster.await(deleteIfPresent(pattern, force));
 
+        callDirectory(heldRequests.getFirst());
+
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
+    void lateCreationCannotFollowADeleteWhoseGlobWasEvicted() {
+        abandonCreation();
+        scenario.cluster.await(deleteIfPresent("r*", true));
+        IntStream.range(0, 300).forEach(index -> scenario.cluster.await(deleteIfPresent("job/" + index + "/*", true)));
+
+        callDirectory(heldRequests.getFirst());
+
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    /** The delete begins at each stage of the request: before its proposal, its commit and its installation. */
+    @ParameterizedTest
+    @ValueSource(strings = {"rig", "r*"})
+    void lateCreationThatRacesADeleteLeavesNoMailbox(String pattern) {
+        for (int delayMicros = 0; delayMicros < 4000; delayMicros += 100) {
+            abandonCreation();
+            scenario.cluster.getNetwork().removeFilter(filter);
+            client.router().callShard(DIRECTORY_SHARD, heldRequests.getFirst(), _ -> {});
+            heldRequests.clear();
+            CompletableFuture<Void> delay = new CompletableFuture<>();
+            client.router().getLoop().schedule(delayMicros, TimeUnit.MICROSECONDS, () -> delay.complete(null));
+
+            scenario.cluster.await(delay.thenCompose(_ -> deleteIfPresent(pattern, true)));
+            scenario.scheduler.runFor(100);
+
+            assertThat(hasMailbox()).as("delayMicros %d", delayMicros).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"rig,100", "r*,100", "r*,3000", "job/%d/*,1000"})
+    void loopOfDeletesDoesNotStarveADistantCreation(String pattern, int delayMs) {
+        scenario.cluster.await(client.operations().createMailbox("other"));
+        scenario.cluster.getNetwork().addFilter((source, _, type, frame, delivery) -> {
+            boolean isDelayed = source.equals(client.endpoint()) && Transmissions.hasCreationTicket(type, frame);
+            if (isDelayed) {
+                client.router().getLoop().schedule(delayMs, TimeUnit.MILLISECONDS, delivery);
+            }
+            return !isDelayed;
+        });
+        CompletableFuture<Void> creation = client.operations().createMailbox("rig");
+
+        for (int index = 0; !creation.isDone(); index++) {
+            scenario.cluster.await(deleteIfPresent(pattern.formatted(index), true));
+        }
+
+        assertThat(creation).isCompleted();
+    }
+
+    @Test
+    void leaseOfAnAbandonedRepeatExpires() {
+        holdCreations(true);
+        CompletableFuture<Void> creation = client.operations().createMailbox("rig");
+        scenario.cluster.waitUntil("the request is held", () -> !heldRequests.isEmpty());
+        scenario.cluster.await(deleteIfPresent("rig", true));
+        callDirectory(heldRequests.getFirst());
+        SimulatedNetwork.FrameFilter firstFilter = filter;
+        holdRequests((type, frame) -> type == FrameType.REQUEST
+                && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.Create create
+                && create.ticket() != null
+                && create.leaseMs() > 0);
+        scenario.cluster.getNetwork().removeFilter(firstFilter);
+        heldRequests.clear();
+        scenario.cluster.waitUntil("the repeat is held", () -> !heldRequests.isEmpty());
+        creation.cancel(false);
+
+        CompletableFuture<Void> deletion = deleteIfPresent("rig", true);
+        scenario.scheduler.runFor(500);
+        assertThat(deletion).isNotDone();
+        scenario.cluster.await(deletion);
         callDirectory(heldRequests.getFirst());
 
         assertThat(hasMailbox()).isFalse();
@@ -170,6 +241,18 @@ class LateCreationTest {
 
         assertThat(hasMailbox()).isTrue();
         assertThat(parent.state.getDeadLetters()).isEmpty();
+    }
+
+    private void abandonCreation() {
+        ClusterClient caller = client.operations();
+        scenario.cluster.await(caller.createMailbox("other"));
+        holdCreations(true);
+        scenario.assertFailure(
+                caller.withOptions(CallOptions.DEFAULT.withTimeoutMs(300)).createMailbox("rig"), ErrorCode.TIMEOUT, "");
+    }
+
+    private CompletableFuture<Void> deleteIfPresent(String pattern, boolean force) {
+        return scenario.operator.withOptions(CallOptions.DEFAULT.withAllowEmpty(true)).deleteMailbox(Selector.of(pattern), force);
     }
 
     private MailboxHistory holdCreateEffect() {
