@@ -37,6 +37,8 @@ final class DirectoryState {
     /** Skipped in each new term. {@code RaiseCounter} usually skips more. */
     static final long COUNTER_GAP = 1 << 20;
 
+    private static final int CREATIONS_PER_PART = 1024;
+
     private static final Codec<Part> PART_CODEC = Codec.ofStored(Part.class);
 
     private final int shardId;
@@ -44,6 +46,7 @@ final class DirectoryState {
     private final TombstoneTable tombstones = new TombstoneTable();
     private final TreeMap<Integer, ArrayDeque<Installation>> unconfirmedByShard = new TreeMap<>();
     private final CreationLog creations = new CreationLog();
+    private final EffectCreations effectCreations = new EffectCreations();
     private final RecentDeletions deletions = new RecentDeletions();
     private final CodeTable codes = new CodeTable();
     /** An entry applies while the name has that location. */
@@ -87,6 +90,12 @@ final class DirectoryState {
 
     @Tag(91)
     record EvictedEffect(RequestId effectId) implements Part {}
+
+    @Tag(92)
+    record CreatedByEffects(List<Long> mailboxIds, List<Long> keys) implements Part {}
+
+    @Tag(93)
+    record DeletedCreations(List<Long> keys) implements Part {}
 
     @Tag(60)
     record Code(GroupCode code) implements Part {}
@@ -190,6 +199,7 @@ final class DirectoryState {
         names.removeName(entry.name(), entry.location().mailboxId());
         if (finishedRecoveryCount != null) {
             deletions.addLocation(entry.location());
+            effectCreations.recordDeletion(entry.location().mailboxId());
         }
     }
 
@@ -211,7 +221,7 @@ final class DirectoryState {
             RequestId requestId = mailbox.requestId();
             boolean isEffect = !requestId.equals(RequestId.NONE);
             long effectToken = computeToken(requestId);
-            List<DirectoryCommand.Omission> omissions = isEffect ? creations.findOutcome(effectToken) : null;
+            List<DirectoryCommand.Omission> omissions = isEffect ? findEffectOutcome(mailbox) : null;
             if (omissions == null) {
                 omissions = reserveName(mailbox, refusal, createdByShard);
                 // An effect is repeated after a retryable refusal.
@@ -233,6 +243,16 @@ final class DirectoryState {
                 new Installation(mailboxes, reservation.groups(), reservation.controller(), reservation.specHash())));
     }
 
+    /** Returns null unless the effect is known to have applied. */
+    private @Nullable List<DirectoryCommand.Omission> findEffectOutcome(NewMailbox mailbox) {
+        List<DirectoryCommand.Omission> outcome = creations.findOutcome(computeToken(mailbox.requestId()));
+        return outcome == null && effectCreations.wasDeleted(computeKey(mailbox.name(), mailbox.requestId())) ? List.of() : outcome;
+    }
+
+    private static long computeKey(String name, RequestId effectId) {
+        return EffectCreations.computeKey(name, computeToken(effectId));
+    }
+
     /** Returns the outcome of a request that has only {@code mailbox}. */
     private List<DirectoryCommand.Omission> reserveName(
             NewMailbox mailbox, @Nullable Failure refusal, Map<Integer, List<NamedId>> createdByShard) {
@@ -243,6 +263,9 @@ final class DirectoryState {
                     names.getLocation(mailbox.name()) == null ? refusal : null, List.of(0)));
         }
         counter++;
+        if (finishedRecoveryCount != null && !mailbox.requestId().equals(RequestId.NONE)) {
+            effectCreations.addCreation(mailboxId, computeKey(mailbox.name(), mailbox.requestId()));
+        }
         createdByShard
                 .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
                 .add(new NamedId(mailbox.name(), mailboxId, mailbox.doubtMs()));
@@ -260,8 +283,9 @@ final class DirectoryState {
         }
         RequestId requestId = check.requestId();
         return check.isCreation()
-                ? !tombstones.listMatches(List.of(check.name())).isEmpty()
-                        && creations.hasTokenFrom(computeToken(requestId))
+                ? effectCreations.wasDeleted(computeKey(check.name(), requestId))
+                        || (!tombstones.listMatches(List.of(check.name())).isEmpty()
+                        && creations.hasTokenFrom(computeToken(requestId)))
                 : tombstones.evictedEffects.hasEffectFrom(requestId)
                         || tombstones.listEffectIds(check.name()).stream()
                                 .anyMatch(id -> id.sessionId() == requestId.sessionId()
@@ -317,6 +341,7 @@ final class DirectoryState {
         tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
         lostLocations.forEach((name, location) -> head.add(new LostName(new NamedLocation(name, location))));
         deletions.getLocations().forEach(location -> head.add(new Deletion(location)));
+        addEffectCreations(head);
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
             @Override
@@ -330,6 +355,19 @@ final class DirectoryState {
             }
         };
         return RecordSnapshots.createSource(PART_CODEC, parts, chunkBytes, names::closeSnapshot);
+    }
+
+    private void addEffectCreations(Collection<Part> parts) {
+        List<Long> mailboxIds = effectCreations.listMailboxIds();
+        List<Long> keys = effectCreations.listKeys();
+        for (int start = 0; start < keys.size(); start += CREATIONS_PER_PART) {
+            int end = Math.min(keys.size(), start + CREATIONS_PER_PART);
+            parts.add(new CreatedByEffects(mailboxIds.subList(start, end), keys.subList(start, end)));
+        }
+        List<Long> deletedKeys = effectCreations.listDeletedKeys();
+        if (!deletedKeys.isEmpty()) {
+            parts.add(new DeletedCreations(deletedKeys));
+        }
     }
 
     /** Call it on an empty state. */
@@ -350,6 +388,12 @@ final class DirectoryState {
                                     item.specHash()));
                 case LostName(NamedLocation entry) -> lostLocations.put(entry.name(), entry.location());
                 case Deletion deletion -> deletions.addLocation(deletion.location());
+                case CreatedByEffects(List<Long> mailboxIds, List<Long> keys) -> {
+                    for (int index = 0; index < keys.size(); index++) {
+                        effectCreations.addCreation(mailboxIds.get(index), keys.get(index));
+                    }
+                }
+                case DeletedCreations deleted -> deleted.keys().forEach(effectCreations::addDeletedKey);
                 case Code code -> codes.addCode(code.code());
                 case Header header -> {
                     term = header.term();

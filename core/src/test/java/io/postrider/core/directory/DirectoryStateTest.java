@@ -52,6 +52,33 @@ class DirectoryStateTest {
     }
 
     @Test
+    void effectIsKnownAfterManyCreationsAndSnapshots() {
+        RequestId effectId = new RequestId(-9, 1);
+        state.applyCommand(1, new DirectoryCommand.FinishRecovery(0));
+        reserveName(state, 1, "rig", effectId);
+        createJobs(state, 20_000, false);
+        DirectoryState restored = restoreSnapshot(state.beginSnapshot(1 << 16));
+        deleteName(restored, "rig");
+        restored = restoreSnapshot(restored.beginSnapshot(1 << 16));
+
+        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", effectId, true))).isTrue();
+        assertThat(reserveName(restored, 2, "rig", effectId)).isNull();
+        assertThat(reserveName(restored, 3, "other", effectId)).isNotNull();
+        assertThat(reserveName(restored, 4, "rig", new RequestId(-9, 2))).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
+    void effectIsKnownAfterManyCreationsAndDeletions() {
+        state.applyCommand(1, new DirectoryCommand.FinishRecovery(0));
+        reserveName(state, 1, "rig", new RequestId(-9, 1));
+        deleteName(state, "rig");
+        createJobs(state, 20_000, true);
+
+        assertThat(reserveName(state, 2, "rig", new RequestId(-9, 1))).isNull();
+    }
+
+    @Test
     void refusalOfAnEffectSurvivesASnapshotAndRefusesItsCopies() {
         List<DirectoryCommand.Omission> refusals =
                 List.of(new DirectoryCommand.Omission(new Failure(ErrorCode.VETOED, "closed"), List.of(0)));
@@ -117,6 +144,15 @@ class DirectoryStateTest {
         assertThat(restored.isInstalled(unconfirmed)).isFalse();
         assertThat(reserveName(restored, 2, "third")).isNull();
         assertThat(reserveName(restored, 3, "third")).isEqualTo(later);
+    }
+
+    private static void createJobs(DirectoryState shard, int jobCount, boolean deletesJobs) {
+        for (int index = 0; index < jobCount; index++) {
+            reserveName(shard, 100 + index, "job/" + index, new RequestId(-10 - index, 1));
+            if (deletesJobs) {
+                deleteName(shard, "job/" + index);
+            }
+        }
     }
 
     private void addTombstone(String name, RequestId effectId) {

@@ -25,6 +25,7 @@ import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -33,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delayed or repeated creation request must not bring a deleted mailbox back. */
 class LateCreationTest {
@@ -210,18 +210,24 @@ class LateCreationTest {
         assertThat(hasMailbox()).isEqualTo(!isDeleted);
     }
 
-    @Test
-    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
-    void repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome() {
-        holdCreateEffect();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome(boolean isDeleted) {
+        MailboxHistory parent = holdCreateEffect();
         callDirectory(heldRequests.getFirst());
-        scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
+        if (isDeleted) {
+            scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), false));
+        }
         evictOutcomes();
+        Optional<Long> mailboxId = findMailboxId();
 
         scenario.cluster.getNetwork().removeFilter(filter);
         scenario.scheduler.runFor(20_000);
 
-        assertThat(hasMailbox()).isFalse();
+        assertThat(hasMailbox()).isEqualTo(!isDeleted);
+        assertThat(findMailboxId()).isEqualTo(mailboxId);
+        assertThat(parent.state.getDeadLetters()).isEmpty();
+        scenario.cluster.await(scenario.operator.waitUntilHandled(Selector.of("parent")));
     }
 
     @Test
@@ -303,7 +309,11 @@ class LateCreationTest {
         scenario.cluster.await(response);
     }
 
+    private Optional<Long> findMailboxId() {
+        return scenario.cluster.await(scenario.operator.describeMailbox("rig")).map(info -> info.description().location().mailboxId());
+    }
+
     private boolean hasMailbox() {
-        return scenario.cluster.await(scenario.operator.describeMailbox("rig")).isPresent();
+        return findMailboxId().isPresent();
     }
 }
