@@ -23,7 +23,8 @@ final class CreationLeases {
     }
 
     void addLease(String name, long durationMs, long deletionCount) {
-        leasesByName.putLast(name, new Lease(loop.getMonotonicMs() + Math.min(durationMs, MAX_DURATION_MS), deletionCount));
+        leasesByName.putLast(
+                name, new Lease(loop.getMonotonicMs() + Math.min(durationMs, MAX_DURATION_MS), deletionCount));
         if (leasesByName.size() > MAX_COUNT) {
             leasesByName.pollFirstEntry();
         }

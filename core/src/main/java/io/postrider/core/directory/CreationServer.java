@@ -93,7 +93,8 @@ final class CreationServer {
         if (tickets.tryFenceGlob(glob)) {
             awaitReservations(() -> responder.accept(state.getNames().listNames(new Glob(glob), "")));
         } else {
-            responder.accept(new Failure(ErrorCode.UNAVAILABLE, "a creation that matches '" + glob + "' is in progress"));
+            responder.accept(
+                    new Failure(ErrorCode.UNAVAILABLE, "a creation that matches '" + glob + "' is in progress"));
         }
     }
 
@@ -121,7 +122,8 @@ final class CreationServer {
         if (ticket != null) {
             if (request.leaseMs() > 0) {
                 request.mailboxes().stream()
-                        .filter(mailbox -> mailbox.needsTicket() && state.getNames().getLocation(mailbox.name()) == null)
+                        .filter(mailbox ->
+                                mailbox.needsTicket() && state.getNames().getLocation(mailbox.name()) == null)
                         .forEach(mailbox -> tickets.addLease(mailbox.name(), request.leaseMs()));
             }
             if (request.ticket() == null) {

@@ -101,7 +101,8 @@ public final class DirectoryShard implements ShardService {
                 getLog().confirmLeadership(() ->
                         responder.accept(state.getNames().listNames(new Glob(list.glob()), list.afterName())));
             case DirectoryRequest.FenceNames fence -> fenceNames(fence.names(), responder);
-            case DirectoryRequest.FenceGlob fence -> Objects.requireNonNull(creations).fenceGlob(fence.glob(), responder);
+            case DirectoryRequest.FenceGlob fence ->
+                Objects.requireNonNull(creations).fenceGlob(fence.glob(), responder);
             case DirectoryRequest.ListTombstones list ->
                 getLog().confirmLeadership(() -> responder.accept(new DirectoryResponse.Tombstones(
                         state.getTombstones().listMatches(list.patterns()),
@@ -149,7 +150,10 @@ public final class DirectoryShard implements ShardService {
                 lookUp.names().stream()
                         .anyMatch(name ->
                                 state.getNames().getLocation(name) == null && !namesDeletedInSuspension.contains(name));
-            case DirectoryRequest.Create _, DirectoryRequest.ListNames _, DirectoryRequest.FenceGlob _, DirectoryRequest.AllocateGeneration _ -> true;
+            case DirectoryRequest.Create _,
+                    DirectoryRequest.ListNames _,
+                    DirectoryRequest.FenceGlob _,
+                    DirectoryRequest.AllocateGeneration _ -> true;
             default -> false;
         };
     }

@@ -246,7 +246,9 @@ final class DirectoryState {
     /** Returns null unless the effect is known to have applied. */
     private @Nullable List<DirectoryCommand.Omission> findEffectOutcome(NewMailbox mailbox) {
         List<DirectoryCommand.Omission> outcome = creations.findOutcome(computeToken(mailbox.requestId()));
-        return outcome == null && effectCreations.wasDeleted(computeKey(mailbox.name(), mailbox.requestId())) ? List.of() : outcome;
+        return outcome == null && effectCreations.wasDeleted(computeKey(mailbox.name(), mailbox.requestId()))
+                ? List.of()
+                : outcome;
     }
 
     private static long computeKey(String name, RequestId effectId) {
@@ -285,7 +287,7 @@ final class DirectoryState {
         return check.isCreation()
                 ? effectCreations.wasDeleted(computeKey(check.name(), requestId))
                         || (!tombstones.listMatches(List.of(check.name())).isEmpty()
-                        && creations.hasTokenFrom(computeToken(requestId)))
+                                && creations.hasTokenFrom(computeToken(requestId)))
                 : tombstones.evictedEffects.hasEffectFrom(requestId)
                         || tombstones.listEffectIds(check.name()).stream()
                                 .anyMatch(id -> id.sessionId() == requestId.sessionId()

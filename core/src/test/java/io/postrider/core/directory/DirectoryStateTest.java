@@ -61,7 +61,8 @@ class DirectoryStateTest {
         deleteName(restored, "rig");
         restored = restoreSnapshot(restored.beginSnapshot(1 << 16));
 
-        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", effectId, true))).isTrue();
+        assertThat(restored.mayHaveApplied(new CheckRepeat("rig", effectId, true)))
+                .isTrue();
         assertThat(reserveName(restored, 2, "rig", effectId)).isNull();
         assertThat(reserveName(restored, 3, "other", effectId)).isNotNull();
         assertThat(reserveName(restored, 4, "rig", new RequestId(-9, 2))).isNotNull();

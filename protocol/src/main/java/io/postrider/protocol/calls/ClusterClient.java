@@ -114,14 +114,17 @@ public class ClusterClient {
     /** Unless {@code force}, waits for accepted messages and effects, and fails instead of discarding a message or dead letter. */
     public final CompletableFuture<Void> deleteMailbox(Selector selector, boolean force) {
         Operation.Delete forcedDeletion = new Operation.Delete(true, true);
-        return runner.runCall("deleteMailbox", options, call -> names.expandForDeletion(call, selector, mailboxes -> {
-            if (force) {
-                new BulkRun<OperationResult>(router, sessions, call, mailboxes, _ -> call.complete(null))
-                        .startItems(item -> item.executeDeletion(forcedDeletion, item::succeed));
-            } else {
-                new StagedDeletion(router, sessions, call).deleteMailboxes(mailboxes);
-            }
-        }));
+        return runner.runCall(
+                "deleteMailbox",
+                options,
+                call -> names.expandForDeletion(call, selector, mailboxes -> {
+                    if (force) {
+                        new BulkRun<OperationResult>(router, sessions, call, mailboxes, _ -> call.complete(null))
+                                .startItems(item -> item.executeDeletion(forcedDeletion, item::succeed));
+                    } else {
+                        new StagedDeletion(router, sessions, call).deleteMailboxes(mailboxes);
+                    }
+                }));
     }
 
     /** Returns the first {@code limit} names that match {@code glob}, in order. It reads only the directory. */

@@ -106,7 +106,9 @@ final class NameLister {
         }
 
         void requestPage(int shardId, String afterName, int matchCount) {
-            Request request = fencesCreations && afterName.isEmpty() ? new DirectoryRequest.FenceGlob(glob) : new DirectoryRequest.ListNames(glob, afterName);
+            Request request = fencesCreations && afterName.isEmpty()
+                    ? new DirectoryRequest.FenceGlob(glob)
+                    : new DirectoryRequest.ListNames(glob, afterName);
             requests.put(shardId, router.callUntilAvailable(shardId, request, response -> {
                 if (response instanceof DirectoryResponse.Names page) {
                     onPage(shardId, page, matchCount + page.entries().size());

@@ -105,7 +105,9 @@ public final class CreationDispatcher {
         void finishAttempt(DirectoryResponse.NameResult result) {
             Failure failure = result.failure();
             // The attempt took two round trips, and a lease must last for one.
-            leaseMs = Refusals.PRECEDES_DELETION.equals(failure) ? MIN_LEASE_MS + loop.getMonotonicMs() - attemptStartedAtMs : 0;
+            leaseMs = Refusals.PRECEDES_DELETION.equals(failure)
+                    ? MIN_LEASE_MS + loop.getMonotonicMs() - attemptStartedAtMs
+                    : 0;
             if (result.location() != null && !result.existed()) {
                 isReserved = true;
                 item = DirectoryRequest.NewMailbox.createWaitOnly(spec.name(), item.requestId());
@@ -187,7 +189,10 @@ public final class CreationDispatcher {
                     first.groups(),
                     first.controller(),
                     entries.getFirst().item.ticket,
- entries.stream().mapToLong(entry -> entry.item.leaseMs).max().orElseThrow());
+                    entries.stream()
+                            .mapToLong(entry -> entry.item.leaseMs)
+                            .max()
+                            .orElseThrow());
         }
 
         @Override

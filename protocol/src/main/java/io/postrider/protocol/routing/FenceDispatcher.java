@@ -64,7 +64,8 @@ public final class FenceDispatcher {
 
         @Override
         Request buildRequest(List<Entry> entries) {
-            return new DirectoryRequest.FenceNames(entries.stream().map(entry -> entry.item.name).toList());
+            return new DirectoryRequest.FenceNames(
+                    entries.stream().map(entry -> entry.item.name).toList());
         }
 
         @Override

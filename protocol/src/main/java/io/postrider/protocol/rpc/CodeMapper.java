@@ -44,7 +44,8 @@ public interface CodeMapper {
                         create.mailboxes(),
                         mapGroups(create.groups()),
                         create.controller(),
-                        create.ticket(), create.leaseMs());
+                        create.ticket(),
+                        create.leaseMs());
             case DataRequest.Install install -> mapInstall(install);
             case DataRequest.Reserve reserve -> reserve.withGroups(mapGroups(reserve.groups()));
             case DataRequest.CopyChunk chunk -> mapChunk(chunk);

@@ -15,8 +15,14 @@ public sealed interface DirectoryRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case LookUp _, AllocateGeneration _ -> Role.DEVICE;
-            case ListNames _, ListTombstones _, Create _, ReleaseLostName _, FindLostNames _, ResumeDirectory _, FenceNames _, FenceGlob _ ->
-                Role.OPERATOR;
+            case ListNames _,
+                    ListTombstones _,
+                    Create _,
+                    ReleaseLostName _,
+                    FindLostNames _,
+                    ResumeDirectory _,
+                    FenceNames _,
+                    FenceGlob _ -> Role.OPERATOR;
             case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _, CheckRepeat _ -> Role.NODE;
         };
     }
@@ -54,7 +60,12 @@ public sealed interface DirectoryRequest extends Request {
             @Nullable CreationTicket ticket,
             long leaseMs)
             implements DirectoryRequest {
-        public Create(long token, List<NewMailbox> mailboxes, List<GroupSpec> groups, @Nullable String controller, @Nullable CreationTicket ticket) {
+        public Create(
+                long token,
+                List<NewMailbox> mailboxes,
+                List<GroupSpec> groups,
+                @Nullable String controller,
+                @Nullable CreationTicket ticket) {
             this(token, mailboxes, groups, controller, ticket, 0);
         }
     }

@@ -258,7 +258,9 @@ class LateCreationTest {
     }
 
     private CompletableFuture<Void> deleteIfPresent(String pattern, boolean force) {
-        return scenario.operator.withOptions(CallOptions.DEFAULT.withAllowEmpty(true)).deleteMailbox(Selector.of(pattern), force);
+        return scenario.operator
+                .withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
+                .deleteMailbox(Selector.of(pattern), force);
     }
 
     private MailboxHistory holdCreateEffect() {
@@ -310,7 +312,9 @@ class LateCreationTest {
     }
 
     private Optional<Long> findMailboxId() {
-        return scenario.cluster.await(scenario.operator.describeMailbox("rig")).map(info -> info.description().location().mailboxId());
+        return scenario.cluster
+                .await(scenario.operator.describeMailbox("rig"))
+                .map(info -> info.description().location().mailboxId());
     }
 
     private boolean hasMailbox() {
