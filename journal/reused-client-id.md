@@ -3,5 +3,7 @@
 - **Found by:** a tester (a model), in the code. The test reproduced it on node processes.
 - **Symptom:** A device that polled again within 6 s of `DELETE /v1/clients` never got another query, so no timer waited for its buffered messages.
 - **Cause:** A poll could overlap the close, so polls did not reopen a client that was still recorded. They also kept it recorded.
-- **Fix:** Only the first poll after the close is ignored.
-- **Test:** `ClientQueryTest.clientThatPollsAgainAfterItsCloseIsQueried`.
+- **Fix:** The first poll after a close gets queries, and timers await its answer for 2 s. If none comes, the client counts as closed, without an uncertainty. A second poll reopens it.
+- **Incomplete at first:** The first poll was ignored, so timers did not wait during its hold of 1 s.
+- **Cost:** A poll that only overlaps the close delays the timers of the client's open channels by up to 2 s, once.
+- **Tests:** `ClientQueryTest.clientThatPollsAgainAfterItsCloseIsQueried`, `ReusedClientIdTest`.

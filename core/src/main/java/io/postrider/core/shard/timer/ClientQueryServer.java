@@ -27,6 +27,9 @@ public final class ClientQueryServer {
     /** Includes the hold of the last poll. */
     private static final int CLIENT_TIMEOUT_MS = 6000;
 
+    /** A single poll after a close may have overlapped it, so timers await its client only for the hold and one more round trip. */
+    private static final int REOPEN_TIMEOUT_MS = 2 * DataRequest.PollQueries.HOLD_MS;
+
     private static final int MAX_CLOSED_CLIENTS = 16_384;
 
     private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), false, 0);
@@ -144,7 +147,7 @@ public final class ClientQueryServer {
     /** A client that has not polled in this term has until its timeout, counted from the start of the term. */
     public void onQuery(DataRequest.QueryClient request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
-        boolean isClosed = closedKeys.contains(request.clientKey());
+        boolean isClosed = isClosed(request.clientKey(), client);
         if (isClosed || hasTimedOut(client)) {
             long timeoutMs = client.hasContact
                     ? leadership.clock.getNowMs()
@@ -167,6 +170,11 @@ public final class ClientQueryServer {
         return clients.computeIfAbsent(key, _ -> new Client());
     }
 
+    private boolean isClosed(long key, Client client) {
+        return closedKeys.contains(key)
+                && (client.isClosed || !client.hasContact || elapsedMs - client.lastPollMs >= REOPEN_TIMEOUT_MS);
+    }
+
     private boolean hasTimedOut(Client client) {
         return elapsedMs - client.lastPollMs >= CLIENT_TIMEOUT_MS;
     }
@@ -181,7 +189,11 @@ public final class ClientQueryServer {
     private void checkClients() {
         isCheckScheduled = false;
         elapsedMs += CHECK_INTERVAL_MS;
-        for (Client client : clients.values()) {
+        for (Map.Entry<Long, Client> entry : clients.entrySet()) {
+            Client client = entry.getValue();
+            if (!client.queries.isEmpty() && isClosed(entry.getKey(), client)) {
+                client.failQueries(CLIENT_CLOSED);
+            }
             boolean ignoresQuery = !client.queries.isEmpty()
                     && elapsedMs - client.queries.values().iterator().next().startMs() > TimerDriver.MAX_STALL_MS;
             if (ignoresQuery || hasTimedOut(client)) {
