@@ -14,6 +14,9 @@
 - **Rejected without a build:** No limit at all. Short stalls add up in an idle channel, and would postpone an unrelated timer by minutes.
 - **Second fix:** A device with a period above 30 s got only 30 s after its block. Both clients now add the channel's last interval (`DelayedDeviceTest.blockedDeviceWithALongPeriodRaisesNoAlarm`,
   `test_timers_wait_for_the_send_interval_after_a_long_stall`). After a block of 10 s or more, an idle channel with long intervals can postpone a timer by the whole blocked time.
+- **Third fix:** The alarm of a device whose interval grew after a block had no uncertainty. If a limit ends the wait, both clients now mark the expirations as `blockedClient` for the rest of the blocked time
+  (`alarmOfABlockedDeviceWithALongerPeriodThanBeforeIsUncertain`, and the two Python tests above). If another timer of the mailbox has used up the wait, a later alarm is still unmarked.
+  A mark until the channel's next message would cover that, but an idle channel would then mark all expirations of its mailbox for days after one failover.
 - **Tests, expected to fail:** `blockedDeviceRaisesNoAlarmInASharedMailbox` (K62), `blockedDeviceWithALongerPeriodThanBeforeRaisesNoAlarm` (K10).
 - **Still open:** In a shared mailbox or behind a relay, the false alarm still comes after 30 s, as `blockedClient`. After a block, timers wait only for the channel's last interval plus 30 s. Messages inside a plain HTTP device or behind a load balancer cannot be seen.
 

@@ -64,6 +64,8 @@ class Channel:
         # The sender's blocked time at the last message, or when timers last finished waiting for it.
         self._covered_blocked_seconds = math.inf
         self._timer_wait_start_time = math.inf
+        # Until then, timers have stopped waiting for blocked time that may still delay the next message.
+        self._uncertain_until_time = -math.inf
         # The index of the message that ended each, the duration and the end.
         self._silences: list[tuple[int, float, float]] = []
 
@@ -84,6 +86,7 @@ class Channel:
         self._send_interval = now - self._send_time if self._send_time > -math.inf else 0
         self._send_time = now
         self._covered_blocked_seconds = blocked_seconds
+        self._uncertain_until_time = -math.inf
         self.bodies.append(text)
         self.buffered_bytes += len(text)
 
@@ -122,6 +125,7 @@ class Channel:
             if now - self._timer_wait_start_time < blocked_seconds and now < limit_time:
                 is_long = now - self._timer_wait_start_time >= _MAX_BLOCKED_SECONDS
                 return BLOCKED_SEQUENCE if is_long and not self.bodies else OPEN_SEQUENCE
+            self._uncertain_until_time = self._timer_wait_start_time + blocked_seconds
             is_exhausted = blocked_seconds >= _MAX_BLOCKED_SECONDS
             self._covered_blocked_seconds = math.inf if is_exhausted else total_blocked_seconds
         self._timer_wait_start_time = math.inf
@@ -129,6 +133,8 @@ class Channel:
             return self.last_sequence + len(self.bodies)
         if deferral and (answer := self._report_deferral(deferral, now)):
             return answer
+        if now < self._uncertain_until_time:
+            return UNCERTAIN_SEQUENCE
         return ACKNOWLEDGED_SEQUENCE if self.last_sequence else 0
 
     def _report_deferral(self, deferral: Deferral, now: float) -> int:

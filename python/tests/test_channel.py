@@ -93,7 +93,9 @@ class ChannelTest(unittest.TestCase):
                 (32, OPEN_SEQUENCE),
                 (33, BLOCKED_SEQUENCE),
                 (129, BLOCKED_SEQUENCE),
-                (130, 0),
+                (130, UNCERTAIN_SEQUENCE),
+                (302, UNCERTAIN_SEQUENCE),
+                (303, 0),
             ]:
                 get_time.return_value = now
                 stall_time = min(now, 100)
@@ -106,7 +108,7 @@ class ChannelTest(unittest.TestCase):
                 get_time.return_value = send_time
                 channel.add_body("1", 0, blocked_seconds=0)
             channel.bodies.clear()
-            for now, expected in [(60, OPEN_SEQUENCE), (179, BLOCKED_SEQUENCE), (180, 0)]:
+            for now, expected in [(60, OPEN_SEQUENCE), (179, BLOCKED_SEQUENCE), (180, UNCERTAIN_SEQUENCE), (260, 0)]:
                 get_time.return_value = now
                 self.assertEqual(channel.report_sequence(200, long_stall_time=100), expected)
 

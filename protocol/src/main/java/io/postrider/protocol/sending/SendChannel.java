@@ -96,6 +96,9 @@ public final class SendChannel extends MailboxTracker
     /** When timers began to wait for further blocked time. */
     private long timerWaitStartMs = NOT_WAITING;
 
+    /** Until then, timers have stopped waiting for blocked time that may still delay the next message. */
+    private long uncertainUntilMs = Long.MIN_VALUE;
+
     private boolean paused = true;
     private boolean opened;
     private boolean closed;
@@ -213,6 +216,7 @@ public final class SendChannel extends MailboxTracker
         context.stalls.recordSend(nowMs);
         coveredDeferredMs = context.stalls.getDeferredMs();
         coveredBlockedMs = context.stalls.getBlockedMs();
+        uncertainUntilMs = Long.MIN_VALUE;
         if (buffer.isEmpty()) {
             context.stalls.addWaitingChannel();
         }
@@ -267,6 +271,7 @@ public final class SendChannel extends MailboxTracker
                         ? DataRequest.SequenceAnswer.BLOCKED
                         : DataRequest.SequenceAnswer.OPEN;
             }
+            uncertainUntilMs = timerWaitStartMs + blockedMs;
             coveredBlockedMs = blockedMs >= MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
         }
         timerWaitStartMs = NOT_WAITING;
@@ -274,6 +279,9 @@ public final class SendChannel extends MailboxTracker
         long deferralAnswer = context.stalls.reportDeferral(lastSendMs, sendIntervalMs, delayMs);
         if (deferralAnswer != 0) {
             return deferralAnswer;
+        }
+        if (buffer.isEmpty() && nowMs < uncertainUntilMs) {
+            return DataRequest.SequenceAnswer.UNCERTAIN;
         }
         // A timer must not wait for acknowledged messages, which a forced recovery may have lost.
         return buffer.isEmpty() && acknowledgedSequence > 0

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -12,6 +13,8 @@ import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -21,14 +24,14 @@ class DelayedDeviceTest {
     private final Scheduler scheduler = scenario.scheduler;
     private final SimulatedNetwork network = scenario.cluster.getNetwork();
     private long timeoutMs = 1000;
-    private int alarmCount;
+    private final List<Uncertainty> alarms = new ArrayList<>();
 
     DelayedDeviceTest() {
         scenario.createMailbox("rig", scenario.getMachine(0), "group");
         scenario.createMailbox("archive", scenario.getMachine(1), "group");
         scenario.cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().handler() == Handler.TIMER) {
-                alarmCount++;
+                alarms.add(run.getInvocation().uncertainty());
             } else if (run.getInvocation().message() != null
                     && run.getInvocation().mailbox().equals("rig")) {
                 run.emitEffect(new Effect.SetTimer("silence", timeoutMs, false));
@@ -61,8 +64,21 @@ class DelayedDeviceTest {
         checkBlockedDevice(500, 50_000, 50_000);
     }
 
-    /** The device sends a heartbeat, awaits the acknowledgement of another mailbox, and then sleeps for {@code periodMs}. */
+    @Test
+    void alarmOfABlockedDeviceWithALongerPeriodThanBeforeIsUncertain() {
+        timeoutMs = 60_000;
+        runBlockedDevice(500, 50_000, 50_000);
+        scheduler.runFor(61_000);
+        assertThat(alarms).containsExactly(Uncertainty.BLOCKED_CLIENT, Uncertainty.NONE);
+    }
+
     private void checkBlockedDevice(long previousPeriodMs, long blockedMs, long periodMs) {
+        runBlockedDevice(previousPeriodMs, blockedMs, periodMs);
+        assertThat(alarms).isEmpty();
+    }
+
+    /** The device sends a heartbeat, awaits the acknowledgement of another mailbox, and then sleeps for {@code periodMs}. */
+    private void runBlockedDevice(long previousPeriodMs, long blockedMs, long periodMs) {
         SenderHistory device = scenario.openSender(null);
         scenario.sendMessages(device.getStream("rig"), 1);
         scenario.sendMessages(device.getStream("archive"), 1);
@@ -78,7 +94,6 @@ class DelayedDeviceTest {
         scheduler.runFor(periodMs);
         scenario.sendMessages(device.getStream("rig"), 1);
         scenario.waitUntilHandled("rig");
-        assertThat(alarmCount).isZero();
     }
 
     /** The probable cause of the false alarms under overload. */
@@ -96,6 +111,6 @@ class DelayedDeviceTest {
         });
         SendStream stream = newSite.getStream("rig");
         scenario.sendMessages(stream, 1);
-        assertThat(alarmCount).isZero();
+        assertThat(alarms).isEmpty();
     }
 }
