@@ -29,10 +29,9 @@
   that the destination had deferred for those timers. They now stop at each ordered mark (`RouteSilenceTest.timersAwaitTheSendsBehindUnorderedMarksOnly`).
 - **Wrong guess:** The number of expirations seemed to be all that mattered. But no message follows the late ones, so they added to those of the device's next ordinary pause, and
   a watchdog that counts successive expirations raised a false alarm. The previous fix had the same fault. The next period is now longer by the silence (`lateExpirationsOfOnePauseDoNotAddToThoseOfTheNext`).
-- **Regressions of that fix, fixed:** A tester (a model) found two. The longer period hid a second silence after the lag, so the next message now restores the period (`silenceAfterTheLagHasItsExpirations`).
+- **Regressions of that fix:** A tester (a model) found two. The longer period hid a second silence after the lag, so the next message now restores the period (`silenceAfterTheLagHasItsExpirations`).
   Only the leader's memory has that due time, so after a rollback, move or failover in between, the period stays longer once.
-  A route on which the relay's own timer kept sending got the device's whole silence, as on 0.5.0. A mark ahead of a lagging group now begins at the last such send (`routeWithTheSendsOfATimerHasNoSilence`).
-  The mark of a lagging group that itself forwards the end of the silence still has the whole duration.
+  The second, which 0.5.0 has too, is [open](#other-messages-inside-the-silence).
 - **Regression, fixed:** At 40 ms between sites, half of these silences still merged, as a tester (a model) showed. The relay passed one on only while it held a query, and not between two attempts of that query.
   A relay with a lagging group now remembers the query for 1 s (`periodsDoNotMergeIfTheSilenceEndsBetweenTwoQueries`).
 
@@ -46,6 +45,33 @@ In 300 simulated histories with random lags of 1 to 18 s, heartbeat periods and 
 
 In the remaining histories the lag is below 8 s, and so can end within the silence. The next period then [starts at that late run](k11-backlog-hides-silence.md). They were not traced one by one.
 
+A late expiration inside the silence has the same effect, also if the lag outlasts the silence. If the timer is due among the slow messages, the lagging group releases it early, and its next period starts then.
+The end of the silence later separates only the remaining periods. On real processes, with a silence from 0.4 to 5.4 s, an expiration at 1.8 s left 7 of 10, and one at 2.5 s left 4.
+The test is `lateExpirationInsideTheSilenceDoesNotMergeItsEarlierPeriods`, expected to fail. No fix was built: it would contradict the documented start of the next period.
+
+A tester (a model) also saw periods lost in the first silence of a new cluster, on 0.5.0 too. That was not reproduced: three new clusters gave 10, 11 and 11.
+A cold client sends the slow messages over a longer time, which would make the case above likelier. That is a guess.
+
 - **Still open:** [Very many silences at once](k12-relay-loses-silence.md#a-link-kept-only-16-silences).
 - **Cost with slow links:** 40 senders whose pauses always exceed the timeout behind one relay, in the simulator and with a dead client: at a one-way latency of 40 ms their mean delay is 12.2 s, against 1.0 s on 0.5.0.
   Without the dead client it is 4.0 against 3.0 s. At 1 and 15 ms, the versions are about equal.
+
+## Other messages inside the silence
+
+A relay forwards heartbeats, and its own timer sends to the same watchdog. The device is silent while a second group lags. Testers (models) wrote two programs:
+
+| The watchdog counts expirations since | Right count | Release 0.5.0 | Silence cut at the timer's last send | Now |
+|---|---|---|---|---|
+| Any message; the timer sends every 100 ms | 1 | 9 | 1 | 9, marked |
+| The last heartbeat; the timer sends every second | 10 | 9 to 11 | 1 to 3, unmarked | 10 or 11, marked |
+
+- **Failed attempt, undone:** Commit b9210688 cut the silence. That fixed the first program and broke the second, which 0.5.0 had served.
+- **Why no count serves both:** The timer's sends have run when the lagging group releases the expirations, so no message can separate those any more. With the same period, both programs
+  give the runtime the same messages and effects, and one needs 1 expiration where the other needs 10. Only the true order serves both. Expiring on time would overtake the lagging group's sends,
+  and holding the timer's sends would put the lagging group's sends, for which the expirations wait, behind them on the same link.
+- **Fix:** The silence keeps its duration. If the destination accepted a message over one period after its start, the late expirations have the uncertainty `stalledRelay`.
+- **Two pauses added up:** Such a send also ends the wait after late expirations, although it is no heartbeat. Pauses of 1.9 s then gave a series of 6 or 7 instead of 4.
+  Keeping the wait would hide a second silence, so the expirations in the rest of the wait are marked too. Release 0.5.0 has no such wait, because its expirations overtake the lagging group.
+- **Cost:** After such a silence, the ordinary expirations of up to 16 periods are marked, and so are the mailbox's other timers in the same ticks. A move or failover loses the marks.
+- **Tests:** `keepalivesDoNotHideASilenceFromAWatchdogThatIgnoresThem`, `expirationsThatKeepalivesShouldSeparateAreUncertain` and `expirationsThatAddToThoseOfAnEarlierPauseAreUncertain`.
+  Expected to fail: `usedRouteWithKeepalivesHasNoSilence`, `unusedRouteWithKeepalivesHasNoSilence` and `ignoredKeepaliveDoesNotJoinTheExpirationsOfTwoPauses`.

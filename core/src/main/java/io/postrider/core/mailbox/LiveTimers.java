@@ -42,6 +42,9 @@ public final class LiveTimers {
     private long silenceEndMs;
     private boolean isSilenceEndAccepted;
 
+    /** See {@link #hasUnorderedExpiration}. */
+    private long unorderedUntilMs = Long.MIN_VALUE;
+
     /** The timers whose next period is longer until the next message. */
     private List<Postponement> postponements = List.of();
 
@@ -225,9 +228,26 @@ public final class LiveTimers {
             long dueMs = Math.max(postponement.dueMs(), Math.max(nowMs, proposedTickMs));
             if (entry != null && entry.isSet && entry.dueMs == postponement.postponedDueMs() && dueMs < entry.dueMs) {
                 updateEntry(beginChange(entry.name), true, dueMs, entry.repeatMs, entry.senderMask);
+                // The message may be another one than the silent client's next, so the two pauses can still add up.
+                unorderedUntilMs = Math.max(unorderedUntilMs, postponement.postponedDueMs());
             }
         }
         postponements = List.of();
+    }
+
+    /** Records a message at {@code messageMs} inside a relayed silence. It precedes the expirations that it should separate. */
+    public void recordMessageInSilence(long messageMs, long startMs, long endMs) {
+        if (listNextEntries(Math.min(messageMs, endMs), Integer.MAX_VALUE).stream()
+                .anyMatch(entry -> entry.repeatMs > 0 && startMs + entry.repeatMs < messageMs)) {
+            unorderedUntilMs = Math.max(unorderedUntilMs, endMs);
+        }
+    }
+
+    /** Returns whether a tick at {@code tickMs} expires a repeating timer in a series that a relay's lag may have lengthened. */
+    public boolean hasUnorderedExpiration(long tickMs) {
+        return findDueMs(Long.MIN_VALUE) < unorderedUntilMs
+                && listNextEntries(Math.min(tickMs, unorderedUntilMs), Integer.MAX_VALUE).stream()
+                        .anyMatch(entry -> entry.repeatMs > 0);
     }
 
     /** Records that the message which ends the silence of {@link #separatePeriods} precedes the remaining expirations. */

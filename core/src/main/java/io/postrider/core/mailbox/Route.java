@@ -37,9 +37,6 @@ public final class Route {
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 
-    /** When a timer's handler last sent on this route, on the shard's clock. Not replicated. */
-    public long lastTimerSendMs;
-
     /** The silences of senders upstream, by the sequence of the send that ends each, on the mailbox's clock. */
     private @Nullable TreeMap<Long, Silence> silences;
 

@@ -15,7 +15,7 @@ public enum Uncertainty {
     BLOCKED_CLIENT("blockedClient"),
     /** More links lie upstream than a round may ask. */
     QUERY_LIMIT("queryLimit"),
-    /** A mailbox upstream has a suspended group, or has been stuck for 30 s. */
+    /** A mailbox upstream has a suspended group, has been stuck for 30 s, or its lag has reordered expirations and messages. */
     STALLED_RELAY("stalledRelay"),
     /** A shard, a mailbox upstream or a client has not delivered for 10 minutes. */
     OUTAGE("outage"),

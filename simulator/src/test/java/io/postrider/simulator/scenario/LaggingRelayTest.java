@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeating timer of 500 ms behind a relay whose second group lags by 6 s when a silence of 2.7 s begins. */
 class LaggingRelayTest {
@@ -24,14 +26,20 @@ class LaggingRelayTest {
 
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
     private final Set<SentMessage> cancellations = new HashSet<>();
+    private final Set<SentMessage> keepalives = new HashSet<>();
     private boolean sendsCancellation;
     private boolean sendsEarlyResult;
     private boolean sendsLateResult;
-    private boolean sendsKeepalives;
+    private int keepalivePeriodMs;
+    private boolean ignoresKeepalives;
     private int slowRunMs = 200;
     private int lagBeforeSilenceMs;
+    private int slowMessagePeriodMs;
     private int resumedPeriodMs = 100;
     private int maxExpirationCount;
+    /** Only an expiration without an uncertainty raises it. */
+    private int maxCertainExpirationCount;
+
     private long silenceStartMs;
     private long cancellationMs;
 
@@ -64,6 +72,7 @@ class LaggingRelayTest {
         resumedPeriodMs = periodMs;
         runSilence(destination);
         assertThat(maxExpirationCount).isBetween(5, 7);
+        assertThat(maxCertainExpirationCount).isGreaterThanOrEqualTo(5);
     }
 
     @ParameterizedTest
@@ -137,15 +146,76 @@ class LaggingRelayTest {
         assertThat(maxExpirationCount).isGreaterThanOrEqualTo(5);
     }
 
+    @Test
+    @ExpectedToFail(value = "N22", withExceptions = AssertionError.class)
+    void usedRouteWithKeepalivesHasNoSilence() {
+        runSilenceWithKeepalives(true, 100);
+        assertThat(maxExpirationCount).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N22", withExceptions = AssertionError.class)
+    void unusedRouteWithKeepalivesHasNoSilence() {
+        runSilenceWithKeepalives(false, 100);
+        assertThat(maxExpirationCount).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void routeWithTheSendsOfATimerHasNoSilence(boolean isRouteUsed) {
+    void expirationsThatKeepalivesShouldSeparateAreUncertain(boolean isRouteUsed) {
+        runSilenceWithKeepalives(isRouteUsed, 100);
+        assertThat(maxCertainExpirationCount).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 100", "true, 1000", "false, 100", "false, 1000"})
+    void keepalivesDoNotHideASilenceFromAWatchdogThatIgnoresThem(boolean isRouteUsed, int periodMs) {
+        ignoresKeepalives = true;
+        runSilenceWithKeepalives(isRouteUsed, periodMs);
+        assertThat(maxExpirationCount).isBetween(8, 9);
+    }
+
+    /** A pause of 1,900 ms has at most 4 expirations. */
+    @ParameterizedTest
+    @CsvSource({"200, 1000", "220, 1000", "250, 1000", "200, 2300", "220, 2300", "250, 2300"})
+    void expirationsThatAddToThoseOfAnEarlierPauseAreUncertain(int runMs, int periodMs) {
+        runPausesWithKeepalives(runMs, periodMs);
+        assertThat(maxCertainExpirationCount).isEqualTo(4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N22", withExceptions = AssertionError.class)
+    void ignoredKeepaliveDoesNotJoinTheExpirationsOfTwoPauses() {
+        runPausesWithKeepalives(200, 1000);
+        assertThat(maxExpirationCount).isEqualTo(4);
+    }
+
+    /** The timer is due among the slow messages, so the lagging group releases it in the middle of the silence. */
+    @Test
+    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
+    void lateExpirationInsideTheSilenceDoesNotMergeItsEarlierPeriods() {
+        slowMessagePeriodMs = 20;
+        slowRunMs = 250;
+        SendStream stream = startLag("rig");
+        scenario.scheduler.runFor(4000);
+        sendHeartbeats(stream, 80, 100);
+        assertThat(maxExpirationCount).isGreaterThanOrEqualTo(8);
+    }
+
+    private void runSilenceWithKeepalives(boolean isRouteUsed, int periodMs) {
         sendsEarlyResult = isRouteUsed;
-        sendsKeepalives = true;
+        keepalivePeriodMs = periodMs;
         SendStream stream = startLag("rig");
         scenario.scheduler.runFor(4000);
         sendHeartbeats(stream, 50, 100);
-        assertThat(maxExpirationCount).isOne();
+    }
+
+    private void runPausesWithKeepalives(int runMs, int periodMs) {
+        sendsEarlyResult = true;
+        ignoresKeepalives = true;
+        keepalivePeriodMs = periodMs;
+        slowRunMs = runMs;
+        sendHeartbeats(startLag("rig"), 20, 1900);
     }
 
     private SendStream startLag(String destination) {
@@ -155,7 +225,11 @@ class LaggingRelayTest {
         scenario.cluster.getHandlers().setBehavior(run -> runHandler(run, destination));
         SendStream stream = scenario.openSender(null).getStream("relay");
         sendHeartbeats(stream, 100, 100);
-        scenario.sendMessages(stream, LAST_SLOW_SEQUENCE - 100);
+        if (slowMessagePeriodMs > 0) {
+            sendHeartbeats(stream, LAST_SLOW_SEQUENCE - 100, slowMessagePeriodMs);
+        } else {
+            scenario.sendMessages(stream, LAST_SLOW_SEQUENCE - 100);
+        }
         return stream;
     }
 
@@ -178,10 +252,15 @@ class LaggingRelayTest {
     private void runHandler(Run run, String destination) {
         if (run.getInvocation().handler() == Handler.TIMER
                 && run.getInvocation().mailbox().equals("relay")) {
-            sendMessage(run, destination, false);
+            keepalives.add(scenario.history.emitMessage(run, destination, 0));
             return;
         }
-        maxExpirationCount = Math.max(maxExpirationCount, countSuccessiveExpirations(run));
+        int expirationCount = countSuccessiveExpirations(run);
+        maxExpirationCount = Math.max(maxExpirationCount, expirationCount);
+        if (run.getInvocation().uncertainty() == Uncertainty.NONE
+                && run.getInvocation().handler() == Handler.TIMER) {
+            maxCertainExpirationCount = Math.max(maxCertainExpirationCount, expirationCount);
+        }
         if (run.getInvocation().message() == null) {
             return;
         }
@@ -198,8 +277,8 @@ class LaggingRelayTest {
         } else if (run.getInvocation().mailbox().equals("middle")) {
             sendMessage(run, "rig", isCancellation);
         } else if (run.getInvocation().definition().name().equals("group")) {
-            if (sendsKeepalives && sequence == 1) {
-                run.emitEffect(new Effect.SetTimer("keepalive", 100, true));
+            if (keepalivePeriodMs > 0 && sequence == 1) {
+                run.emitEffect(new Effect.SetTimer("keepalive", keepalivePeriodMs, true));
             }
             sendMessage(run, destination, false);
         } else if (sendsEarlyResult && sequence == 50) {
@@ -219,7 +298,14 @@ class LaggingRelayTest {
         }
     }
 
-    private static int countSuccessiveExpirations(Run run) {
-        return run.getInvocation().handler() == Handler.TIMER ? 1 + countSuccessiveExpirations(run.getParent()) : 0;
+    private int countSuccessiveExpirations(Run run) {
+        if (run.getInvocation().handler() == Handler.TIMER) {
+            return 1 + countSuccessiveExpirations(run.getParent());
+        }
+        boolean isIgnored = ignoresKeepalives
+                && run.getInvocation().message() != null
+                && keepalives.contains(scenario.history.identifyMessage(
+                        run.getInvocation().message().body()));
+        return isIgnored ? countSuccessiveExpirations(run.getParent()) : 0;
     }
 }

@@ -41,7 +41,8 @@ class ReusedClientIdTest {
         scenario.scheduler.runFor(7000);
         shardId = scenario.history.findMailbox("rig").shardId;
         Operation open = new Operation.OpenChannel(
-                new SenderIdentity(SenderIdentity.Kind.NAMED, "device", 1, ""), new ClientId(shardId, CLIENT_KEY, false));
+                new SenderIdentity(SenderIdentity.Kind.NAMED, "device", 1, ""),
+                new ClientId(shardId, CLIENT_KEY, false));
         device.router().execute("rig", 0, RequestId.NONE, open, (_, _) -> {});
         scenario.scheduler.runFor(500);
         callShard(new DataRequest.CloseClient(CLIENT_KEY));

@@ -351,7 +351,6 @@ public final class HandlerScheduler {
         }
         if (expiring != null) {
             group.executedOffset += expiring.hasExpiration() ? 0 : 1;
-            timers.forwarder.recordTimerSends(group.mailbox, otherEffects);
             if (task.uncertainty != Uncertainty.NONE) {
                 group.recordUncertainExpirations(task.timerNames.subList(0, runCount), task.nowMs, task.uncertainty);
             }

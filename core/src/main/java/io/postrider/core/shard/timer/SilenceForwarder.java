@@ -9,7 +9,6 @@ import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.Uncertainty;
-import io.postrider.protocol.rpc.DataRequest;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -41,16 +40,6 @@ public final class SilenceForwarder {
             recordDestinations(group, firstOffset, effects);
         }
         return isAdmitted;
-    }
-
-    /** A route on which a timer's handler sends is not silent, although the relay's client is. */
-    public void recordTimerSends(Mailbox relay, List<Effect> effects) {
-        for (Effect effect : effects) {
-            Route route = findRoute(relay, effect);
-            if (route != null) {
-                route.lastTimerSendMs = leadership.clock.getNowMs();
-            }
-        }
     }
 
     private static @Nullable Route findRoute(Mailbox relay, Effect effect) {
@@ -86,14 +75,9 @@ public final class SilenceForwarder {
             }
             Silence mark = ended;
             if (ended.uncertainty() == Uncertainty.BACKLOG) {
-                long durationMs = Math.min(ended.durationMs(), ended.endMs() - route.lastTimerSendMs);
-                if (durationMs < DataRequest.EndedSilence.MIN_DURATION_MS) {
-                    continue;
+                if (!mayPrecedeLaggingGroups(relay, firstOffset, route)) {
+                    mark = ended.withUncertainty(Uncertainty.ROUTE_BACKLOG);
                 }
-                Uncertainty uncertainty = mayPrecedeLaggingGroups(relay, firstOffset, route)
-                        ? Uncertainty.BACKLOG
-                        : Uncertainty.ROUTE_BACKLOG;
-                mark = new Silence(ended.sequence(), (int) durationMs, ended.endMs(), uncertainty);
                 relay.unorderedOffset = Math.max(relay.unorderedOffset, firstOffset);
             }
             long sequence = route.deliveredSequence + route.entries.size() + 1;

@@ -372,10 +372,17 @@ public final class SilenceGate {
             return Long.MAX_VALUE;
         }
         long endMs = Math.min(silence.endMs(), nowMs) + mailbox.clockOffsetMs;
+        long startMs = endMs - silence.durationMs();
+        boolean isAheadOfLag =
+                silence.uncertainty() == Uncertainty.BACKLOG || silence.uncertainty() == Uncertainty.ROUTE_BACKLOG;
         long dueMs = Long.MAX_VALUE;
         for (Group group : mailbox.groups) {
             if (group.hasLiveTimers() && group.error == null) {
-                dueMs = Math.min(dueMs, group.getLiveTimers().separatePeriods(endMs - silence.durationMs(), endMs));
+                LiveTimers timers = group.getLiveTimers();
+                dueMs = Math.min(dueMs, timers.separatePeriods(startMs, endMs));
+                if (isAheadOfLag && mailbox.lastMessageClockMs != 0) {
+                    timers.recordMessageInSilence(mailbox.lastMessageClockMs + mailbox.clockOffsetMs, startMs, endMs);
+                }
             }
         }
         return dueMs == Long.MAX_VALUE ? dueMs : dueMs - mailbox.clockOffsetMs;

@@ -429,6 +429,19 @@ public final class TimerDriver {
         leadership.timerStarts.logRunTimes(group, group.getLiveTimers().proposedTickMs, tickMs);
         group.getLiveTimers().proposedTickMs = tickMs;
         scheduleGroup(group, findDueMs(group));
-        leadership.proposeLazily(new Command.Tick(group.mailbox.id, tickMs, getSourceUncertainty(group.mailbox)));
+        leadership.proposeLazily(
+                new Command.Tick(group.mailbox.id, tickMs, findTickUncertainty(group.mailbox, tickMs)));
+    }
+
+    private Uncertainty findTickUncertainty(Mailbox mailbox, long tickMs) {
+        Uncertainty uncertainty = getSourceUncertainty(mailbox);
+        for (Group group : mailbox.groups) {
+            if (group.error == null
+                    && group.hasLiveTimers()
+                    && group.getLiveTimers().hasUnorderedExpiration(tickMs)) {
+                return uncertainty.mergeWith(Uncertainty.STALLED_RELAY);
+            }
+        }
+        return uncertainty;
     }
 }
