@@ -80,49 +80,50 @@ public final class PagedBriefcase {
         return parsePage(bytes);
     }
 
-    /** Throws {@link MalformedDataException} unless {@code value} has the tags and lengths of one value. */
+    /** Throws {@link MalformedDataException} unless {@code value} has the tags and lengths of one value, and no page reference. */
     public static void checkValue(byte[] value) {
-        checkValueCount(Slice.of(value), 1, 1);
+        checkValueCount(Slice.of(value), 1, 1, id -> {
+            throw new MalformedDataException("briefcase has no page " + id);
+        });
+    }
+
+    /** Returns the ids of the page references in the fields of a page, and that of its next page. */
+    static int[] listTargetIds(byte[] bytes) {
+        Page page = parsePage(bytes);
+        if (page.nextId == 0) {
+            return page.referencedIds;
+        }
+        int[] ids = Arrays.copyOf(page.referencedIds, page.referencedIds.length + 1);
+        ids[page.referencedIds.length] = page.nextId;
+        return ids;
     }
 
     /**
-     * Throws {@link MalformedDataException} unless each page of {@code change} has its fields and the tags and lengths of its entries,
-     * and refers to no page that {@code change} deletes or, if it is complete, lacks.
+     * Throws {@link MalformedDataException} unless a page has its fields and the tags and lengths of its entries.
+     * {@code checkReference} gets the id of each page reference in the entries.
      */
-    public static void checkPages(BriefcaseChange.Patch change) {
-        Map<Integer, Boolean> existenceById = new HashMap<>();
-        change.keys().forEach(page -> existenceById.put(Integer.valueOf(page.key()), page.value() != null));
-        IntConsumer checkReference = id -> {
-            if (!existenceById.getOrDefault(id, !change.reset())) {
-                throw new MalformedDataException("briefcase has no page " + id);
-            }
-        };
-        for (BriefcaseChange.KeyChange key : change.keys()) {
-            if (key.value() != null) {
-                Page page = parsePage(key.value());
-                checkEntries(page);
-                // The last page of an object links to page 0, which every briefcase has.
-                checkReference.accept(page.nextId);
-                Arrays.stream(page.referencedIds).forEach(checkReference);
-            }
-        }
-    }
-
-    private static void checkEntries(Page page) {
+    static void checkPage(byte[] bytes, IntConsumer checkReference) {
+        Page page = parsePage(bytes);
         // A block of a buffer is one entry of any bytes, and only the first page of an object has its tag.
         boolean mayBeBlock = page.entryCount == 1
                 && (page.header.length() == 0 || new ByteReader(page.header).readByte() == ValueTag.TYPED_ARRAY);
         if (!mayBeBlock) {
-            checkValueCount(page.entries, page.entryCount, 2L * page.entryCount);
+            checkValueCount(page.entries, page.entryCount, 2L * page.entryCount, checkReference);
         }
     }
 
-    private static void checkValueCount(Slice values, long elementCount, long pairedCount) {
+    private static void checkValueCount(Slice values, long elementCount, long pairedCount, IntConsumer checkReference) {
         ValueReader reader = new ValueReader().reset(values);
         long count = 0;
         for (; reader.hasRemaining(); count++) {
             for (long remainingCount = 1; remainingCount > 0; remainingCount--) {
+                boolean isReference = reader.peekTag() == ValueTag.PAGE_REFERENCE;
+                int idStart = reader.getPosition() + 1;
                 remainingCount += reader.skipHeader();
+                if (isReference) {
+                    Slice id = new Slice(reader.getArray(), idStart, reader.getPosition() - idStart);
+                    checkReference.accept(new ByteReader(id).readVarInt());
+                }
             }
         }
         if (count != elementCount && count != pairedCount) {

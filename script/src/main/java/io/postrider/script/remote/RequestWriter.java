@@ -9,6 +9,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.value.PageGraph;
 import io.postrider.protocol.value.PagedBriefcase;
 import io.postrider.protocol.value.ValueWriter;
 import io.postrider.protocol.value.Values;
@@ -168,7 +169,8 @@ final class RequestWriter {
         if (briefcase == null) {
             commands.writeByte(BriefcaseForm.NONE.ordinal());
         } else if (briefcase instanceof BriefcaseChange.Patch patch && PagedBriefcase.isPaged(patch)) {
-            entry.byteCount = writePages(patch.keys());
+            entry.pageGraph = new PageGraph();
+            entry.byteCount = writePages(patch.keys(), entry.pageGraph);
         } else {
             byte[] value = Values.encodeBriefcase(briefcase);
             entry.byteCount = value.length;
@@ -178,13 +180,15 @@ final class RequestWriter {
         }
     }
 
-    private long writePages(List<BriefcaseChange.KeyChange> pages) {
+    private long writePages(List<BriefcaseChange.KeyChange> pages, PageGraph graph) {
         long byteCount = 0;
         commands.writeByte(BriefcaseForm.ALL_PAGES.ordinal());
         commands.writeVarInt(pages.size());
         for (BriefcaseChange.KeyChange page : pages) {
             byte[] bytes = Objects.requireNonNull(page.value());
-            commands.writeVarInt(Integer.parseInt(page.key()));
+            int id = Integer.parseInt(page.key());
+            graph.addCommittedPage(id, bytes);
+            commands.writeVarInt(id);
             commands.writeVarInt(bytes.length);
             commandParts.add(Slice.of(commands.toByteArray()));
             commandParts.add(Slice.of(bytes));

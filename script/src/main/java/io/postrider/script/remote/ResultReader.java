@@ -6,6 +6,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.value.PageGraph;
 import io.postrider.protocol.value.PagedBriefcase;
 import io.postrider.script.v8.WorkerProtocol;
 import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
@@ -117,7 +118,10 @@ final class ResultReader {
             pages.add(new BriefcaseChange.KeyChange(key, page.length == 0 ? null : page));
         }
         BriefcaseChange.Patch change = new BriefcaseChange.Patch(form == BriefcaseForm.ALL_PAGES, pages);
-        PagedBriefcase.checkPages(change);
+        if (change.reset() || entry.pageGraph == null) {
+            entry.pageGraph = new PageGraph();
+        }
+        entry.pageGraph.applyChange(pages);
         entry.resizeBriefcase(input.readVarLong());
         entry.value = null;
         return pages.isEmpty() ? null : change;
@@ -129,6 +133,7 @@ final class ResultReader {
         }
         PagedBriefcase.checkValue(value);
         entry.resizeBriefcase(value.length);
+        entry.pageGraph = null;
         // Retaining each new value would make every young collection copy the briefcases of all active groups.
         if (entry.value != null && entry.value.length == value.length) {
             System.arraycopy(value, 0, entry.value, 0, value.length);

@@ -2,6 +2,7 @@ package io.postrider.script.remote;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.value.PageGraph;
 import io.postrider.script.worker.HeapGuard;
 import io.postrider.script.worker.LimitExceededException;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ final class SlotTable {
         byte @Nullable [] value;
         /** The size of the committed briefcase. */
         long byteCount;
+        /** The pages of the committed briefcase, if it has any. */
+        @Nullable PageGraph pageGraph;
 
         Entry(String mailbox, GroupDefinition definition) {
             this.mailbox = mailbox;

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Also a Jazzer target: a worker's results are consistent with the batch, or are refused as a whole. */
 public class ResultReaderFuzzTest {
@@ -47,11 +46,11 @@ public class ResultReaderFuzzTest {
             050102010100000081, 2, a whole briefcase
             05010201020000000b01, 0, a briefcase that lacks an element
             050102010100000012, 0, a briefcase with an unknown tag
+            05010201020000001701, 0, a whole briefcase with a page reference
             0501020201000b160000000000010200008101, 2, a valid page
             0501020201000b160000000000020200008101, 0, a page that lacks an entry
             0501020201000b160100000000010200008101, 0, a complete briefcase without its next page
             0501020201000d1600000000010101020000170101, 0, a complete briefcase without a referenced page
-            0501020301000d1600000000010101020000170101, 2, a change that refers to an earlier page
             0501020302000d16000000000101010200001701010001, 0, a change that deletes a referenced page
             """)
     void malformedResultDiscardsTheWholeFrame(String hex, int expectedCount, String description) {
@@ -70,17 +69,49 @@ public class ResultReaderFuzzTest {
 
     /** The slot was loaded without a briefcase, so it has no page 1. */
     @Test
-    @ExpectedToFail(value = "K42", withExceptions = AssertionError.class)
     void changeThatRefersToAnUnknownPageDiscardsTheWholeFrame() {
         assertThat(readResults(HexFormat.of().parseHex("0500020301000d1600000000010101020000170101")))
                 .isEmpty();
     }
 
-    private static List<TaskResult> readResults(byte[] input) {
+    /** An earlier result has committed page 0, which refers to page 1. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            0301000d1600000000010101020000170101,   1, a change that refers to an earlier page
+            0302000b1600000000000102000081010001,  1, a deletion together with the last reference
+            03020100010b160000000000010200008101,  1, a deletion whose id is used again
+            0301010001,                            0, a deletion of a page that an unchanged page needs
+            0301000001,                            0, a deletion of the root page
+            0301000d1600000000010201020000170201,   0, a reference to an unknown page
+            0301000d1600000000010101020000170201,   0, a reference to an unknown page inside an entry
+            0301010b160200000000010200008101,       0, a link to an unknown page
+            0201000d1600000000010101020000170101,   0, a complete briefcase that refers to an earlier page
+            """)
+    void changeMustLeaveNoReferenceToAMissingPage(String hex, int expectedCount, String description) {
+        SlotTable slots = createSlots();
+        String pages = "0500020202" + "000d16000000000101010200001701" + "010b1600000000000102000081" + "01";
+        assertThat(readResults(slots, HexFormat.of().parseHex(pages))).hasSize(1);
+
+        assertThat(readResults(slots, HexFormat.of().parseHex("050002" + hex)))
+                .as(description)
+                .hasSize(expectedCount);
+    }
+
+    private static SlotTable createSlots() {
         SlotTable slots = new SlotTable();
-        WorkBatch batch = new WorkBatch();
         for (int slot = 0; slot < TASK_COUNT; slot++) {
             slots.addEntry(new WorkBatch.Load(slot, "rig", DEFINITION, null));
+        }
+        return slots;
+    }
+
+    private static List<TaskResult> readResults(byte[] input) {
+        return readResults(createSlots(), input);
+    }
+
+    private static List<TaskResult> readResults(SlotTable slots, byte[] input) {
+        WorkBatch batch = new WorkBatch();
+        for (int slot = 0; slot < TASK_COUNT; slot++) {
             WorkBatch.Task task = batch.addTask();
             task.slot = slot;
             task.runCount = RUN_COUNT;
