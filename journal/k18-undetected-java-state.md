@@ -26,7 +26,11 @@ The search restores the briefcase many times, so each worker thread remembers th
 In a nested object, 0.5.0 accepted that expression, and it is correct if runs ignore the stale value, so a nested field that is read still passes (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`, an expected failure).
 
 A tester (a model) found two faults in that probe. It passed any integer that is written with each element, such as the next sequence number of an empty reorder buffer; a control with equal elements must now show no effect
-(`fieldThatIsWrittenWithEachElementFailsTheCommitWithoutElements`). And it called constructors, which changed a static list or rejected the sample; objects are now allocated without one (`searchForAnIndexCallsNoConstructor`).
+(`fieldThatIsWrittenWithEachElementFailsTheCommitWithoutElements`). And it called constructors, which changed a static list or rejected the sample; samples are now allocated without one (`searchForAnIndexCallsNoConstructor`).
+
+A reader (a model) noticed that a record which is already in a ring was still varied through its constructor, the only way to set its fields. A constructor that records its argument in a static field thus saw the probe's values, and one that rejected them made a correct ring fail.
+The probe now keeps such a record and relies on samples. `StaticAccess` finds the static fields in the constructor's bytecode and in the methods that it names, but not in overrides (`searchForAnIndexCallsNoRecordConstructorThatUsesStaticState`).
+A sample record has default fields, so a ring of such records whose fields are all 0 may be refused, as in 0.5.0.
 
 **Failed attempt for nested fields.** Refusing a nested integer if a negative value makes the codec throw caught the field that is only validated, but also refused the correct ring of `fieldThatTheCodecReadsMayBeNormalized`, which 0.5.0 accepts.
 No check at a commit can be exact: two groups with the codec `isArmed ? count : 0` have the same live and restored briefcase, and differ only in whether a later run uses the stale `count`.

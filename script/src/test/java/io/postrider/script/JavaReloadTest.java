@@ -441,6 +441,26 @@ class JavaReloadTest {
                 .isEqualTo("[20,20,20,20]");
     }
 
+    /** The group itself creates only the value 20, so any other {@code maxCelsius} comes from a probe. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "maxCelsius = Math.max(maxCelsius, Math.abs(celsius - 20) + 20);",
+                "Limits.addValue(celsius);",
+                "if (celsius < 10) throw new IllegalArgumentException();"
+            })
+    void searchForAnIndexCallsNoRecordConstructorThatUsesStaticState(String statement) {
+        String stateClass = TOP_LEVEL_STATE.replace("Window getWindow()", """
+                static transient int maxCelsius = 20;
+                static class Limits { static void addValue(int celsius) { maxCelsius += Math.abs(celsius - 20); } }
+                record Level(int celsius) { Level { %s } }
+                final Level[] items = Collections.nCopies(4, new Level(20)).toArray(Level[]::new);
+                int getValue(int index) { return items[(head + index) %% 4].celsius() + maxCelsius - 20; }
+                Window getWindow()""".formatted(statement));
+        assertThat(ReloadComparison.compareSchedules(defineWindow(stateClass, "0", "head++"), List.of(1, 2, 3)))
+                .isEqualTo("[20,20,20,20]");
+    }
+
     @Test
     void restoredBriefcaseThatTheCodecRejectsFailsTheCommit() {
         String source = """

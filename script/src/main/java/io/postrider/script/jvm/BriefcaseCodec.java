@@ -174,8 +174,8 @@ final class BriefcaseCodec {
         if (!(expected instanceof Integer || expected instanceof Long)) {
             return false;
         }
-        DistinctElements elements = new DistinctElements(constants, this::listFields, loader::isOwnClass, false);
-        DistinctElements control = new DistinctElements(constants, this::listFields, loader::isOwnClass, true);
+        DistinctElements elements = new DistinctElements(constants, this::listFields, loader, false);
+        DistinctElements control = new DistinctElements(constants, this::listFields, loader, true);
         Object restored = restore.get();
         List<ProbeChange> changes = new ArrayList<>(List.<ProbeChange>of(DistinctElements::varyContainers));
         for (Field container : elements.listContainers(restored)) {

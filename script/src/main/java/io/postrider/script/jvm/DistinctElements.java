@@ -3,6 +3,7 @@ package io.postrider.script.jvm;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Overwrites the arrays and lists of a disposable briefcase with distinct elements, so that an index into them has an effect.
@@ -24,18 +24,18 @@ final class DistinctElements {
 
     private final Constants constants;
     private final Function<Class<?>, List<Field>> listFields;
-    private final Predicate<Class<?>> isOwnClass;
+    private final HandlerClassLoader loader;
     private final boolean isControl;
 
     DistinctElements(
             Constants constants,
             Function<Class<?>, List<Field>> listFields,
-            Predicate<Class<?>> isOwnClass,
+            HandlerClassLoader loader,
             boolean isControl) {
         this.isControl = isControl;
         this.constants = constants;
         this.listFields = listFields;
-        this.isOwnClass = isOwnClass;
+        this.loader = loader;
     }
 
     /** Returns the fields of {@code owner} that hold an array or list with several elements. */
@@ -70,7 +70,7 @@ final class DistinctElements {
                 ? findElementType(field)
                 : container.getClass().getComponentType();
         @Nullable Object[] samples = new Object[isControl ? 1 : Math.min(maxCount, MAX_SAMPLE_COUNT)];
-        Arrays.setAll(samples, index -> SampleValues.createSample(type, index + 1, isOwnClass, 0));
+        Arrays.setAll(samples, index -> SampleValues.createSample(type, index + 1, loader::isOwnClass, 0));
         for (int index = 0; index < countElements(container) && (isControl || index < maxCount); index++) {
             Object sample = samples[index % samples.length];
             if (container instanceof List<?> list) {
@@ -152,6 +152,7 @@ final class DistinctElements {
         return object;
     }
 
+    /** Only a constructor can set the fields of a record. If it may change static state or rejects the values, {@code record} stays. */
     private Object varyRecord(Object record, int seed, int depth) throws ReflectiveOperationException {
         RecordComponent[] components = record.getClass().getRecordComponents();
         @Nullable Object[] arguments = new Object[components.length];
@@ -160,10 +161,20 @@ final class DistinctElements {
             field.setAccessible(true);
             arguments[index] = varyValue(field.get(record), seed, depth);
         }
+        if (loader.hasConstructorWithStaticAccess(record.getClass())) {
+            return record;
+        }
         Constructor<?> constructor = record.getClass()
                 .getDeclaredConstructor(
                         Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
         constructor.setAccessible(true);
-        return constructor.newInstance(arguments);
+        try {
+            return constructor.newInstance(arguments);
+        } catch (InvocationTargetException exception) {
+            if (exception.getCause() instanceof RuntimeException) {
+                return record;
+            }
+            throw exception;
+        }
     }
 }

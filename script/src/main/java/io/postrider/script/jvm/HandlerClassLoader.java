@@ -66,6 +66,8 @@ final class HandlerClassLoader extends ClassLoader {
 
     private final List<Class<?>> ownClasses = new ArrayList<>();
 
+    private final Map<Class<?>, Boolean> staticAccessByClass = new HashMap<>();
+
     private boolean isValid = true;
     private @Nullable WrittenFields writtenFields;
 
@@ -120,6 +122,10 @@ final class HandlerClassLoader extends ClassLoader {
             writtenFields = new WrittenFields(modelsByClass);
         }
         return writtenFields;
+    }
+
+    boolean hasConstructorWithStaticAccess(Class<?> type) {
+        return staticAccessByClass.computeIfAbsent(type, _ -> StaticAccess.isReachableFromConstructor(jar, type));
     }
 
     private ClassModel parseClass(String name) {
