@@ -32,6 +32,10 @@ A reader (a model) noticed that a record which is already in a ring was still va
 The probe now keeps such a record and relies on samples. `StaticAccess` finds the static fields in the constructor's bytecode and in the methods that it names, but not in overrides (`searchForAnIndexCallsNoRecordConstructorThatUsesStaticState`).
 A sample record has default fields, so a ring of such records whose fields are all 0 may be refused, as in 0.5.0.
 
+**A wrong answer from the probe.** A tester (a model) interned a ring's elements in a `transient` cache. The probe took the restored briefcase for its own and overwrote them, so groups stored and sent `"x"` instead of `"PASS"`. 0.5.0 had refused that ring.
+The probe now skips objects that two restored briefcases share, and undoes each of its other changes (`UndoLog`, `searchForAnIndexChangesNoSharedObject`). The first alone misses a cache that gains new objects at each read, and the second alone leaves what a shared object has memoized from a probe's value.
+Copying the elements was rejected, because a list cannot be copied with its class, and aliases between fields would be lost.
+
 **Failed attempt for nested fields.** Refusing a nested integer if a negative value makes the codec throw caught the field that is only validated, but also refused the correct ring of `fieldThatTheCodecReadsMayBeNormalized`, which 0.5.0 accepts.
 No check at a commit can be exact: two groups with the codec `isArmed ? count : 0` have the same live and restored briefcase, and differ only in whether a later run uses the stale `count`.
 Storing the lost fields beside the codec's value was rejected, because a codec may normalize some fields together, and restoring one of them would corrupt a correct ring.

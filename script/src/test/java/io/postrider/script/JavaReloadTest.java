@@ -461,6 +461,41 @@ class JavaReloadTest {
                 .isEqualTo("[20,20,20,20]");
     }
 
+    /** Each restored briefcase shares the objects of a transient cache with the live one. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Level[] items = {LEVEL, LEVEL, LEVEL, LEVEL};       | items[slot].celsius
+            Level[] items = {LEVEL, LEVEL, LEVEL, LEVEL};       | index < size ? items[slot].getCached() : 20
+            int[][] items = {ARRAY, ARRAY, ARRAY, ARRAY};       | items[slot][0]
+            List<List<Integer>> items = Arrays.asList(LIST, LIST, LIST, LIST); | items.get(slot).get(0)
+            int[] table = ARRAY; List<Integer> list = LIST;     | values[slot] + table[0] - list.get(0)
+            Level[] items = {new Level(), new Level(), new Level(), new Level()}; | items[slot].celsius
+            """)
+    void searchForAnIndexChangesNoSharedObject(String members, String element) {
+        String stateClass = TOP_LEVEL_STATE.replace("Window getWindow()", """
+                static class Level {
+                    int celsius = 20; transient int cached;
+                    Level() { LEVELS.add(this); }
+                    int getCached() { return cached == 0 ? cached = celsius : cached; }
+                }
+                static final transient List<Level> LEVELS = new ArrayList<>();
+                static final transient Level LEVEL = new Level();
+                static final transient int[] ARRAY = {20, 20};
+                static final transient List<Integer> LIST = new ArrayList<>(List.of(20, 20));
+                %s
+                int getValue(int index) { int slot = (head + index) %% 4; return %s; }
+                void update() {
+                    head++;
+                    if (LEVEL.cached %% 20 != 0 || ARRAY[0] != 20 || LIST.get(0) != 20
+                            || LEVELS.stream().anyMatch(level -> level.celsius != 20)) {
+                        throw new IllegalStateException("a shared object has changed");
+                    }
+                }
+                Window getWindow()""".formatted(members, element));
+        assertThat(ReloadComparison.compareSchedules(defineWindow(stateClass, "0", ""), List.of(1, 2, 3)))
+                .isEqualTo("[20,20,20,20]");
+    }
+
     @Test
     void restoredBriefcaseThatTheCodecRejectsFailsTheCommit() {
         String source = """

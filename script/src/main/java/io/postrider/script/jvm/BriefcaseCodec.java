@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,8 +175,12 @@ final class BriefcaseCodec {
         if (!(expected instanceof Integer || expected instanceof Long)) {
             return false;
         }
-        DistinctElements elements = new DistinctElements(constants, this::listFields, loader, false);
-        DistinctElements control = new DistinctElements(constants, this::listFields, loader, true);
+        // An object that two restored briefcases share belongs to a cache, and so may be part of live briefcases.
+        Set<Object> earlierObjects = DistinctElements.collectObjects(restore.get(), this::listFields);
+        Predicate<Object> isShared = object -> earlierObjects.contains(object) || constants.findPath(object) != null;
+        UndoLog undoLog = new UndoLog();
+        DistinctElements elements = new DistinctElements(isShared, undoLog, this::listFields, loader, false);
+        DistinctElements control = new DistinctElements(isShared, undoLog, this::listFields, loader, true);
         Object restored = restore.get();
         List<ProbeChange> changes = new ArrayList<>(List.<ProbeChange>of(DistinctElements::varyContainers));
         for (Field container : elements.listContainers(restored)) {
@@ -199,13 +204,15 @@ final class BriefcaseCodec {
             for (Field count : counts) {
                 ProbeTest hasEffect = writer -> {
                     Object probe = restore.get();
-                    if (!count.equals(field)) {
-                        count.setInt(probe, 1);
+                    try (undoLog) {
+                        if (!count.equals(field)) {
+                            undoLog.setField(probe, count, 1);
+                        }
+                        if (writer != null) {
+                            change.apply(writer, probe);
+                        }
+                        return affectsOutput(probe, List.of(), field, expected);
                     }
-                    if (writer != null) {
-                        change.apply(writer, probe);
-                    }
-                    return affectsOutput(probe, List.of(), field, expected);
                 };
                 try {
                     // An index only selects elements. A field that is written with each one also affects equal
@@ -222,12 +229,12 @@ final class BriefcaseCodec {
     }
 
     private @Nullable Output writeWithField(Object probe, List<Field> ownerPath, Field field, @Nullable Object value) {
-        try {
+        try (UndoLog undoLog = new UndoLog()) {
             Object owner = probe;
             for (Field step : ownerPath) {
                 owner = step.get(owner);
             }
-            field.set(owner, value);
+            undoLog.setField(owner, field, value);
             return writeProbe(probe);
         } catch (IllegalAccessException | RuntimeException _) {
             return null;

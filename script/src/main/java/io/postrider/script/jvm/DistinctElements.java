@@ -12,7 +12,11 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +26,46 @@ final class DistinctElements {
     private static final int MAX_DEPTH = 3;
     private static final int MAX_SAMPLE_COUNT = 7;
 
-    private final Constants constants;
+    private final Predicate<Object> isShared;
+    private final UndoLog undoLog;
     private final Function<Class<?>, List<Field>> listFields;
     private final HandlerClassLoader loader;
     private final boolean isControl;
 
+    /** Objects that satisfy {@code isShared} stay unchanged. {@code undoLog} gets the changes of all others. */
     DistinctElements(
-            Constants constants,
+            Predicate<Object> isShared,
+            UndoLog undoLog,
             Function<Class<?>, List<Field>> listFields,
             HandlerClassLoader loader,
             boolean isControl) {
         this.isControl = isControl;
-        this.constants = constants;
+        this.isShared = isShared;
+        this.undoLog = undoLog;
         this.listFields = listFields;
         this.loader = loader;
+    }
+
+    /** Returns the objects below {@code briefcase} that this class could change, with {@code briefcase} itself. */
+    static Set<Object> collectObjects(Object briefcase, Function<Class<?>, List<Field>> listFields) {
+        Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<@Nullable Object> level = List.of(briefcase);
+        for (int depth = 0; depth <= MAX_DEPTH; depth++) {
+            List<@Nullable Object> members = new ArrayList<>();
+            for (Object object : level) {
+                if (object == null || varyScalar(object, 0) != null || !objects.add(object)) {
+                    continue;
+                }
+                if (object instanceof Object[] array) {
+                    members.addAll(Arrays.asList(array));
+                } else if (object instanceof List<?> list) {
+                    members.addAll(list);
+                }
+                listFields.apply(object.getClass()).forEach(field -> members.add(Constants.readField(field, object)));
+            }
+            level = members;
+        }
+        return objects;
     }
 
     /** Returns the fields of {@code owner} that hold an array or list with several elements. */
@@ -43,7 +73,7 @@ final class DistinctElements {
         return listFields.apply(owner.getClass()).stream()
                 .filter(field -> {
                     Object value = Constants.readField(field, owner);
-                    return value != null && countElements(value) > 1 && constants.findPath(value) == null;
+                    return value != null && countElements(value) > 1 && !isShared.test(value);
                 })
                 .toList();
     }
@@ -64,20 +94,20 @@ final class DistinctElements {
         Object container = field.get(owner);
         if (container instanceof List<?> list && Constants.isImmutable(list)) {
             container = new ArrayList<>(list);
-            field.set(owner, container);
+            undoLog.setField(owner, field, container);
         }
         Class<?> type = container instanceof List
                 ? findElementType(field)
                 : container.getClass().getComponentType();
         @Nullable Object[] samples = new Object[isControl ? 1 : Math.min(maxCount, MAX_SAMPLE_COUNT)];
         Arrays.setAll(samples, index -> SampleValues.createSample(type, index + 1, loader::isOwnClass, 0));
-        for (int index = 0; index < countElements(container) && (isControl || index < maxCount); index++) {
-            Object sample = samples[index % samples.length];
-            if (container instanceof List<?> list) {
-                ((List<@Nullable Object>) list).set(index, sample);
-            } else {
-                Array.set(container, index, sample);
-            }
+        Object elements = container instanceof List<?> list ? list.toArray() : container;
+        undoLog.saveArray(elements);
+        for (int index = 0; index < countElements(elements) && (isControl || index < maxCount); index++) {
+            Array.set(elements, index, samples[index % samples.length]);
+        }
+        if (container instanceof List<?> list) {
+            undoLog.setElements((List<@Nullable Object>) list, (Object[]) elements);
         }
     }
 
@@ -94,14 +124,14 @@ final class DistinctElements {
                 : Object.class;
     }
 
-    /** Returns a value of the same class that depends on {@code seed}. Mutable objects other than constants change in place. */
+    /** Returns a value of the same class that depends on {@code seed}. Mutable objects that are not shared change in place. */
     private @Nullable Object varyValue(@Nullable Object value, int seed, int depth)
             throws ReflectiveOperationException {
         Object scalar = varyScalar(value, seed);
         if (scalar != null) {
             return scalar;
         }
-        return value != null && depth < MAX_DEPTH && constants.findPath(value) == null
+        return value != null && depth < MAX_DEPTH && !isShared.test(value)
                 ? varyObject(value, seed, depth + 1)
                 : value;
     }
@@ -131,6 +161,7 @@ final class DistinctElements {
     @SuppressWarnings("unchecked")
     private Object varyObject(Object object, int seed, int depth) throws ReflectiveOperationException {
         if (object.getClass().isArray()) {
+            undoLog.saveArray(object);
             for (int index = 0; index < Array.getLength(object); index++) {
                 Array.set(
                         object, index, varyValue(Array.get(object, index), seed + (isControl ? 0 : index) + 1, depth));
@@ -138,14 +169,13 @@ final class DistinctElements {
         } else if (object instanceof List<?> list && !Constants.isImmutable(list)) {
             Object[] elements = list.toArray();
             varyObject(elements, seed, depth);
-            var remaining = Arrays.asList(elements).iterator();
-            ((List<Object>) list).replaceAll(_ -> remaining.next());
+            undoLog.setElements((List<@Nullable Object>) list, elements);
         } else if (object instanceof Record) {
             return varyRecord(object, seed, depth);
         } else {
             for (Field field : listFields.apply(object.getClass())) {
                 if (!field.isSynthetic()) {
-                    field.set(object, varyValue(field.get(object), seed, depth));
+                    undoLog.setField(object, field, varyValue(field.get(object), seed, depth));
                 }
             }
         }
