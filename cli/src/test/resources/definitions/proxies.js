@@ -13,3 +13,7 @@ const filling = 'new Proxy({}, { get: (table, name) => (table[name] ??= 0) })';
 assertMatches(await findProjectError({ 'main.js': formatScript(`const COUNTS = ${filling}`, 'Object.keys(COUNTS)') }), /COUNTS is a Proxy/);
 const inspected = `const COUNTS = ${filling}; try { defineGroup('g', { createBriefcase: () => COUNTS.oven }); } catch {} throw new Error('has probe: ' + Object.hasOwn(COUNTS, '__postriderProbe'));`;
 assertEqual(await findProjectError({ 'main.js': inspected }), 'has probe: false');
+
+const storing = `export const LIMITS = new Proxy({ oven: 250 }, { get: (limits, name) => (limits[name] ??= 85) });`;
+const storingUser = formatScript(`import { LIMITS } from './limits.js'`, 'LIMITS.oven');
+assertEqual(await runProject({ 'limits.js': storing, 'main.js': storingUser }), [250, 250]);

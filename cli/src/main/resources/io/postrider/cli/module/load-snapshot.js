@@ -21,7 +21,8 @@
     try {
       addValue('$', null, read());
       for (const [path, object] of pending) {
-        if (object[Symbol.toStringTag] === 'Module') continue;
+        // Reading the property would run the trap of a proxy.
+        if (Object.getOwnPropertyDescriptor(object, Symbol.toStringTag)?.value === 'Module') continue;
         const keys = Object.keys(object);
         for (const key of keys) addValue(path, key, Object.getOwnPropertyDescriptor(object, key).value);
         if (object instanceof Map || object instanceof Set) addValue(`[...${path}]`, null, [...object]);

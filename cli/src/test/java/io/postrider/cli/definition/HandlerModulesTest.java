@@ -114,6 +114,18 @@ class HandlerModulesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "field-function-name", withExceptions = AssertionError.class)
+    void arrowFunctionOfAFieldHasItsName(@TempDir Path directory) {
+        scriptPassesItsAssertions("field-function-name", directory);
+    }
+
+    @Test
+    @ExpectedToFail(value = "partial-proxy", withExceptions = AssertionError.class)
+    void proxyThatAnswersSomeUnknownKeysIsShippedOrRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("partial-proxy", directory);
+    }
+
+    @Test
     void paramsWithAnotherSetOrderConflict(@TempDir Path directory) {
         scriptPassesItsAssertions("params-order", directory);
     }

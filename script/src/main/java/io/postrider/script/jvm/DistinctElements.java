@@ -16,8 +16,8 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Overwrites the arrays and lists of a disposable briefcase with distinct elements, so that an index into them has an effect.
@@ -131,9 +131,7 @@ final class DistinctElements {
         if (scalar != null) {
             return scalar;
         }
-        return value != null && depth < MAX_DEPTH && !isShared.test(value)
-                ? varyObject(value, seed, depth + 1)
-                : value;
+        return value != null && depth < MAX_DEPTH && !isShared.test(value) ? varyObject(value, seed, depth + 1) : value;
     }
 
     static @Nullable Object varyScalar(@Nullable Object value, int seed) {

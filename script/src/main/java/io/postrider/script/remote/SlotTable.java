@@ -29,7 +29,8 @@ final class SlotTable {
         /** The size of the committed briefcase. */
         long byteCount;
         /** The pages of the committed briefcase, if it has any. */
-        @Nullable PageGraph pageGraph;
+        @Nullable
+        PageGraph pageGraph;
 
         Entry(String mailbox, GroupDefinition definition) {
             this.mailbox = mailbox;
