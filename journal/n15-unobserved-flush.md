@@ -20,3 +20,9 @@ processes; both pass with it.
 **Remainder.** A third tester (a model) hid the failure with `flush().thenRun(...).orTimeout(...).exceptionally(...)`, whose handler gets only the timeout.
 Registering a handler had counted as a report. Now only a handler that receives that very failure does.
 Test: `SenderTest.handlerThatReceivesOnlyATimeoutIsNoReport`.
+
+**Regression.** A fourth tester (a model) received the failure with `handleAsync`, and every later flush threw it again. Only three of the twelve methods that
+receive a failure counted; now all do. Test: `FailureObservationTest`.
+
+**Open.** The same happens after `other.thenCompose(_ -> sender.flush()).join()`, which 0.5.0 counted. The client cannot see the outer future, so it cannot tell that `join` from a `get` that has timed out.
+Counting the first, or any fixed number, would hide a loss again, so it keeps throwing until a call on its own future receives the failure.

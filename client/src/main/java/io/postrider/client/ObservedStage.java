@@ -2,7 +2,9 @@ package io.postrider.client;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
@@ -27,27 +29,64 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> handler) {
-        return super.handle((value, failure) -> {
-            markObserved(failure);
-            return handler.apply(value, failure);
-        });
+        return super.handle(observeHandler(handler));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> handler) {
+        return super.handleAsync(observeHandler(handler));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(
+            BiFunction<? super T, Throwable, ? extends U> handler, Executor executor) {
+        return super.handleAsync(observeHandler(handler), executor);
     }
 
     @Override
     public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> handler) {
-        return super.exceptionally(failure -> handler.apply(observeFailure(failure)));
+        return super.exceptionally(observeRecovery(handler));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> handler) {
+        return super.exceptionallyAsync(observeRecovery(handler));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> handler, Executor executor) {
+        return super.exceptionallyAsync(observeRecovery(handler), executor);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> handler) {
+        return super.exceptionallyCompose(observeRecovery(handler));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> handler) {
+        return super.exceptionallyComposeAsync(observeRecovery(handler));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(
+            Function<Throwable, ? extends CompletionStage<T>> handler, Executor executor) {
+        return super.exceptionallyComposeAsync(observeRecovery(handler), executor);
     }
 
     @Override
     public CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
-        // orTimeout and completeOnTimeout cancel their timer with such an action.
-        if (action.getClass().getNestHost() == CompletableFuture.class) {
-            return super.whenComplete(action);
-        }
-        return super.whenComplete((value, failure) -> {
-            markObserved(failure);
-            action.accept(value, failure);
-        });
+        return super.whenComplete(observeAction(action));
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action) {
+        return super.whenCompleteAsync(observeAction(action));
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action, Executor executor) {
+        return super.whenCompleteAsync(observeAction(action), executor);
     }
 
     @Override
@@ -75,6 +114,28 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
         } catch (ExecutionException exception) {
             throw observeFailure(exception);
         }
+    }
+
+    private <U> BiFunction<T, Throwable, U> observeHandler(BiFunction<? super T, Throwable, ? extends U> handler) {
+        return (value, failure) -> {
+            markObserved(failure);
+            return handler.apply(value, failure);
+        };
+    }
+
+    private <U> Function<Throwable, U> observeRecovery(Function<Throwable, ? extends U> handler) {
+        return failure -> handler.apply(observeFailure(failure));
+    }
+
+    private BiConsumer<? super T, ? super Throwable> observeAction(BiConsumer<? super T, ? super Throwable> action) {
+        // orTimeout and completeOnTimeout cancel their timer with such an action.
+        if (action.getClass().getNestHost() == CompletableFuture.class) {
+            return action;
+        }
+        return (T value, Throwable failure) -> {
+            markObserved(failure);
+            action.accept(value, failure);
+        };
     }
 
     private <E extends Throwable> E observeFailure(E exception) {
