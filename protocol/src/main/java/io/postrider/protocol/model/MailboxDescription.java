@@ -48,7 +48,8 @@ public record MailboxDescription(
             @Nullable String pendingCodeHash,
             long oldestUnhandledAgeMs,
             long runCount,
-            long handlerTimeMs) {}
+            long handlerTimeMs,
+            int paramsBytes) {}
 
     /** The 100 busiest senders, and an item for each group in the same order. */
     public record Details(List<Sender> senders, List<GroupDetails> groups) {}

@@ -22,6 +22,7 @@ import java.util.function.LongConsumer;
 /** The client through which HTTP requests reach the cluster. */
 final class Gateway extends ClusterClient {
     private final Router router;
+    private final Limits limits;
     private final RequestValidator validator;
     private final NodeSample nodes;
     private final GatewayClock clock;
@@ -31,6 +32,7 @@ final class Gateway extends ClusterClient {
         router.getSendContext().reporter.isGateway = true;
         clock = new GatewayClock(router.getLoop());
         this.router = router;
+        this.limits = limits;
         validator = new RequestValidator(limits, false);
         nodes = new NodeSample(router);
     }
@@ -55,6 +57,13 @@ final class Gateway extends ClusterClient {
     String getName(Parameters parameters, String parameterName) {
         String name = parameters.getText(parameterName);
         Arguments.throwIfFailed(validator.validateName(parameterName, name));
+        return name;
+    }
+
+    /** Refuses a glob. */
+    String getMailboxName(Parameters parameters) {
+        String name = getName(parameters, "mailbox");
+        Arguments.checkMailboxName(name, limits);
         return name;
     }
 

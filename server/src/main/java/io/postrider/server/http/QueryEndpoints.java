@@ -5,22 +5,24 @@ import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** Reads mailbox names, descriptions and briefcases. */
 record QueryEndpoints(Gateway gateway) {
     /** The frame, its decoded pages and the growing buffer in which they are joined. */
-    private static final int BRIEFCASE_COPY_COUNT = 6;
+    private static final int COPY_COUNT = 6;
 
     Supplier<?> listNames(Parameters parameters) {
         String glob = parameters.contains("glob") ? gateway.getName(parameters, "glob") : "*";
@@ -36,30 +38,32 @@ record QueryEndpoints(Gateway gateway) {
     }
 
     Supplier<?> describeMailbox(Parameters parameters) {
-        String mailbox = gateway.getName(parameters, "mailbox");
-        CompletableFuture<Optional<MailboxInfo>> info = getClient(parameters).describeMailbox(mailbox);
-        RequestMemory memory = parameters.lease().memory;
-        return () -> info.join()
-                .map(found -> convertToReply(
-                        memory, "the description", Trees.encodeTree(Views.describeMailbox(found)), tree -> tree))
-                .orElseThrow(() -> new PostriderException(
-                        ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox + "' does not exist"));
-    }
-
-    Supplier<?> getBriefcase(Parameters parameters) {
-        String mailbox = gateway.getName(parameters, "mailbox");
-        String group = gateway.getName(parameters, "group");
+        String mailbox = gateway.getMailboxName(parameters);
         ClusterClient client = getClient(parameters);
-        CompletableFuture<Optional<MailboxInfo>> info = client.describeMailbox(mailbox);
+        CompletableFuture<List<MailboxInfo>> summary = client.listMailboxes(Selector.of(mailbox));
         ReplyLease lease = parameters.lease();
         lease.beginRead(parameters.getCallOptions().timeoutMs());
         return () -> {
-            long byteCount = BRIEFCASE_COPY_COUNT
-                    * info.join().stream()
-                            .flatMap(found -> found.description().groups().stream())
-                            .filter(found -> found.name().equals(group))
-                            .mapToLong(MailboxDescription.Group::briefcaseBytes)
-                            .sum();
+            lease.awaitReservation(COPY_COUNT * sumBytes(summary.join(), MailboxDescription.Group::paramsBytes));
+            MailboxInfo info = client.describeMailbox(mailbox)
+                    .join()
+                    .orElseThrow(() -> new PostriderException(
+                            ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox + "' does not exist"));
+            return convertToReply(
+                    lease.memory, "the description", Trees.encodeTree(Views.describeMailbox(info)), tree -> tree);
+        };
+    }
+
+    Supplier<?> getBriefcase(Parameters parameters) {
+        String mailbox = gateway.getMailboxName(parameters);
+        String group = gateway.getName(parameters, "group");
+        ClusterClient client = getClient(parameters);
+        CompletableFuture<List<MailboxInfo>> summary = client.listMailboxes(Selector.of(mailbox));
+        ReplyLease lease = parameters.lease();
+        lease.beginRead(parameters.getCallOptions().timeoutMs());
+        return () -> {
+            long byteCount = COPY_COUNT
+                    * sumBytes(summary.join(), found -> found.name().equals(group) ? found.briefcaseBytes() : 0);
             lease.awaitReservation(byteCount);
             lease.memory.requireHeap("the briefcase", byteCount);
             CompletableFuture<EncodedValue> briefcase = client.getBriefcase(mailbox, group);
@@ -71,6 +75,14 @@ record QueryEndpoints(Gateway gateway) {
                         ErrorCode.LIMIT_EXCEEDED, "the briefcase has no JSON form: " + exception.getMessage());
             }
         };
+    }
+
+    /** Unlike a description, {@code summary} has no params, so it needs no reservation. */
+    private static long sumBytes(List<MailboxInfo> summary, ToLongFunction<MailboxDescription.Group> getByteCount) {
+        return summary.stream()
+                .flatMap(info -> info.description().groups().stream())
+                .mapToLong(getByteCount)
+                .sum();
     }
 
     private static Reply convertToReply(

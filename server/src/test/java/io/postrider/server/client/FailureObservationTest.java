@@ -21,7 +21,8 @@ class FailureObservationTest extends ClientFixture {
     private static final Executor EXECUTOR = Runnable::run;
 
     /** Passes the failure of {@code flush} to {@code receiver}. */
-    interface Observer extends BiFunction<CompletableFuture<Void>, Function<Throwable, Void>, CompletableFuture<Void>> {}
+    interface Observer
+            extends BiFunction<CompletableFuture<Void>, Function<Throwable, Void>, CompletableFuture<Void>> {}
 
     static Stream<Named<Observer>> listObservers() {
         return Stream.of(

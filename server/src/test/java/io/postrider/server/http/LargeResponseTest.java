@@ -8,6 +8,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.value.Values;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -130,6 +131,32 @@ class LargeResponseTest {
             assertThat(executor.invokeAll(Collections.nCopies(20, read)))
                     .extracting(Future::resultNow)
                     .containsOnly(200);
+        }
+    }
+
+    @Test
+    void parallelDescriptionsOfLargeParamsHaltNoNode() throws Exception {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            attachBriefcase(cluster, "0");
+            byte[] params = Values.encode(IntStream.range(0, 30_000)
+                    .mapToObj(index -> Map.of("label", String.format("%0100d", index)))
+                    .toList());
+            cluster.client
+                    .setParams(Selector.of("rig"), "trace", _ -> params, false)
+                    .join();
+            Callable<Integer> describe = () -> cluster.sendRequest(
+                            0,
+                            cluster.file.deriveMonitorToken(),
+                            "GET /v1/mailbox?mailbox=rig&timeoutMs=10000",
+                            "",
+                            HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
+
+            assertThat(executor.invokeAll(Collections.nCopies(200, describe)))
+                    .extracting(Future::resultNow)
+                    .contains(200)
+                    .isSubsetOf(200, 503, 504);
         }
     }
 

@@ -133,6 +133,7 @@ public final class Descriptions {
 
     public static MailboxDescription.Group describeGroup(Group group, long nowMs) {
         String state = group.error != null ? "suspended" : group.isDetaching() ? "detaching" : "active";
+        byte[] params = group.definition.params();
         return new MailboxDescription.Group(
                 group.getName(),
                 state,
@@ -145,7 +146,8 @@ public final class Descriptions {
                         : group.getLatestDefinition().codeHash(),
                 measureLagMs(group, nowMs),
                 group.completedRunCount,
-                group.handlerTimeMs);
+                group.handlerTimeMs,
+                params == null ? 0 : params.length);
     }
 
     public static List<OperationResult.DeadLetterSummary> summarizeDeadLetters(Mailbox mailbox, long nowMs) {
@@ -160,7 +162,7 @@ public final class Descriptions {
                             .orElse(letters.getFirst());
                     summaries.add(new OperationResult.DeadLetterSummary(
                             group == null
-                                    ? new MailboxDescription.Group(name, "detached", 0, "", 0, null, null, 0, 0, 0)
+                                    ? new MailboxDescription.Group(name, "detached", 0, "", 0, null, null, 0, 0, 0, 0)
                                     : describeGroup(group, nowMs),
                             letters.size(),
                             example.isEffect(),
