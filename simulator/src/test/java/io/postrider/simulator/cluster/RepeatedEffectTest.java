@@ -161,7 +161,11 @@ class RepeatedEffectTest extends RecoveryTestBase {
                 () -> fixture.runFor(8000),
                 IntStream.of(sourceShardId, relayShardId).distinct().toArray());
 
-        SendChannel channel = openChannel(0, new CompletableFuture<>());
+        // A channel that opens slowly would deliver over 1,000 messages at once, which is an open case of N7.
+        CompletableFuture<Void> saved = new CompletableFuture<>();
+        SendChannel channel = openChannel(1, saved);
+        channel.send(Values.encode("first"));
+        fixture.await(saved);
         for (int index = 0; index < 12_000; index++) {
             channel.send(Values.encode(index));
             fixture.runFor(1);
