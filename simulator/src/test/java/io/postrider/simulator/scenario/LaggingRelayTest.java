@@ -34,7 +34,7 @@ class LaggingRelayTest {
     private boolean ignoresKeepalives;
     private int slowRunMs = 200;
     private int lagBeforeSilenceMs;
-    private int slowMessagePeriodMs;
+    private int firstSlowRunMs;
     private int resumedPeriodMs = 100;
     private int maxExpirationCount;
     /** Only an expiration without an uncertainty raises it. */
@@ -194,12 +194,11 @@ class LaggingRelayTest {
     @Test
     @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void lateExpirationInsideTheSilenceDoesNotMergeItsEarlierPeriods() {
-        slowMessagePeriodMs = 20;
-        slowRunMs = 250;
+        firstSlowRunMs = 3000;
         SendStream stream = startLag("rig");
-        scenario.scheduler.runFor(4000);
+        scenario.scheduler.runFor(5000);
         sendHeartbeats(stream, 80, 100);
-        assertThat(maxExpirationCount).isGreaterThanOrEqualTo(8);
+        assertThat(maxExpirationCount).isGreaterThanOrEqualTo(9);
     }
 
     private void runSilenceWithKeepalives(boolean isRouteUsed, int periodMs) {
@@ -225,11 +224,11 @@ class LaggingRelayTest {
         scenario.cluster.getHandlers().setBehavior(run -> runHandler(run, destination));
         SendStream stream = scenario.openSender(null).getStream("relay");
         sendHeartbeats(stream, 100, 100);
-        if (slowMessagePeriodMs > 0) {
-            sendHeartbeats(stream, LAST_SLOW_SEQUENCE - 100, slowMessagePeriodMs);
-        } else {
-            scenario.sendMessages(stream, LAST_SLOW_SEQUENCE - 100);
+        if (firstSlowRunMs > 0) {
+            // The timer is due in this pause, whatever its phase.
+            sendHeartbeats(stream, 1, 700);
         }
+        scenario.sendMessages(stream, LAST_SLOW_SEQUENCE - (firstSlowRunMs > 0 ? 101 : 100));
         return stream;
     }
 
@@ -284,7 +283,7 @@ class LaggingRelayTest {
         } else if (sendsEarlyResult && sequence == 50) {
             sendMessage(run, destination, false);
         } else if (sequence > 100 && sequence <= LAST_SLOW_SEQUENCE) {
-            run.setDurationMs(slowRunMs);
+            run.setDurationMs(sequence == 101 && firstSlowRunMs > 0 ? firstSlowRunMs : slowRunMs);
             if ((sendsCancellation || sendsLateResult) && sequence == LAST_SLOW_SEQUENCE) {
                 sendMessage(run, destination, sendsCancellation);
             }
