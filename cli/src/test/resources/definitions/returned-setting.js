@@ -53,3 +53,14 @@ const table = {
   'main.js': formatScript(`import { format } from 'formats'; const text = format('s', 2000)`, `format('s', 5e6)`),
 };
 assertEqual(await runProject(table), ['5M', '5M']);
+
+// Copying the functions of a table does not call them.
+const copied = {
+  'node_modules/limits/index.js': `var limit = 100;
+    function setLimit(value) { var previous = limit; limit = value; return previous; }
+    function isHot(value) { return value > limit; }
+    var api = { setLimit: setLimit, isHot: isHot };
+    Object.keys(api).forEach(function (name) { exports[name] = api[name]; });`,
+  'main.js': formatScript(`import limits from 'limits'; const previous = limits.setLimit(50)`, 'limits.isHot(80)'),
+};
+assertMatches(await findProjectError(copied), /would have another value/);

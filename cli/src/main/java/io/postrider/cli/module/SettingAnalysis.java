@@ -182,7 +182,7 @@ final class SettingAnalysis {
         for (Scope caller : functions) {
             for (ParseTree tree : listDescendants(caller.tree)) {
                 List<Scope> callees = new ArrayList<>(functionsByName.getOrDefault(getName(tree), List.of()));
-                if (tree instanceof MemberLookupExpressionTree lookup) {
+                if (tree instanceof MemberLookupExpressionTree lookup && !isCopiedMember(lookup)) {
                     callees.addAll(functionsByTable.getOrDefault(getName(lookup.operand), List.of()));
                 }
                 for (Scope callee : callees) {
@@ -193,6 +193,15 @@ final class SettingAnalysis {
             }
         }
         return callers;
+    }
+
+    /** Returns whether {@code lookup} is the right side of {@code target[key] = table[key]}, which calls nothing. */
+    private boolean isCopiedMember(MemberLookupExpressionTree lookup) {
+        return parents.get(lookup) instanceof BinaryOperatorTree assignment
+                && assignment.operator.toString().equals("=")
+                && assignment.right == lookup
+                && assignment.left instanceof MemberLookupExpressionTree target
+                && getName(target).equals(getName(lookup));
     }
 
     /** Returns the functions that the literal of each variable of {@code owner} names, which a computed key may select. */
