@@ -23,7 +23,7 @@ Now nothing passes without an observed effect. The probe replaces the first elem
 because it may reject a sample. The test is `onlyTheIndexMayBeOmittedBesideNullsOrEqualObjects`. An empty ring whose element type has no sample, such as an abstract class, is refused as in 0.5.0.
 The search restores the briefcase many times, so each worker thread remembers the indexes that it has found. A data flow analysis of the bytecode was not built: it would have to follow an index through iterators, lambdas and the JDK.
 
-In a nested object, 0.5.0 accepted that expression, and it is correct if runs ignore the stale value, so a nested field that is read still passes (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`, an expected failure).
+In a nested object, 0.5.0 accepted that expression, and it is correct if runs ignore the stale value, so a nested field that is read still passes, as a run of that release on real processes confirmed (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`, an expected failure).
 
 A tester (a model) found two faults in that probe. It passed any integer that is written with each element, such as the next sequence number of an empty reorder buffer; a control with equal elements must now show no effect
 (`fieldThatIsWrittenWithEachElementFailsTheCommitWithoutElements`). And it called constructors, which changed a static list or rejected the sample; samples are now allocated without one (`searchForAnIndexCallsNoConstructor`).

@@ -18,6 +18,13 @@ it had stayed empty until the leader's own estimate changed.
 leader's can be halted by one large briefcase before it reports anything. The same holds for fast growth of other state, whose report needs a collection and a heartbeat
 (`shortageOfAFollowerStopsGrowthThatPrecedesItsReport`, an expected failure).
 
+**Failed attempt for timers.** With heaps of 768, 768 and 384 MiB, 50 groups that each set 1,000 new timers per message halted the small follower. `BriefcaseMeter` was made to count timers too.
+At about 140 bytes for each, an estimate of their size in a replica, the follower still exited in 2 of 2 runs. At about 260 bytes, which would also refuse timers that fit on equal heaps, it still did in 1 of 1.
+Why the report did not suffice was not traced. The change was undone.
+
+**No report can close the gap.** The leader decides from what it has received, and a follower's heap can fill after its last report, through the shards of other leaders. The expected failure has exactly that order.
+Only space that each follower reserves in advance for each shard would be exact, which [the heap budget](heap-budget.md) rejects.
+
 **Test.** `HeapLimitsTest.shortageOfAFollowerStopsTheGrowthOfExistingMailboxes` and `briefcasesOfAFollowerStopGrowthBeforeACollectionShowsThem`.
 
 **Cost.** One node with a critical heap can suspend growing groups on each node whose shards it replicates.
