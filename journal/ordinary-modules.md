@@ -14,6 +14,6 @@ After the first case, 45 idioms, such as mixins, closures in loops and private f
 
 **Cost.** Code that assigns `lastIndex` checks each of its patterns after each run, and has its briefcase encoded after each run if it uses a package. Not measured.
 
-**Still different.** In handlers, the `name` of a field's arrow function that uses `this` is empty, as in 0.5.0.
+**Still different.** [The `name` of a field's arrow function](field-function-name.md), and [a proxy that answers only some unknown keys](partial-proxy.md).
 
 **A regression.** A tester (a model) found that importing a module read `Symbol.toStringTag` of its objects, which a proxy that stores its answers then kept, so `defineGroup` refused it. `load-snapshot.js` now reads the descriptor (`proxies.js`).
