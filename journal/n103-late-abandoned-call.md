@@ -21,6 +21,7 @@
 - **Slow callers:** A caller whose repeat took over 2 s still starved behind continuous changes of the same mailbox. A ticket now shows whether it replaces an expired one. If that is late too,
   the others wait for twice the time that the caller took, and at most 30 s. Test: `changeWithASlowRepeatAppliesAmongFrequentChanges`.
   Extending the wait at the first expiry would have let each delayed request of an abandoned call block its mailbox. A bound is needed, because a slow caller cannot be told from one that has ended.
+  A forced delete does not wait, because it would discard the change anyway (`forcedDeleteDoesNotWaitForASlowCallerThatHasEnded`). A move must wait, because it expires the ticket.
 - **Not built:** A version of the mailbox would make all but one of any concurrent changes retry. A deadline in the request would not cover a call that was cancelled or killed.
 
 ## Creations

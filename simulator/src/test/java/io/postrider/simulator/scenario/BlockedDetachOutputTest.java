@@ -10,6 +10,7 @@ import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.EnumSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** {@code rig} detaches its group and deletes itself with force, while the destination of {@code onDetach} is full. */
@@ -57,6 +58,17 @@ class BlockedDetachOutputTest {
         assertThat(results.getGroup("check").countRuns(Handler.MESSAGE)).isEqualTo(51);
         assertThat(rig.phase).isEqualTo(MailboxHistory.Phase.DELETED);
         scenario.finishAndCheck();
+    }
+
+    @Test
+    void forcedDeleteOfAnOperatorEndsTheWait() {
+        scenario.scheduler.runFor(90_000);
+        assertThat(rig.phase).isNotEqualTo(MailboxHistory.Phase.DELETED);
+
+        CompletableFuture<Void> deletion = scenario.operator.deleteMailbox(Selector.of("rig"), true);
+        scenario.scheduler.runFor(1000);
+
+        assertThat(deletion).isCompleted();
     }
 
     @Test

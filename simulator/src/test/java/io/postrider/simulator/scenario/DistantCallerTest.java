@@ -90,6 +90,21 @@ class DistantCallerTest {
         assertThat(mailbox.state.groups).hasSize(1);
     }
 
+    @Test
+    void forcedDeleteDoesNotWaitForASlowCallerThatHasEnded() {
+        repeatChange("rig");
+        CompletableFuture<?> attach = startSlowChange(scenario.cluster.addClient(Role.OPERATOR));
+        scenario.scheduler.runFor(2 * SLOW_REPEAT_MS + 500);
+        attach.cancel(false);
+        int previousCount = changeCount;
+
+        CompletableFuture<Void> deletion = scenario.operator.deleteMailbox(Selector.of("rig"), true);
+        scenario.scheduler.runFor(500);
+
+        assertThat(changeCount).isEqualTo(previousCount);
+        assertThat(deletion).isCompleted();
+    }
+
     /** Delays each transmission that has a ticket, as a slow upload of its params would. */
     private CompletableFuture<?> startSlowChange(SimulatedClient client) {
         scenario.cluster.getNetwork().addFilter((source, _, type, frame, delivery) -> {
