@@ -65,6 +65,9 @@ It lacks the names, so a new effect that is in doubt can be refused for a lost o
 A create effect in doubt now carries the lost history's duration through the directory, because `onAttach` runs before any later announcement. The new mailbox starts as a recovered one without an offset gap, and its routes
 count the channels that its name has at each destination (`mailboxThatARepeatedRunCreatesAgainRepeatsNoSend`). A deleted mailbox closes its channels, so earlier mailboxes of that name cause no dead letter.
 
+**Concurrent announcements.** A mailbox kept one flag for all announced control effects, so the first effect of any source cleared it, and a second one's `onAttach` was not in doubt. We found this by reading the code.
+It now keeps the request ids of up to 1,024 announcements (`RecoveryApplierTest.eachAnnouncedControlEffectExtendsTheDoubt`).
+
 **Open.** Each of these has an expected failure.
 
 | Case | Why it remains |
@@ -73,7 +76,11 @@ count the channels that its name has at each destination (`mailboxThatARepeatedR
 | A repeat follows over 1,000 new sends of mixed commits (`RecoveryApplierTest.repeatedSendIsMatchedAfterManyNewSendsOfMixedCommits`). | Any bound has this case. The scheduler would have to end a commit at each change of sender, which was not attempted. |
 | Over 4,096 other outboxes have addressed deleted mailboxes of the directory shard since (`DirectoryStateTest.effectIsKnownAfterTheEffectsOfManyOtherOutboxes`). | Any bounded table has this case, unless it refuses all effects in doubt. |
 
-**Limits.** The evidence of a creation ends with its tombstone. A mailbox that is created again has a new request session, so its own attach, detach, move and delete effects are not compared. Two histories of a handler that decides by chance or by the clock can have different effects, of which only the number is compared.
+A burst shows the second case end to end. In the simulator, a channel took 3 s to open after the recovery, and then delivered 3,000 messages behind a timer's repeated send. A recovered relay committed them together,
+and five later repeats passed. `newMessagesDoNotHideTheRepeatedSendsOfATimerAtARelay` ran into this when an unrelated change shifted its timing. It now opens its channel first, and still fails without its own fix.
+Ending the doubt at the announced sequence would not suffice: a retransmitted batch is in doubt as a whole, and predicted runs begin before the doubt is known.
+
+**Limits.** The evidence of a creation ends with its tombstone, unless the repeat has the same number as in the lost history. A mailbox that is created again has a new request session, so its own attach, detach, move and delete effects are not compared. Two histories of a handler that decides by chance or by the clock can have different effects, of which only the number is compared.
 
 **Test.** `RepeatedEffectTest`, and in `LostHistoryTest` `sendsOfNewMessagesReachAnIntactDestination`, `sendsOfMessagesThatRunAgainBecomeDeadLettersInDoubt`
 and `controlEffectOfANewMessageApplies`.

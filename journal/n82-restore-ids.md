@@ -35,8 +35,31 @@ The first version used the floor of a restore. The restart after a backup then r
 `readerSkipsNoMessageIfTheClocksAreBehindTheBackup` showed. A restart now jumps to an eighth of that floor, unless the mailbox has passed it.
 On real processes, a backup of 0.5.0 that was restored twice gave offset 1 to two messages with 0.5.0, and increasing offsets with the fix.
 
-**What remains.** A mailbox without a subscription in the backup uses its offsets again, and the ids of its log lines and dead letters (`offsetsDoNotRepeatIfTheBackupHasNoSubscription`, an expected failure). A jump in every mailbox
-would end that, but would add a gap to each at every restart, and was not tried. Offsets can also repeat if the clocks were set back.
+**Faults of the fourth fix.** Two testers (models) found these on real processes.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After a plain restart, `acknowledge(1000)` on the offsets 0 to 9 succeeded and discarded all unread messages. 0.5.0 refuses it. | An offset in a gap stands for all earlier events, as a reader needs after a recovery. | A mailbox counts the restarts since its last recovery or restore, and refuses the offsets in their gaps. | `offsetThatARestartHasSkippedCannotBeAcknowledged` |
+| `UNREAD_MESSAGES` named an offset that no reader sees. | It was not converted. | It is. | The same |
+| After a forced recovery and a restart, a timer's send arrived twice. | The last jump was taken for the end of the survivor's events. | The outbox stores that end. | `RecoveryApplierTest.restartDoesNotCountLaterMessagesAsThoseOfTheSurvivor` |
+| A mailbox that was between two shards in the backup got no jump. | The leader captured it before `TakeOwnership` applied. | After a restart, its transfer waits for that entry. | `offsetsDoNotRepeatIfTheBackupHasTheMailboxBetweenTwoShards` |
+
+`Reconciler.mayHaveServedAsStaleCopy` also takes the first jump for a recovery. That errs towards keeping a copy, and was left.
+
+**Mailbox ids behind a clock that was ahead.** If the counter was ahead of the clock, each history added the same gap per term, so ids repeated after a restore. The simulator confirmed this lead.
+A counter that is over a minute ahead now also skips a gap below 2^26 that depends on the time (`mailboxIdsDoNotRepeatIfTheClocksWereAheadAtTheBackup`). Two histories with 1,000 creations each in a directory shard
+then overlap with a probability of about 1 in 30,000.
+
+**Open: no subscription.** A mailbox without a subscription in the backup uses its offsets again, and the ids of its log lines and dead letters (`offsetsDoNotRepeatIfTheBackupHasNoSubscription`, an expected failure).
+The disks equal those of a power loss, and a later subscription can read retained messages, so every mailbox would have to jump at every restart. We tried that, and the test passed. But with 100,000 idle mailboxes on three nodes,
+one node's live heap grew from 86.8 MB to 93.3 MB after one restart, and to 109.2 MB after six. No admission check can refuse that growth, so restarts would eventually make a nearly full cluster unable to start. It was not kept.
+Merging old gaps would bound it, but the comparison of copies after a forced recovery reads them.
+
+**Open: two floors.** Offsets fall if an unnoticed restore follows a noticed one or a forced recovery, because a restart jumps to the lower floor (`offsetsIncreaseIfAnUnnoticedRestoreFollowsANoticedOne`, an expected failure).
+A running reader is refused, but one that opens its subscription again and discards remembered offsets skips messages. Let R(t) be the offset after a restart at the time t, and N(t) that after a noticed restore of the same state.
+This test needs R(t) > N(t - d) for every d > 0. A noticed restore whose clock is behind needs N(t - d) > R(t), which the manual promises. No floors from the clock satisfy both, so we kept the promised one.
+
+Offsets can also repeat if the clocks were set back.
 
 **Test.** `BackupRestoreTest`, and in `FileDiskTest` `noticesThatTheDirectoryIsACopy`, `noticesARestoreThatKeepsTheInode` and `tellsABackupOfAnEarlierReleaseFromAnEmptiedDirectory`.
 

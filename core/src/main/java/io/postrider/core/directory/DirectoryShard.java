@@ -22,7 +22,6 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.protocol.runtime.CounterFloors;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.topology.TopologySource;
 import java.util.HashSet;
@@ -329,7 +328,7 @@ public final class DirectoryShard implements ShardService {
         generationWaiterCount = 0;
         proposeCommand(
                 new DirectoryCommand.RaiseCounter(
-                        CounterFloors.computeFloor(context.loop().getWallClockMs())),
+                        state.computeMinCounter(context.loop().getWallClockMs())),
                 () -> {});
         if (state.getFinishedRecoveryCount() == null) {
             finishRecovery(() -> {});

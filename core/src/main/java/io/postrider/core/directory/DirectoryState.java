@@ -18,6 +18,7 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.CounterFloors;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
@@ -36,6 +37,9 @@ final class DirectoryState {
 
     /** Skipped in each new term. {@code RaiseCounter} usually skips more. */
     static final long COUNTER_GAP = 1 << 20;
+
+    /** The floor advances by this much in about a minute. */
+    private static final long MAX_VARIABLE_GAP = 1 << 26;
 
     private static final int CREATIONS_PER_PART = 1024;
 
@@ -123,6 +127,14 @@ final class DirectoryState {
     /** Returns the result of an {@code IncrementGeneration} command that has just been applied. */
     long getGeneration() {
         return counter;
+    }
+
+    /** A clock that is far behind the counter cannot separate its values from those of a history that a restore has lost, so the gap then varies. */
+    long computeMinCounter(long wallClockMs) {
+        long floor = CounterFloors.computeFloor(wallClockMs);
+        return counter - floor < MAX_VARIABLE_GAP
+                ? floor
+                : counter + COUNTER_GAP + Math.floorMod(HashCommon.murmurHash3(wallClockMs), MAX_VARIABLE_GAP);
     }
 
     @Nullable

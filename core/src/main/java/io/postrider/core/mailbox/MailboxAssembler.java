@@ -74,7 +74,7 @@ public final class MailboxAssembler {
         mailbox.released = Objects.requireNonNullElse(header.released(), ReleasedMessages.NONE);
         mailbox.readerOffsets = header.recoveryOffsets().isEmpty()
                 ? ReaderOffsets.IDENTITY
-                : new ReaderOffsets(header.recoveryOffsets(), header.recoveryGaps());
+                : new ReaderOffsets(header.recoveryOffsets(), header.recoveryGaps(), header.restartJumpCount());
         mailbox.moveId = header.moveId();
         mailbox.lastMessageAtMs = header.lastMessageAtMs();
         mailbox.lastMessageClockMs = header.lastMessageClockMs();

@@ -58,7 +58,8 @@ public sealed interface MailboxPart {
             List<Long> recoveryGaps,
             List<EffectDetach> effectDetaches,
             long inputPauseEndMs,
-            long messageEndOffset)
+            long messageEndOffset,
+            int restartJumpCount)
             implements MailboxPart {}
 
     @Tag(2)

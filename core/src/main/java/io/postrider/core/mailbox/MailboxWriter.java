@@ -243,7 +243,8 @@ public final class MailboxWriter {
                 mailbox.readerOffsets.gaps(),
                 mailbox.effectDetaches,
                 mailbox.inputPauseEndMs,
-                mailbox.messageEndOffset));
+                mailbox.messageEndOffset,
+                mailbox.readerOffsets.restartCount()));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

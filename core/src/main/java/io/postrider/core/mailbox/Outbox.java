@@ -34,8 +34,8 @@ public final class Outbox {
     /** Whether the forced deletion of its own mailbox has let later effects pass, to wait for a detach. */
     public boolean isDeletionRequeued;
 
-    /** Whether the next control effect on this recovered mailbox may repeat one of its lost history. */
-    public boolean expectsRepeatedControl;
+    /** The announced control effects on this recovered mailbox that may repeat one of its lost history, at most one of each session. */
+    public List<RequestId> announcedControls = List.of();
 
     /** Whether a sender of this recovered mailbox has mixed the repeats of one source with other messages. */
     public boolean hasMixedInput;
@@ -82,10 +82,10 @@ public final class Outbox {
             @Nullable RequestOffsets requestOffsets,
             List<RunningControl> backgroundControls,
             boolean isDeletionRequeued,
-            boolean expectsRepeatedControl,
+            List<RequestId> announcedControls,
             boolean hasMixedInput,
             String sendSource) {
-        static final Counters EMPTY = new Counters(0, 0, 0, 0, 0, null, List.of(), false, false, false, "");
+        static final Counters EMPTY = new Counters(0, 0, 0, 0, 0, null, List.of(), false, List.of(), false, "");
     }
 
     /**
@@ -93,6 +93,7 @@ public final class Outbox {
      *
      * @param lastKnownSequence the last effect that both histories have, which keeps {@code previousOffset}
      * @param lostOffset what the lost history added to the sequences after {@code lastKnownSequence}
+     * @param survivorEndOffset the end of the events at the recovery
      * @param endOffset the end of the events that may have run in the lost history: those at the recovery, and those that their effects cause again
      * @param repeatedControls the completed control effects of the events before {@code endOffset}
      * @param lostDurationMs an upper bound for the duration of the lost history
@@ -102,6 +103,7 @@ public final class Outbox {
             long previousOffset,
             long offset,
             long lostOffset,
+            long survivorEndOffset,
             long endOffset,
             RepeatCounts repeatedControls,
             long lostDurationMs) {
@@ -111,6 +113,7 @@ public final class Outbox {
                     previousOffset,
                     offset,
                     lostOffset,
+                    survivorEndOffset,
                     newEndOffset,
                     newRepeatedControls,
                     lostDurationMs);
@@ -127,7 +130,7 @@ public final class Outbox {
         controlTargetId = counters.controlTargetId();
         requestOffsets = counters.requestOffsets();
         isDeletionRequeued = counters.isDeletionRequeued();
-        expectsRepeatedControl = counters.expectsRepeatedControl();
+        announcedControls = List.copyOf(counters.announcedControls());
         hasMixedInput = counters.hasMixedInput();
         sendSource = counters.sendSource();
         backgroundControls = List.copyOf(counters.backgroundControls().stream()
@@ -147,7 +150,7 @@ public final class Outbox {
                 requestOffsets,
                 backgroundControls,
                 isDeletionRequeued,
-                expectsRepeatedControl,
+                announcedControls,
                 hasMixedInput,
                 sendSource);
     }
@@ -426,6 +429,11 @@ public final class Outbox {
         return requestOffsets != null && requestOffsets.lostOffset() != 0;
     }
 
+    /** Returns the end of the events that the mailbox had at its latest forced recovery. */
+    public long getSurvivorEndOffset() {
+        return requestOffsets == null ? 0 : requestOffsets.survivorEndOffset();
+    }
+
     public long getLostDurationMs() {
         return requestOffsets == null ? 0 : requestOffsets.lostDurationMs();
     }
@@ -510,6 +518,7 @@ public final class Outbox {
                         getRequestOffset(Long.MAX_VALUE) + REQUESTS_PER_RECOVERY,
                         recoveryCount * REQUESTS_PER_RECOVERY),
                 getRequestOffset(Long.MAX_VALUE),
+                mailbox.inbox.getNextOffset(),
                 mailbox.inbox.getNextOffset(),
                 RepeatCounts.NONE,
                 Math.max(lostDurationMs, getLostDurationMs()));

@@ -10,12 +10,13 @@ import java.util.List;
  *
  * @param recoveryOffsets the end of the inbox at each recovery
  * @param gaps the number of offsets that each recovery skipped; empty in format 2, which always skipped {@code GAP}
+ * @param restartCount the number of jumps, at the end of these lists, that a restart caused
  */
-public record ReaderOffsets(List<Long> recoveryOffsets, List<Long> gaps) {
+public record ReaderOffsets(List<Long> recoveryOffsets, List<Long> gaps, int restartCount) {
     /** The offsets need no gap, because no reader knows the id of the new mailbox. */
-    public static final ReaderOffsets RECOVERED_AT_CREATION = new ReaderOffsets(List.of(0L), List.of(0L));
+    public static final ReaderOffsets RECOVERED_AT_CREATION = new ReaderOffsets(List.of(0L), List.of(0L), 0);
 
-    static final ReaderOffsets IDENTITY = new ReaderOffsets(List.of(), List.of());
+    static final ReaderOffsets IDENTITY = new ReaderOffsets(List.of(), List.of(), 0);
 
     private static final long GAP = 1_000_000_000_000L;
 
@@ -28,23 +29,43 @@ public record ReaderOffsets(List<Long> recoveryOffsets, List<Long> gaps) {
 
     /** The jump follows the clock, because the lost history may have jumped too. A clock that is behind causes a fixed gap. */
     ReaderOffsets addRecovery(long endOffset, long wallClockMs) {
+        return addGap(endOffset, computeRecoveryGap(toReaderOffset(endOffset), wallClockMs), 0);
+    }
+
+    private static long computeRecoveryGap(long readerOffset, long wallClockMs) {
         long floor = CounterFloors.computeFloor(wallClockMs) * FLOOR_FACTOR;
-        long readerOffset = toReaderOffset(endOffset);
-        long gap = floor >= Math.max(readerOffset, GAP) ? floor - readerOffset : GAP;
-        return addGap(endOffset, gap);
+        return floor >= Math.max(readerOffset, GAP) ? floor - readerOffset : GAP;
     }
 
     /** Uses a lower floor while it can, so that a later restore skips these offsets even if its clock is behind. */
     ReaderOffsets addRestart(long endOffset, long wallClockMs) {
         long floor = CounterFloors.computeFloor(wallClockMs);
         long readerOffset = toReaderOffset(endOffset);
-        return floor >= Math.max(readerOffset, GAP)
-                ? addGap(endOffset, floor - readerOffset)
-                : addRecovery(endOffset, wallClockMs);
+        long gap = floor >= Math.max(readerOffset, GAP)
+                ? floor - readerOffset
+                : computeRecoveryGap(readerOffset, wallClockMs);
+        return addGap(endOffset, gap, restartCount + 1);
     }
 
-    private ReaderOffsets addGap(long endOffset, long gap) {
-        return new ReaderOffsets(ImmutableLists.append(recoveryOffsets, endOffset), ImmutableLists.append(gaps, gap));
+    private ReaderOffsets addGap(long endOffset, long gap, int newRestartCount) {
+        return new ReaderOffsets(
+                ImmutableLists.append(recoveryOffsets, endOffset), ImmutableLists.append(gaps, gap), newRestartCount);
+    }
+
+    /**
+     * Returns whether a restart since the latest recovery or restore has skipped {@code readerOffset}. The last offset of a gap does not
+     * count, because a reader acknowledges it as the one before its next offset.
+     */
+    public boolean isSkippedByRestart(long readerOffset) {
+        long totalGap = getTotalGap();
+        for (int index = gaps.size() - 1; index >= gaps.size() - restartCount; index--) {
+            long endOffset = recoveryOffsets.get(index) + totalGap;
+            if (readerOffset >= endOffset - gaps.get(index) && readerOffset < endOffset - 1) {
+                return true;
+            }
+            totalGap -= gaps.get(index);
+        }
+        return false;
     }
 
     long getTotalGap() {

@@ -58,11 +58,13 @@ final class ShardLeader implements ShardListener {
     /** {@code isRestarted} means that this replica has not led since it started. */
     ShardLeader(Leadership leadership, boolean isRestarted, boolean mayFollowRestore) {
         this.leadership = leadership;
+        // After a restart, TakeOwnership changes the departed copies too, so their transfer must follow it.
+        List<Departure> inherited = List.copyOf(leadership.state.departures.values());
         leadership.propose(
                 new Command.TakeOwnership(
                         leadership.context.node(), leadership.context.getLimits(), isRestarted, mayFollowRestore),
                 0,
-                _ -> leadership.execute(this::onOwnershipTaken));
+                _ -> leadership.execute(() -> onOwnershipTaken(mayFollowRestore ? inherited : List.of())));
 
         outboxes = new OutboxDriver(leadership);
         timers = new TimerDriver(leadership);
@@ -85,7 +87,7 @@ final class ShardLeader implements ShardListener {
             }
             onMailboxAdded(mailbox);
         }
-        state.departures.values().forEach(this::onDeparted);
+        inherited.forEach(mayFollowRestore ? reporter::onDeparted : this::onDeparted);
         state.deletions.values().forEach(this::onDeleted);
         state.closures.forEach(this::onClosureQueued);
     }
@@ -117,7 +119,8 @@ final class ShardLeader implements ShardListener {
         }
     }
 
-    private void onOwnershipTaken() {
+    private void onOwnershipTaken(List<Departure> delayedDepartures) {
+        delayedDepartures.forEach(moves::onDeparted);
         List<Runnable> delayed = Objects.requireNonNull(earlyOperations);
         earlyOperations = null;
         delayed.forEach(Runnable::run);

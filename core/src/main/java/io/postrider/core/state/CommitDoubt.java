@@ -22,8 +22,7 @@ record CommitDoubt(String source, long durationMs) {
     /** Returns null if the runs of {@code commit}, which has not applied yet, are certainly new. */
     static @Nullable CommitDoubt findDoubt(Group group, Command.Commit commit, long causeOffset) {
         Mailbox mailbox = group.mailbox;
-        List<Long> recoveryOffsets = mailbox.readerOffsets.recoveryOffsets();
-        Outbox outbox = recoveryOffsets.isEmpty() ? null : mailbox.outbox;
+        Outbox outbox = mailbox.readerOffsets.recoveryOffsets().isEmpty() ? null : mailbox.outbox;
         if (outbox == null) {
             return null;
         }
@@ -36,7 +35,7 @@ record CommitDoubt(String source, long durationMs) {
                 : timers.stream().mapToLong(Timer::doubtMs).max().orElseThrow();
         Set<String> sources = new HashSet<>();
         timers.forEach(timer -> sources.add("timer " + timer.name()));
-        long endOffset = recoveryOffsets.getLast();
+        long endOffset = outbox.getSurvivorEndOffset();
         if (commit.nextOffset() <= endOffset && timers.isEmpty()) {
             return new CommitDoubt(
                     commit.handler() == Handler.MESSAGE

@@ -58,7 +58,8 @@ public final class DeletionRules {
     private static Failure describeUnreadMessages(Mailbox mailbox, long offset, String detail) {
         return new Failure(
                 ErrorCode.UNREAD_MESSAGES,
-                "mailbox '" + mailbox.name + "' has messages from offset " + offset + " that " + detail
+                "mailbox '" + mailbox.name + "' has messages from offset "
+                        + mailbox.readerOffsets.toReaderOffset(offset) + " that " + detail
                         + "; only a delete with force discards them");
     }
 }

@@ -8,6 +8,7 @@ import io.postrider.core.mailbox.PendingMove;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -203,16 +204,17 @@ final class MoveApplier {
         mailbox.epoch++;
         // A mailbox that departed in format 1 has no clock of its own.
         mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
-        boolean isEffect =
-                !mailbox.moves.isEmpty() && mailbox.moves.getFirst().requestId().sessionId() < 0;
+        RequestId moveId = mailbox.moves.isEmpty()
+                ? RequestId.NONE
+                : mailbox.moves.getFirst().requestId();
         completeSatisfiedMoves(mailbox);
         if (mailbox.needsEvent(Handler.ARRIVAL)) {
             mailbox.addOwnerEvent(Handler.ARRIVAL, state.timeMs);
         }
         if (isReservationLost) {
             RecoveryApplier.extendDoubt(mailbox);
-        } else if (isEffect) {
-            RecoveryApplier.checkRepeatedControl(mailbox);
+        } else if (moveId.sessionId() < 0) {
+            RecoveryApplier.checkRepeatedControl(mailbox, moveId);
         }
         state.addMailbox(mailbox);
         new Format2Migration(state).migrateMailbox(mailbox);

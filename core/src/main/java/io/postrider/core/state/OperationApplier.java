@@ -57,7 +57,7 @@ final class OperationApplier {
             mailbox.requests.put(requestId, null);
             if (requestId.sessionId() < 0 && !(operation instanceof Operation.Move)) {
                 // A repeated effect makes onAttach or onDetach run again.
-                RecoveryApplier.checkRepeatedControl(mailbox);
+                RecoveryApplier.checkRepeatedControl(mailbox, requestId);
             }
             OperationResult result = applyOperation(mailbox, operation, requestId);
             if (result != null) {
@@ -92,7 +92,8 @@ final class OperationApplier {
             case Operation.Delete delete -> deleteMailbox(mailbox, delete, requestId);
             case Operation.ReleaseRoute release -> outboxes.releaseRoute(mailbox, release);
             case Operation.AnnounceRepeats repeats -> RecoveryApplier.recordRepeats(mailbox, repeats);
-            case Operation.AnnounceRepeatedControl _ -> RecoveryApplier.recordRepeatedControl(mailbox);
+            case Operation.AnnounceRepeatedControl announcement ->
+                RecoveryApplier.recordRepeatedControl(mailbox, announcement.lastAttemptId());
             case Operation.SetController controller -> {
                 mailbox.controller = state.interner.internController(controller.source());
                 yield OperationResult.COMPLETED;

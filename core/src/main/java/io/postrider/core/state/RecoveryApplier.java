@@ -6,6 +6,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.mailbox.ReaderOffsets;
 import io.postrider.core.mailbox.Timer;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.CounterFloors;
@@ -13,9 +14,13 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Keeps a shard from using an identifier again that the history which a forced recovery has lost may have used. */
 final class RecoveryApplier {
+    /** An effect that is refused leaves its announcement behind. */
+    private static final int MAX_ANNOUNCED_CONTROL_COUNT = 1024;
+
     private static final int RESERVATION_ID_BITS = 24;
     private static final int CHANNEL_ID_MASK = (1 << 22) - 1;
 
@@ -107,19 +112,31 @@ final class RecoveryApplier {
         return OperationResult.COMPLETED;
     }
 
-    static OperationResult recordRepeatedControl(Mailbox mailbox) {
+    static OperationResult recordRepeatedControl(Mailbox mailbox, RequestId lastAttemptId) {
         if (mailbox.outbox != null && mailbox.outbox.isRecovered()) {
-            mailbox.outbox.expectsRepeatedControl = true;
+            mailbox.outbox.announcedControls = Stream.concat(
+                            Stream.of(lastAttemptId), streamOtherSessions(mailbox.outbox, lastAttemptId))
+                    .limit(MAX_ANNOUNCED_CONTROL_COUNT)
+                    .toList();
         }
         return OperationResult.COMPLETED;
     }
 
     /** Must be called when a control effect acts on {@code mailbox}. */
-    static void checkRepeatedControl(Mailbox mailbox) {
-        if (mailbox.outbox != null && mailbox.outbox.expectsRepeatedControl) {
-            mailbox.outbox.expectsRepeatedControl = false;
-            mailbox.outbox.extendDoubt();
+    static void checkRepeatedControl(Mailbox mailbox, RequestId effectId) {
+        Outbox outbox = mailbox.outbox;
+        if (outbox == null || outbox.announcedControls.isEmpty()) {
+            return;
         }
+        if (outbox.announcedControls.stream()
+                .anyMatch(id -> id.sessionId() == effectId.sessionId() && id.sequence() >= effectId.sequence())) {
+            outbox.extendDoubt();
+        }
+        outbox.announcedControls = streamOtherSessions(outbox, effectId).toList();
+    }
+
+    private static Stream<RequestId> streamOtherSessions(Outbox outbox, RequestId effectId) {
+        return outbox.announcedControls.stream().filter(id -> id.sessionId() != effectId.sessionId());
     }
 
     /** Puts the events that a recovered mailbox has now, and its next lifecycle handler, in doubt. */

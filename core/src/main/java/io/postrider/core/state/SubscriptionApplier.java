@@ -82,6 +82,12 @@ public final class SubscriptionApplier {
                     "offset " + acknowledge.offset() + " is beyond the last offset " + lastOffset + " of '"
                             + mailbox.name + "'");
         }
+        if (mailbox.readerOffsets.isSkippedByRestart(acknowledge.offset())) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "no message of '" + mailbox.name + "' has offset " + acknowledge.offset()
+                            + ", which a restart has skipped. If the cluster was restored from a backup, open the subscription again");
+        }
         long cursor = mailbox.readerOffsets.toInboxOffset(acknowledge.offset() + 1);
         if (cursor > subscription.cursor()) {
             releaseRetainedMessages(mailbox, subscription.withCursor(cursor, 0));

@@ -3,11 +3,15 @@ package io.postrider.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.RepeatCounts;
 import io.postrider.core.mailbox.Route;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.CounterFloors;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +75,50 @@ class RecoveryApplierTest {
         upgraded.apply(new Command.DiscardCopy(1, mailbox.epoch, false));
 
         assertThat(upgraded.state.recovery.suspendedCopies).containsKey(1L);
+    }
+
+    /** Each attach follows a new message, which only that effect's announcement puts in doubt. */
+    @Test
+    void eachAnnouncedControlEffectExtendsTheDoubt() {
+        Mailbox mailbox = shard.createMailbox(1);
+        mailbox.getOrCreateOutbox();
+        shard.apply(new Command.RecordRecovery(CounterFloors.MIN_COARSE_FLOOR));
+        // The first message of a channel is in doubt anyway.
+        shard.append(1, 1, 1);
+        List.of(-1, -2, -2, -4)
+                .forEach(sessionId -> shard.execute(
+                        1, RequestId.NONE, new Operation.AnnounceRepeatedControl(new RequestId(sessionId, 7))));
+
+        assertThat(extendsDoubt(mailbox, new RequestId(-3, 4))).isFalse();
+        assertThat(extendsDoubt(mailbox, new RequestId(-1, 4))).isTrue();
+        assertThat(extendsDoubt(mailbox, new RequestId(-2, 4))).isTrue();
+        assertThat(extendsDoubt(mailbox, new RequestId(-4, 8))).isFalse();
+    }
+
+    @Test
+    void restartDoesNotCountLaterMessagesAsThoseOfTheSurvivor() {
+        Mailbox mailbox = shard.createMailbox(1, ShardFixture.createGroup("check"));
+        shard.execute(1, new Operation.OpenSubscription("reader", false));
+        shard.apply(new Command.RecordRecovery(CounterFloors.MIN_COARSE_FLOOR));
+        shard.append(1, 1, 1);
+        RestartGuard.recordRestart(shard.state);
+        Group group = mailbox.groups[0];
+        shard.commit(group, group.version, 0);
+
+        shard.commit(group, group.version, 1, new Effect.Send("sink", new byte[1]));
+
+        assertThat(mailbox.getOrCreateOutbox().getOrCreateRoute("sink").entries)
+                .singleElement()
+                .extracting(OutboxEntry::repeatSource)
+                .isEqualTo("MESSAGE device");
+    }
+
+    private boolean extendsDoubt(Mailbox mailbox, RequestId effectId) {
+        long offset = mailbox.inbox.getNextOffset();
+        assertThat(shard.append(1, offset + 1, 1)).isEmpty();
+        shard.execute(
+                1, effectId, new Operation.AttachGroups(List.of(ShardFixture.createGroup("group" + offset)), true));
+        return mailbox.getOrCreateOutbox().isInDoubt(offset);
     }
 
     /** No send of a mixed commit shows that the repeat has already occurred. */

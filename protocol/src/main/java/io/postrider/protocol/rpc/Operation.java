@@ -93,9 +93,9 @@ public sealed interface Operation {
     @Tag(155)
     record AnnounceRepeats(int channelId, long lastSequence, boolean isMixed) implements Operation {}
 
-    /** Nodes only. Says that such a history may have had the next control effect on the mailbox. */
+    /** Nodes only. Says that such a history may have had the control effect on the mailbox whose attempts end with {@code lastAttemptId}. */
     @Tag(156)
-    record AnnounceRepeatedControl() implements Operation {}
+    record AnnounceRepeatedControl(RequestId lastAttemptId) implements Operation {}
 
     /**
      * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent {@code ageMs} before the first attempt, and

@@ -12,20 +12,25 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.sending.SendChannel;
 import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.environment.SimulatedDisk;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,6 +76,22 @@ class BackupRestoreTest {
 
         assertThat(createMailbox("new")).isGreaterThan(lostId);
         assertThat(allocateGeneration()).isGreaterThan(lostGeneration);
+    }
+
+    @Test
+    void mailboxIdsDoNotRepeatIfTheClocksWereAheadAtTheBackup() {
+        restoredClockOffsetMs = 3_600_000;
+        restoreBackup();
+        fixture.runFor(2000);
+        fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
+        backups = captureBackups();
+        restoredClockOffsetMs = 0;
+        restoreBackup();
+        long lostId = createMailbox("new");
+
+        restoreBackup();
+
+        assertThat(createMailbox("new")).isNotEqualTo(lostId);
     }
 
     @Test
@@ -172,6 +193,82 @@ class BackupRestoreTest {
         sendMessages(8);
 
         assertThat(openAndPoll().getFirst().offset()).isGreaterThan(lostOffset);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N82", withExceptions = AssertionError.class)
+    void offsetsIncreaseIfAnUnnoticedRestoreFollowsANoticedOne() {
+        restoreBackup();
+        sendMessages(5);
+        long lostOffset = openAndPoll().getLast().offset();
+        isBlockLevelBackup = true;
+
+        restoreBackup();
+        sendMessages(8);
+
+        assertThat(openAndPoll().getFirst().offset()).isGreaterThan(lostOffset);
+    }
+
+    @Test
+    void offsetsDoNotRepeatIfTheBackupHasTheMailboxBetweenTwoShards() {
+        isBlockLevelBackup = true;
+        List<Request> droppedChunks = new ArrayList<>();
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> !(type == FrameType.REQUEST
+                && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CopyChunk chunk
+                && chunk.last()
+                && droppedChunks.add(chunk));
+        fixture.cluster.getNetwork().addFilter(filter);
+        var _ = fixture.getOperator().moveMailbox(Selector.of("rig"), getOtherMachine());
+        fixture.cluster.waitUntil("the mailbox has departed", () -> !droppedChunks.isEmpty());
+        fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
+        fixture.cluster.getNetwork().removeFilter(filter);
+        backups = captureBackups();
+        restoreBackup();
+        sendMessages(5);
+        long lostOffset = openAndPoll().getLast().offset();
+
+        restoreBackup();
+        sendMessages(8);
+
+        assertThat(openAndPoll().getFirst().offset()).isGreaterThan(lostOffset);
+    }
+
+    @Test
+    void offsetThatARestartHasSkippedCannotBeAcknowledged() {
+        sendMessages(5);
+        long lastOffset = openAndPoll().getLast().offset();
+        for (int restartIndex = 0; restartIndex < 2; restartIndex++) {
+            fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
+            fixture.cluster.startMachines();
+            fixture.waitUntilSettled();
+        }
+        sendMessages(1);
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of("rig"), getOtherMachine()));
+        long nextOffset = openAndPoll().getLast().offset();
+
+        for (long offset : List.of(1000L, lastOffset + 1, nextOffset - 2)) {
+            assertThatThrownBy(() -> fixture.await(reader.acknowledge(offset)))
+                    .hasMessageContaining("a restart has skipped");
+        }
+
+        assertThat(openAndPoll()).hasSize(6);
+        fixture.await(reader.acknowledge(lastOffset));
+        fixture.await(reader.acknowledge(nextOffset - 1));
+        assertThat(openAndPoll()).hasSize(1);
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().deleteMailbox(Selector.of("rig"), false)))
+                .hasMessageContaining("from offset " + nextOffset);
+    }
+
+    @Test
+    void readerAcknowledgesALostOffsetAfterARestore() {
+        sendMessages(5);
+        long lostOffset = openAndPoll().getLast().offset();
+        restoreBackup();
+        sendMessages(8);
+
+        fixture.await(reader.acknowledge(lostOffset));
+
+        assertThat(openAndPoll()).hasSize(8);
     }
 
     @Test

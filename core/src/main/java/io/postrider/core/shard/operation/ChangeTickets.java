@@ -107,7 +107,8 @@ final class ChangeTickets {
     /** Returns whether {@code item}, which has passed {@link #checkTicket}, would expire the ticket of a reservation. */
     boolean mustWait(Item item) {
         Reservation reservation = findReservation(item);
-        if (reservation == null || reservation.requestId().equals(item.request.requestId())
+        if (reservation == null
+                || reservation.requestId().equals(item.request.requestId())
                 // The change that waits would be discarded with its mailbox.
                 || (item.operation instanceof Operation.Delete delete && delete.force())) {
             return false;

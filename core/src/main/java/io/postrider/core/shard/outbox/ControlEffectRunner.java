@@ -268,8 +268,9 @@ final class ControlEffectRunner {
             Consumer<@Nullable Failure> onRefused) {
         ClusterAccess cluster = leadership.context.cluster();
         Outbox outbox = source.getOrCreateOutbox();
-        LongFunction<Cancellable> action =
-                outbox.mayRepeatControl(control.sequence()) ? targetId -> announceRepeat(target, targetId, call) : call;
+        LongFunction<Cancellable> action = outbox.mayRepeatControl(control.sequence())
+                ? targetId -> announceRepeat(target, targetId, outbox.getRequestId(control.sequence()), call)
+                : call;
         long boundId = target.equals(source.name) ? source.id : control.targetId();
         if (boundId != 0) {
             return action.apply(boundId);
@@ -301,13 +302,16 @@ final class ControlEffectRunner {
     }
 
     /** A recovered target must doubt the handlers that the effect makes it run again. If it is gone, {@code call} reports that. */
-    private Cancellable announceRepeat(String target, long targetId, LongFunction<Cancellable> call) {
+    private Cancellable announceRepeat(
+            String target, long targetId, RequestId effectId, LongFunction<Cancellable> call) {
+        RequestId lastAttemptId =
+                new RequestId(effectId.sessionId(), getFirstAttemptId(effectId).sequence() + MAX_MOVE_ATTEMPTS - 1);
         CancellableSlot slot = new CancellableSlot();
         slot.setStep(leadership.callMailbox(
                 target,
                 targetId,
                 RequestId.NONE,
-                new Operation.AnnounceRepeatedControl(),
+                new Operation.AnnounceRepeatedControl(lastAttemptId),
                 (_, _) -> slot.setStep(call.apply(targetId))));
         return slot;
     }
