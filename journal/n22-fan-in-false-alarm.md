@@ -34,6 +34,9 @@
   The second, which 0.5.0 has too, is [open](#other-messages-inside-the-silence).
 - **Regression, fixed:** At 40 ms between sites, half of these silences still merged, as a tester (a model) showed. The relay passed one on only while it held a query, and not between two attempts of that query.
   A relay with a lagging group now remembers the query for 1 s (`periodsDoNotMergeIfTheSilenceEndsBetweenTwoQueries`).
+- **Regression, fixed:** If the lagging group was at the second relay of a path, the periods always merged, as a tester (a model) showed. The round waited at that relay, so the first one had no query and passed on no silence.
+  A relay with one sender now passes on a silence of 500 ms or more if timers have asked it within 10 minutes (`periodsDoNotMergeIfTheSecondRelayLags`). Each costs a log entry, and its message runs alone.
+  Shorter ones still merge there: a link can need a round trip for each, and could fall behind for good. So do those at a relay that no timer has asked since its last move or failover. Release 0.5.0 passed on both.
 
 In 300 simulated histories with random lags of 1 to 18 s, heartbeat periods and routes, half of them with a silence of 3.7 s, the longest series of expirations was:
 

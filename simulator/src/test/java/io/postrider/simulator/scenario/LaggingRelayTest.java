@@ -30,6 +30,7 @@ class LaggingRelayTest {
     private boolean sendsCancellation;
     private boolean sendsEarlyResult;
     private boolean sendsLateResult;
+    private boolean hasGateway;
     private int keepalivePeriodMs;
     private boolean ignoresKeepalives;
     private int slowRunMs = 200;
@@ -134,6 +135,17 @@ class LaggingRelayTest {
         assertThat(maxExpirationCount).isGreaterThanOrEqualTo(4);
     }
 
+    /** The timer's round waits at the lagging relay, and does not ask the gateway meanwhile. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 40", "true, 40"})
+    void periodsDoNotMergeIfTheSecondRelayLags(boolean isRouteUsed, int latencyMs) {
+        hasGateway = true;
+        sendsEarlyResult = isRouteUsed;
+        scenario.cluster.getNetwork().setLatencyNanos(latencyMs * 1_000_000L);
+        runSilence("rig");
+        assertThat(maxExpirationCount).isBetween(5, 7);
+    }
+
     @Test
     void silenceAfterTheLagHasItsExpirations() {
         sendsEarlyResult = true;
@@ -222,7 +234,10 @@ class LaggingRelayTest {
         scenario.createMailbox("middle", scenario.getMachine(2), "group");
         scenario.createMailbox("relay", scenario.getMachine(1), "group", "slow");
         scenario.cluster.getHandlers().setBehavior(run -> runHandler(run, destination));
-        SendStream stream = scenario.openSender(null).getStream("relay");
+        if (hasGateway) {
+            scenario.createMailbox("gateway", scenario.getMachine(2), "group");
+        }
+        SendStream stream = scenario.openSender(null).getStream(hasGateway ? "gateway" : "relay");
         sendHeartbeats(stream, 100, 100);
         if (firstSlowRunMs > 0) {
             // The timer is due in this pause, whatever its phase.
@@ -273,6 +288,8 @@ class LaggingRelayTest {
                 cancellationMs = isCancellation ? run.getStartMs() : cancellationMs;
                 run.emitEffect(new Effect.CancelTimer("check"));
             }
+        } else if (run.getInvocation().mailbox().equals("gateway")) {
+            sendMessage(run, "relay", false);
         } else if (run.getInvocation().mailbox().equals("middle")) {
             sendMessage(run, "rig", isCancellation);
         } else if (run.getInvocation().definition().name().equals("group")) {

@@ -40,6 +40,9 @@ public final class SilenceGate {
     /** Exceeds the hold of a query and the time until its caller repeats it. */
     private static final int MAX_QUERY_INTERVAL_MS = 1000;
 
+    /** A link can need a round trip for each silence, so it could fall behind a client that always has shorter ones. */
+    private static final int MIN_UNAWAITED_SILENCE_MS = 500;
+
     private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
     private final Leadership leadership;
@@ -179,7 +182,7 @@ public final class SilenceGate {
         boolean isRelayed = mailbox.outbox != null
                 && (reachesTimeout(reported, mailbox.downstreamTimeoutMs)
                         // A repeating timer downstream may be waiting for this sender.
-                        || ((isLink || mailbox.watched || isAwaitedForLag(mailbox)) && hasOneSender(mailbox)));
+                        || ((isLink || mailbox.watched || isAwaitedForLag(mailbox) || mayPrecedeLag(mailbox, reported)) && hasOneSender(mailbox)));
         if (!isNext) {
             // A client's delayed message resets the timer, but the earlier messages of a link can be those of other
             // devices.
@@ -247,6 +250,14 @@ public final class SilenceGate {
             return false;
         }
         return RelayedSilences.findForwardedOffset(relay) < relay.inbox.getNextOffset();
+    }
+
+    /** A round that waits at a lagging relay downstream does not ask this one meanwhile. */
+    private boolean mayPrecedeLag(Mailbox relay, Silence silence) {
+        return silence.durationMs() >= MIN_UNAWAITED_SILENCE_MS
+                && silence.endMs() != UNKNOWN_TIME
+                && relay.lastForwardingWaitMs != 0
+                && leadership.clock.getNowMs() - relay.lastForwardingWaitMs <= TimerDriver.MAX_OUTAGE_MS;
     }
 
     /** The expirations for the periods of {@code silence} then follow the message that ends it. */
