@@ -29,7 +29,14 @@ An expiration ahead of the message is no alternative, because the undelivered me
 - **Cause:** A channel kept the silences of 16 unacknowledged messages. That suffices for a client, but a link carries those of many devices.
 - **Fix:** A link keeps 128, which covers that budget during a deferral of 10 s. The test passes.
 - **Cost:** None showed in five simulated hubs with 5 or 40 senders that always pause, at one-way latencies of 1 to 40 ms.
-- **Still open:** More silences than that (`sharedRelayForwards170ShortSilences`). Each needs a round before the link continues, so without a limit, a hub whose senders always pause could fall behind for good.
+
+## New senders used up the budget for silences
+
+- **Found by:** the developers (models). After an unrelated change of the simulation's timing, `sharedRelayForwards100ShortSilences` missed 5 alarms.
+- **Cause:** The first messages of the 100 channels had spent the relay's 64 rounds. Only 25 silences were ordered, and then one in six. The others overtook those, and the test had passed by luck.
+- **Fix:** First messages have their own budget of 64 rounds, and silences one of 96. The unchanged test passes with 8 of 8 seeds, and so does the former expected failure with 170 devices, with 3 of 3.
+- **Cost:** A hub whose senders always pause orders up to 96 more messages before its limit applies. That was not measured.
+- **Still open:** More silences than the budget. Each needs a round before the link continues, so without a limit, a hub whose senders always pause could fall behind for good.
 
 ## A new channel lost a route's silences
 

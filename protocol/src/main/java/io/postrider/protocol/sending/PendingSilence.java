@@ -14,7 +14,7 @@ record PendingSilence(
     /** Of a client's messages, only the first that the mailbox lacks matters, and it is among the oldest. */
     static final int MAX_CLIENT_COUNT = 16;
 
-    /** A link carries the silences of many devices. This exceeds what a shared relay passes on during a deferral of 10 s. */
+    /** A link carries the silences of many devices. This exceeds what a shared relay passes on while timers wait for a dead client. */
     static final int MAX_LINK_COUNT = 128;
 
     /** Adds {@code offset} to the sequences, for messages that were sent before their channel was open. */

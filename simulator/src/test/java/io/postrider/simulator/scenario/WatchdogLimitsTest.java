@@ -207,7 +207,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
     void sharedRelayForwards170ShortSilences() {
         checkShortSilencesAtSharedRelay(170);
     }

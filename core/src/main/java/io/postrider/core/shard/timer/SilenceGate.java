@@ -182,7 +182,8 @@ public final class SilenceGate {
         boolean isRelayed = mailbox.outbox != null
                 && (reachesTimeout(reported, mailbox.downstreamTimeoutMs)
                         // A repeating timer downstream may be waiting for this sender.
-                        || ((isLink || mailbox.watched || isAwaitedForLag(mailbox) || mayPrecedeLag(mailbox, reported)) && hasOneSender(mailbox)));
+                        || ((isLink || mailbox.watched || isAwaitedForLag(mailbox) || mayPrecedeLag(mailbox, reported))
+                                && hasOneSender(mailbox)));
         if (!isNext) {
             // A client's delayed message resets the timer, but the earlier messages of a link can be those of other
             // devices.
@@ -216,7 +217,7 @@ public final class SilenceGate {
                 .computeIfAbsent(mailbox.id, _ -> new Int2ObjectOpenHashMap<>(1))
                 .put(channelId, deferral);
         long endMs = isRelayed && !hasOneSender(mailbox)
-                ? ordering.orderSilence(mailbox, silence.endMs(), previousEndMs == 0)
+                ? ordering.orderSilence(mailbox, silence, previousEndMs == 0)
                 : silence.endMs();
         if (endMs > SilenceOrdering.UNORDERED && isRelayed && reachesTimeout(silence, mailbox.downstreamTimeoutMs)) {
             deferral.laterOffset = Math.min(deferral.laterOffset, mailbox.inbox.getPredictedOffset());

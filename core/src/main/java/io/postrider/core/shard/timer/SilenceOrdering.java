@@ -2,6 +2,7 @@ package io.postrider.core.shard.timer;
 
 import io.postrider.core.mailbox.DeferralTimes;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.ShardClock;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
@@ -17,7 +18,9 @@ final class SilenceOrdering {
 
     // Where pauses are the rule, a round for each would limit the relay's throughput.
     private static final int ROUND_INTERVAL_MS = 200;
-    private static final int MAX_ROUND_BURST = 64;
+    private static final int MAX_ROUND_BURST = 96;
+    /** The first messages of channels have their own budget, so that new senders do not hide the silences of others. */
+    private static final int MAX_FIRST_MESSAGE_ROUND_BURST = 64;
 
     private final ShardClock clock;
     private final WatermarkRequester watermarks;
@@ -37,8 +40,26 @@ final class SilenceOrdering {
         long waitEndMs;
 
         long lastEndMs;
+        final RoundBudget silenceBudget = new RoundBudget(MAX_ROUND_BURST);
+        final RoundBudget firstMessageBudget = new RoundBudget(MAX_FIRST_MESSAGE_ROUND_BURST);
+    }
+
+    private static final class RoundBudget {
+        private final int maxBurst;
         /** When the rounds so far would have ended at their mean interval. */
-        long roundsEndMs;
+        private long roundsEndMs;
+
+        RoundBudget(int maxBurst) {
+            this.maxBurst = maxBurst;
+        }
+
+        boolean tryReserveRound(long nowMs) {
+            if (roundsEndMs - nowMs > (long) maxBurst * ROUND_INTERVAL_MS) {
+                return false;
+            }
+            roundsEndMs = Math.max(roundsEndMs, nowMs) + ROUND_INTERVAL_MS;
+            return true;
+        }
     }
 
     SilenceOrdering(ShardClock clock, WatermarkRequester watermarks) {
@@ -47,19 +68,20 @@ final class SilenceOrdering {
     }
 
     /**
-     * Returns the end that the relay may report for a silence that ended at {@code endMs}, or {@link #WAITING}, or
+     * Returns the end that the relay may report for {@code silence}, or {@link #WAITING}, or
      * {@link #UNORDERED} if the message must pass without its silence.
      */
-    long orderSilence(Mailbox relay, long endMs, boolean isFirstAttempt) {
+    long orderSilence(Mailbox relay, Silence silence, boolean isFirstAttempt) {
+        long endMs = silence.endMs();
         RelayState state = states.computeIfAbsent(relay.id, _ -> new RelayState());
         long nowMs = clock.getNowMs();
         long targetMs = endMs - RESOLUTION_MS;
         if (state.watermarkMs <= targetMs) {
             if (isFirstAttempt && Math.abs(endMs - state.lastEndMs) >= RESOLUTION_MS) {
-                if (state.roundsEndMs - nowMs > (long) MAX_ROUND_BURST * ROUND_INTERVAL_MS) {
+                RoundBudget budget = silence.sequence() == 1 ? state.firstMessageBudget : state.silenceBudget;
+                if (!budget.tryReserveRound(nowMs)) {
                     return UNORDERED;
                 }
-                state.roundsEndMs = Math.max(state.roundsEndMs, nowMs) + ROUND_INTERVAL_MS;
                 state.lastEndMs = endMs;
             }
             long watermarkMs = watermarks.requestWatermarkMs(relay, targetMs);
