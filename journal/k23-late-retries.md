@@ -20,7 +20,7 @@ and fails with `TIMEOUT` and the outcome `unknown` if it does not. Test: `LateCr
 
 **Failed attempt.** The source committed the directory's latest token before the first attempt, and a repeat whose outcome might have been evicted became a dead letter.
 Two testers (models) then moved or killed a node during a burst of effects. Up to 12,018 of 120,000 creations that had never arrived became letters that could not be replayed.
-That needs no deletion, so it was worse, and the change was undone (`effectThatWaitsBehindManyCreationsApplies`).
+That needs no deletion, so it was worse, and the change was undone (`effectThatWaitsBehindManyCreationsApplies` fails with it).
 
 **Fix.** The directory keeps a hash of the effect and the name for each mailbox that an effect has created, while it exists and for 16,384 later deletions of such mailboxes (`EffectCreations`).
 A repeat that matches succeeds and creates nothing. The evidence is only positive, so no creation can be lost. Tests: `LateCreationTest.repeatedEffectCreatesNothingAfterTheEvictionOfItsOutcome`,

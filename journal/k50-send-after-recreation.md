@@ -4,9 +4,10 @@
 - **Symptom:** `SENDER_EXPIRED` with the outcome `unknown`.
 - **Cause:** The call uses the cached channel of the deleted mailbox. After a retransmission, nothing shows whether the first copy was saved
   before the deletion.
-- **Fix:** None for a retransmission, and no code was tried. The outcome is true: the client sees the same events if the frozen node saved the first copy just before the deletion, and a resend would then
+- **Fix:** None for a retransmission. The outcome is true: the client sees the same events if the frozen node saved the first copy just before the deletion, and a resend would then
   deliver it twice. A read before every send would only move the doubt to a deletion between the read and the send, and would make each send wait for the directory.
   An exact answer needs the last sequences of every deleted mailbox's channels, without a bound in time.
+- **Failed attempt:** We ignored retransmissions when a refusal is judged. `reportsDoubtWhenAcknowledgementWasLost` then failed, and the test below still did, because its run is unanswered.
 - **Test:** `SendChannelTest.reportsNoDoubtIfTheMailboxWasRecreatedBeforeARetransmittedSend`, which is expected to fail. No document promises what it asserts.
 
 ## Without a retransmission

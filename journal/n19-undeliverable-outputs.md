@@ -42,3 +42,6 @@ A pause must expire, because a dead caller cannot be told from one that is cut o
 a send can therefore still become a dead letter. The failure of one delete also ends the pauses of a concurrent one, until its renewal within 5 s.
 Mailboxes outside the selection are not paused, so one that overloads a selected cycle can still cause 256 rounds.
 `StagedDeletionTest.callerOutageLongerThanThePauseCausesNoDeadLetter` shows the expired pause, and is expected to fail.
+
+**Failed attempt.** With a pause that does not expire, that test passed, but `pauseOfADeadCallerExpires` failed: the mailboxes of a killed script would accept nothing again.
+A node that completes the delete for its caller would satisfy both. It needs the stages in replicated state, and was not built.

@@ -73,7 +73,7 @@ It now keeps the request ids of up to 1,024 announcements (`RecoveryApplierTest.
 | Case | Why it remains |
 |---|---|
 | The lost history created and deleted the mailbox (`mailboxThatTheLostHistoryCreatedAndDeletedRepeatsNoSend`). | Its channel is closed, so no surviving shard knows of it. Destinations would have to keep a channel for each finished job, or every repeated creation would have to be refused. The second fails `mailboxThatOnlyTheRecoveredHistoryCreatesDeliversItsSends`. |
-| A repeat follows over 1,000 new sends of mixed commits (`RecoveryApplierTest.repeatedSendIsMatchedAfterManyNewSendsOfMixedCommits`). | Any bound has this case. The scheduler would have to end a commit at each change of sender, which was not attempted. |
+| A repeat follows over 1,000 new sends of mixed commits (`RecoveryApplierTest.repeatedSendIsMatchedAfterManyNewSendsOfMixedCommits`). | Any bound has this case. Without one, this test and `RepeatedEffectTest` passed, but nothing would end the dead letters of a busy cycle, so that was not kept. The scheduler would have to end a commit at each change of sender, which was not attempted. |
 | Over 4,096 other outboxes have addressed deleted mailboxes of the directory shard since (`DirectoryStateTest.effectIsKnownAfterTheEffectsOfManyOtherOutboxes`). | Any bounded table has this case, unless it refuses all effects in doubt. |
 
 A burst shows the second case end to end. In the simulator, a channel took 3 s to open after the recovery, and then delivered 3,000 messages behind a timer's repeated send. A recovered relay committed them together,
