@@ -21,7 +21,7 @@ A tester (a model) found that rings of `BigDecimal`, of maps and of nulls were r
 **A third regression.** The first answer to that passed every integer that is read if some container's elements could not be varied, so an unwritten counter beside an array of nulls or a list of maps was lost silently, which 0.5.0 had refused.
 Now nothing passes without an observed effect. The probe replaces the first element, and then all elements, of each container by samples of its declared type (`SampleValues`), and compares what the codec wrote up to an exception,
 because it may reject a sample. The test is `onlyTheIndexMayBeOmittedBesideNullsOrEqualObjects`. An empty ring whose element type has no sample, such as an abstract class, is refused as in 0.5.0.
-The search restores the briefcase many times, so each worker thread remembers the indexes that it has found. A data flow analysis of the bytecode was not built: it would have to follow an index through iterators, lambdas and the JDK.
+The search restores the briefcase many times, so each worker process remembers the indexes that it has found. A data flow analysis of the bytecode was not built: it would have to follow an index through iterators, lambdas and the JDK.
 
 In a nested object, 0.5.0 accepted that expression, and it is correct if runs ignore the stale value, so a nested field that is read still passes, as a run of that release on real processes confirmed (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`, an expected failure).
 
@@ -35,6 +35,11 @@ A sample record has default fields, so a ring of such records whose fields are a
 **A wrong answer from the probe.** A tester (a model) interned a ring's elements in a `transient` cache. The probe took the restored briefcase for its own and overwrote them, so groups stored and sent `"x"` instead of `"PASS"`. 0.5.0 had refused that ring.
 The probe now skips objects that two restored briefcases share, and undoes each of its other changes (`UndoLog`, `searchForAnIndexChangesNoSharedObject`). The first alone misses a cache that gains new objects at each read, and the second alone leaves what a shared object has memoized from a probe's value.
 Copying the elements was rejected, because a list cannot be copied with its class, and aliases between fields would be lost.
+
+That was incomplete. Another tester (a model) showed that `writeBriefcase` itself can memoize what it derives from a sample, and so can a constructor through an inherited method, which `StaticAccess` does not follow. No undo reaches that.
+If the code has a `transient` field or library state, its thread now discards the classes after a search, as after a stopped run (`searchForAnIndexLeavesNothingInACacheOfTheCodec`). The commit's bytes were written before the search.
+The indexes that were found are kept by name with the jar, so a worker process pays for each once: its caches start empty, and groups with that code on that thread repeat their uncommitted runs. A search that fails pays each time.
+A second copy of the classes for the probe was not built, because it would run their initializers inside a commit. The simpler probe that only sets the lost field, as in 0.5.0, still runs on the live classes.
 
 **Failed attempt for nested fields.** Refusing a nested integer if a negative value makes the codec throw caught the field that is only validated, but also refused the correct ring of `fieldThatTheCodecReadsMayBeNormalized`, which 0.5.0 accepts.
 No check at a commit can be exact: two groups with the codec `isArmed ? count : 0` have the same live and restored briefcase, and differ only in whether a later run uses the stale `count`.

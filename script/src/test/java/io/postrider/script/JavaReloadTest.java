@@ -496,6 +496,21 @@ class JavaReloadTest {
                 .isEqualTo("[20,20,20,20]");
     }
 
+    /** The group itself has only the value 20, so any other key comes from a probe. */
+    @Test
+    void searchForAnIndexLeavesNothingInACacheOfTheCodec() {
+        String stateClass = TOP_LEVEL_STATE.replace("Window getWindow()", """
+                static final transient Map<Integer, Integer> CACHE = new HashMap<>();
+                int getValue(int index) { return CACHE.computeIfAbsent(values[(head + index) % 4], key -> key); }
+                void update() {
+                    head++;
+                    if (CACHE.keySet().stream().anyMatch(key -> key != 20)) throw new IllegalStateException("" + CACHE);
+                }
+                Window getWindow()""");
+        assertThat(ReloadComparison.compareSchedules(defineWindow(stateClass, "0", ""), List.of(1, 2, 3)))
+                .isEqualTo("[20,20,20,20]");
+    }
+
     @Test
     void restoredBriefcaseThatTheCodecRejectsFailsTheCommit() {
         String source = """

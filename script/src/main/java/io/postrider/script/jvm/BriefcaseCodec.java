@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +38,6 @@ final class BriefcaseCodec {
     private final JavaContext context;
     private final BriefcaseReader reader;
     private final Map<Class<?>, List<Field>> fieldsByClass = new HashMap<>();
-    /** The search for an index restores the briefcase many times, so each commit must not repeat it. */
-    private final Set<Field> indexFields = new HashSet<>();
 
     /** What {@code writeBriefcase} wrote for a probe, until it returned or threw an exception of the class {@code failure}. */
     private record Output(ByteBuffer bytes, @Nullable Class<?> failure) {}
@@ -137,7 +134,8 @@ final class BriefcaseCodec {
      */
     private void checkLostField(
             List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
-        if (ownerPath.isEmpty() && indexFields.contains(field)) {
+        String fieldName = field.getDeclaringClass().getName() + "." + field.getName();
+        if (ownerPath.isEmpty() && loader.getIndexFieldNames().contains(fieldName)) {
             return;
         }
         Object probe = restore.get();
@@ -154,7 +152,7 @@ final class BriefcaseCodec {
                     + "; store it, or declare a cache or buffer as transient");
         }
         if (ownerPath.isEmpty()) {
-            indexFields.add(field);
+            loader.getIndexFieldNames().add(fieldName);
         }
     }
 
@@ -175,6 +173,17 @@ final class BriefcaseCodec {
         if (!(expected instanceof Integer || expected instanceof Long)) {
             return false;
         }
+        try {
+            return hasEffectOnSamples(field, expected, restore);
+        } finally {
+            // The group's code has seen sample values, and its caches may keep what it derived from them.
+            if (constants.hasUncheckedState() || loader.hasUncheckedState()) {
+                loader.invalidate();
+            }
+        }
+    }
+
+    private boolean hasEffectOnSamples(Field field, Object expected, Supplier<Object> restore) {
         // An object that two restored briefcases share belongs to a cache, and so may be part of live briefcases.
         Set<Object> earlierObjects = DistinctElements.collectObjects(restore.get(), this::listFields);
         Predicate<Object> isShared = object -> earlierObjects.contains(object) || constants.findPath(object) != null;

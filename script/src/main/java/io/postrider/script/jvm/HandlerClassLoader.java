@@ -124,6 +124,11 @@ final class HandlerClassLoader extends ClassLoader {
         return writtenFields;
     }
 
+    /** Returns a set that all loaders of this code share. */
+    Set<String> getIndexFieldNames() {
+        return jar.indexFieldNames;
+    }
+
     boolean hasConstructorWithStaticAccess(Class<?> type) {
         return staticAccessByClass.computeIfAbsent(type, _ -> StaticAccess.isReachableFromConstructor(jar, type));
     }

@@ -18,6 +18,7 @@ import java.net.URLConnection;
 import java.net.URLStreamHandler;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.zip.ZipEntry;
@@ -29,6 +30,8 @@ final class HandlerJar {
     private static final int MAX_EXPANDED_BYTES = 64 << 20;
 
     final Map<String, byte[]> instrumentedClassesByName = new ConcurrentHashMap<>();
+    /** The fields that are known to be the index of a ring. The search is slow, and may cost a thread its classes. */
+    final Set<String> indexFieldNames = ConcurrentHashMap.newKeySet();
 
     private final Map<String, byte[]> filesByPath = new HashMap<>();
 
