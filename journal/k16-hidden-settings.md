@@ -34,7 +34,9 @@ The result must now hold a function (`ClusterModulesTest.importedFunctionsAreShi
 Scopes were told apart by their line, so two factories on one line caused a false refusal. Each scope now reports its offset (`definitions/one-line-scopes.js`).
 
 A tester (a model) found that d3-format was refused after plain use, because the reader of a scratch variable calls its writer through a table. A lookup with a computed key now counts as a call of the functions that the table's literal names (`definitions/returned-setting.js`).
-Another found that this hid the setting of a package that exports its functions with `exports[name] = api[name]`, because each reader then had a caller. Such a copy no longer counts as a call; a copy through another form, such as an argument, still does.
+Another found that this hid the setting of a package that exports its functions with `exports[name] = api[name]`, because each reader then had a caller. Such a copy no longer counts as a call.
+A first version exempted a copy into any object, and a tester (a model) showed that it refused a package that calls the copy. Only `exports` is exempt now.
+A copy in another form, such as behind a `typeof` test or through `bind`, still hides the setting, as in 0.5.0 (`settingOfAPackageThatFiltersItsExportsIsRefused`, an expected failure). No fix was tried for those.
 Ignoring tables in the search for entry points was rejected, because a function that only a table reaches may read a scratch variable of its caller.
 
 **Two more kinds.** A variable that is only assigned `true` or `false` needs no parameter (`settingWithoutAParameterIsRefused`). One that is only assigned an optional argument is a setting if its file also calls that function without one

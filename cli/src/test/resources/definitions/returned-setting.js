@@ -64,3 +64,13 @@ const copied = {
   'main.js': formatScript(`import limits from 'limits'; const previous = limits.setLimit(50)`, 'limits.isHot(80)'),
 };
 assertMatches(await findProjectError(copied), /would have another value/);
+
+// A copy in a local table may be called.
+const selected = {
+  ...table,
+  'node_modules/formats/index.js': `let exponent;
+    function scale(value) { exponent = Math.floor(Math.log10(value) / 3); return value / 1000 ** exponent; }
+    const types = { s: scale };
+    export function format(type, value) { const copy = {}; copy[type] = types[type]; return copy[type](value) + ' kM'[exponent]; }`,
+};
+assertEqual(await runProject(selected), ['5M', '5M']);

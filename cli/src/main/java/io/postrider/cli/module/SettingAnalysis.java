@@ -195,12 +195,13 @@ final class SettingAnalysis {
         return callers;
     }
 
-    /** Returns whether {@code lookup} is the right side of {@code target[key] = table[key]}, which calls nothing. */
+    /** Returns whether {@code lookup} is the right side of {@code exports[key] = table[key]}, which calls nothing. */
     private boolean isCopiedMember(MemberLookupExpressionTree lookup) {
         return parents.get(lookup) instanceof BinaryOperatorTree assignment
                 && assignment.operator.toString().equals("=")
                 && assignment.right == lookup
                 && assignment.left instanceof MemberLookupExpressionTree target
+                && getName(target.operand).equals("exports")
                 && getName(target).equals(getName(lookup));
     }
 

@@ -98,6 +98,12 @@ class HandlerModulesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+    void settingOfAPackageThatFiltersItsExportsIsRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("guarded-export-setting", directory);
+    }
+
+    @Test
     void addedPrivatePropertyOfAPackageInstanceIsStored(@TempDir Path directory) {
         scriptPassesItsAssertions("private-package-state", directory);
     }
