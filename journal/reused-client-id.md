@@ -7,3 +7,6 @@
 - **Incomplete at first:** The first poll was ignored, so timers did not wait during its hold of 1 s.
 - **Cost:** A poll that only overlaps the close delays the timers of the client's open channels by up to 2 s, once.
 - **Tests:** `ClientQueryTest.clientThatPollsAgainAfterItsCloseIsQueried`, `ReusedClientIdTest`.
+- **Still open:** A tester (a model) showed that a mailbox which had an expiration during the close does not ask the client again until the channel's next message, as in 0.5.0.
+  Polls reach the client's shard, and not the mailbox. No fix was tried: each timer would have to ask for every closed client of a named sender.
+  `clientIsQueriedAgainAfterAnExpirationDuringItsClose` is expected to fail.
