@@ -41,9 +41,11 @@
 - **Starvation:** A loop of deletes would expire every ticket of a distant creator. A creation that was refused for this reason therefore asks for a lease on its name, for the duration of its last attempt plus 1 s, and at most 30 s.
   Fences of that name wait until the creation is proposed or the lease ends (`CreationLeases`).
 - **Rejected:** A lease at each refusal needs no field in the request, but each late request of an abandoned call would block the next cleanup.
-- **Tests:** In `LateCreationTest`, `lateCreationCannotFollowADeleteThatFindsNoMailbox` and the four that follow it.
+- **Tests:** In `LateCreationTest`, `lateCreationCannotFollowADeleteThatFindsNoMailbox` and the tests of races, evicted globs and leases.
 - **Cost:** One more round trip, without a log entry, for a forced delete by name and for a name that does not exist. Globs need none. A creation that overlaps a matching delete takes two more round trips.
   A caller that ends during that repeat delays matching deletes until its lease ends.
+- **Still open:** A tester (a model) found that a handler's delete effect sends no fence, so one that finds no mailbox does not stop the creation, as in 0.5.0.
+  A fence before the effect's lookup was not attempted. `lateCreationCannotFollowADeleteEffectThatFindsNoMailbox` is expected to fail.
 
 ## Controllers of a site or the cluster, and `setRebalancing`
 

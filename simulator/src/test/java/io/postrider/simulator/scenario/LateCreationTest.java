@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A delayed or repeated creation request must not bring a deleted mailbox back. */
 class LateCreationTest {
@@ -93,6 +94,25 @@ class LateCreationTest {
         callDirectory(heldRequests.getFirst());
 
         assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N103", withExceptions = AssertionError.class)
+    void lateCreationCannotFollowADeleteEffectThatFindsNoMailbox() {
+        scenario.createMailbox("parent", scenario.getMachine(0), "check");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.DeleteMailbox("rig", true));
+            }
+        });
+        createAndDelete();
+        abandonCreation();
+        scenario.openStream("parent");
+        scenario.scheduler.runFor(1000);
+
+        callDirectory(heldRequests.getFirst());
+
+        assertThat(hasMailbox()).as("the mailbox exists").isFalse();
     }
 
     @Test
