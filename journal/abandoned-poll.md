@@ -7,5 +7,7 @@
 - **Test:** `SubscriptionTest.pollWhoseGetTimedOutLeavesItsPageToTheNextPoll`.
 - **Gap:** An interrupted `get` lost the page too, and now counts as a timeout (`pollWhoseGetWasInterruptedLeavesItsPageToTheNextPoll`).
 - **Regression:** A tester (a model) added a stage before the `get`, and the page arrived twice. A poll with a stage is no longer replaced (`pageThatAStageHasReceivedIsNotReturnedAgain`).
+- **Second regression:** Another tester (a model) passed the poll to another future's `thenCompose`, which creates no stage on it, and the page arrived twice again. The poll now also counts its
+  dependents (`pollThatAnotherFutureAwaitsIsNotReplaced`). It does so only after a `get` has given up, because a waiting `get` is a dependent too.
 - **Limit:** A derived stage receives its page even if a `get` on that stage has timed out, since its function is the program's own reader. If two threads poll one subscription, one can replace the poll of the other between
   two timed `get` calls. That one then sees a cancellation, or the same page. A subscription retains its last page until the next poll.

@@ -14,19 +14,40 @@ final class CallFuture<T> extends CompletableFuture<T> {
     /** Whether a stage of the application receives the result, whatever happens to a {@code get}. */
     private volatile boolean hasStage;
 
+    private volatile int observerCount;
+
     boolean isAbandoned() {
+        detectAwaitingFutures();
         return isAbandoned && !hasStage;
+    }
+
+    @Override
+    public boolean complete(T value) {
+        detectAwaitingFutures();
+        return super.complete(value);
+    }
+
+    /** Finds the futures that have this one as an argument, as in {@code allOf}. A waiting {@code get} would count too. */
+    private synchronized void detectAwaitingFutures() {
+        if (isAbandoned && getNumberOfDependents() > observerCount) {
+            hasStage = true;
+        }
+    }
+
+    private synchronized void beginWait() {
+        isAbandoned = false;
     }
 
     /** Like {@code whenComplete}, for a callback that does not read the result. Call it before the application has the future. */
     void addObserver(BiConsumer<T, @Nullable Throwable> observer) {
         var _ = whenComplete(observer);
         hasStage = false;
+        observerCount = getNumberOfDependents();
     }
 
     @Override
     public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
-        isAbandoned = false;
+        beginWait();
         try {
             return super.get(timeout, unit);
         } catch (TimeoutException | InterruptedException exception) {
@@ -37,7 +58,7 @@ final class CallFuture<T> extends CompletableFuture<T> {
 
     @Override
     public T get() throws InterruptedException, ExecutionException {
-        isAbandoned = false;
+        beginWait();
         try {
             return super.get();
         } catch (InterruptedException exception) {
@@ -48,7 +69,7 @@ final class CallFuture<T> extends CompletableFuture<T> {
 
     @Override
     public T join() {
-        isAbandoned = false;
+        beginWait();
         return super.join();
     }
 
@@ -64,7 +85,7 @@ final class CallFuture<T> extends CompletableFuture<T> {
         return super.resultNow();
     }
 
-    /** Every dependent stage is created here. */
+    /** Every stage that is derived from this future is created here. */
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
         hasStage = true;

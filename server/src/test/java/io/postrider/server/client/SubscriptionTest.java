@@ -141,6 +141,24 @@ class SubscriptionTest extends ClientFixture {
         assertThat(next.join()).map(message -> message.body().decode()).containsExactly(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pollThatAnotherFutureAwaitsIsNotReplaced(boolean isPending) throws Exception {
+        createMailbox(mailbox);
+        Subscription subscription = client.openSubscription(mailbox, "reader").join();
+        var first = subscription.poll(60_000);
+        var pageSize = CompletableFuture.completedFuture(null).thenCompose(_ -> first).thenApply(List::size);
+        assertThatThrownBy(() -> first.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        var next = isPending ? subscription.poll(60_000) : null;
+        sendMessages(mailbox, 1);
+        assertThat(pageSize.join()).isOne();
+
+        next = next == null ? subscription.poll(60_000) : next;
+        sendMessages(mailbox, 2);
+
+        assertThat(next.join()).map(message -> message.body().decode()).containsExactly(2);
+    }
+
     @Test
     void pollFailsWhenMailboxIsDeletedOrClientCloses() {
         List<String> names = createChildren(2);
