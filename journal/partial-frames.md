@@ -16,4 +16,8 @@
 - **Failed attempt:** A fixed queue for each shard, of a 128th or a 32nd of the heap, throttled those uploads, because they end together. The repeat takes as long again, so 13 of 20 calls timed out.
   With the shared limit, 4 did. The first throttling of a message now also restarts its call's timeout. The script then saved all 20 in 2 of 2 runs, one of which had a repeat.
 - **Tests of that:** `OversizedMessageTest.uploadsThatEndTogetherAreNotThrottled` and `endOfATermReleasesItsQueuedBatches`, `SendChannelTest.reportsOnlyTheFirstThrottlingOfAMessage`.
+- **Third cause:** A tester (a model) halted a node with 92 slow uploads of 1.06 and 2.15 MB. G1 gives such arrays whole regions, 2 and 3 MiB, and the budgets counted their lengths. They now count regions of 1 MiB
+  (`FrameAdmissionTest.largeFrameReservesWholeHeapRegions`). The script halted a node in 4 of 8 runs before, and in none of 8 after. Fewer such uploads run at once. Default heaps of 1 to 4 GiB have regions of 4 MiB, which the rounding does not cover.
+- **Open, new in 0.6.0:** While slow uploads hold the whole limit, a fast client's large send is dropped too, and times out (28 uploads of 3.5 MB, 256 MiB). With 16, some wait 16 s. A reservation that grows
+  with the received bytes could deadlock, and was not tried.
 - **Limit:** Slow uploads beyond three eighths of the heap are dropped and repeated, which is no progress for `timeoutMs`. See [N114](slow-link.md).

@@ -12,6 +12,9 @@ final class FrameBudget {
     /** Frames count as slow while at most this fraction of the budget ends between two checks. */
     private static final int SLOW_RELEASE_DIVISOR = 2;
 
+    /** The size of a G1 region in the heaps that frames could fill. An array of half that size or more takes whole regions. */
+    private static final int REGION_BYTES = 1 << 20;
+
     private final long maxBytes;
     private final LinkedHashSet<Reservation> waiters = new LinkedHashSet<>();
     private long reservedBytes;
@@ -28,7 +31,7 @@ final class FrameBudget {
 
         /** {@code onGranted} runs on any thread, and only after {@link #request} has returned false. */
         Reservation(int byteCount, Runnable onGranted) {
-            this.byteCount = byteCount;
+            this.byteCount = roundToRegions(byteCount);
             this.onGranted = onGranted;
         }
 
@@ -76,6 +79,10 @@ final class FrameBudget {
             }
             granted.forEach(reservation -> reservation.onGranted.run());
         }
+    }
+
+    private static int roundToRegions(int byteCount) {
+        return byteCount < REGION_BYTES / 2 ? byteCount : Math.ceilDiv(byteCount, REGION_BYTES) * REGION_BYTES;
     }
 
     /** A frame above the budget is received alone. */

@@ -3,6 +3,7 @@ package io.postrider.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrameAdmissionTest {
     private final FrameBudget budget = new FrameBudget(100);
@@ -82,6 +83,24 @@ class FrameAdmissionTest {
         assertThat(second.isPaused).isTrue();
         second.runSeconds(1, () -> {});
         assertThat(second.isPaused || second.admission.isDropping()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N131", withExceptions = AssertionError.class)
+    void frameIsReceivedWhileSlowUploadsHoldTheHigherLimit() {
+        first.admission.startFrame(budget, 300, true);
+        second.admission.startFrame(budget, 10, true);
+        first.runSeconds(2, first.admission::recordProgress);
+        second.runSeconds(2, () -> {});
+        assertThat(second.isPaused || second.admission.isDropping()).isFalse();
+    }
+
+    @Test
+    void largeFrameReservesWholeHeapRegions() {
+        FrameBudget regions = new FrameBudget(3 << 20);
+        first.admission.startFrame(regions, 1_060_000, true);
+        second.admission.startFrame(regions, 1_060_000, true);
+        assertThat(second.isPaused).isTrue();
     }
 
     @Test
