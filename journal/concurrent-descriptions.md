@@ -6,4 +6,6 @@
 - **Fix:** Both first fetch a description without details, which now has `paramsBytes`. The full one waits for a reservation.
 - **Rejected:** A limit on concurrent descriptions. Those of a shard without a leader would block all others.
 - **Test:** `LargeResponseTest.parallelDescriptionsOfLargeParamsHaltNoNode`. A first version, with one large string, passed without the fix.
+- **Gap:** A second tester (a model) halted the gateway or the owner with a mailbox of 10,000 subscriptions. Both now count those, and the gateway keeps only the size of the first description
+  (`parallelDescriptionsOfManySubscriptionsHaltNoNode`).
 - **Cost:** One more round trip for each description. In the tester's bursts, about half of the requests get 503 after 30 s.

@@ -32,6 +32,15 @@ public record MailboxDescription(
         long lastMessageAtMs,
         long missedMessageCount,
         @Nullable Details details) {
+    private static final int BYTES_PER_SUBSCRIPTION = 48;
+
+    /** Estimates the bytes of {@link #subscriptions}. */
+    public long measureSubscriptions() {
+        return subscriptions.stream()
+                .mapToLong(subscription -> BYTES_PER_SUBSCRIPTION + subscription.name().length())
+                .sum();
+    }
+
     /**
      * An attached group. Its state is {@code active}, {@code suspended} or {@code detaching}.
      *

@@ -12,7 +12,6 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -40,11 +39,12 @@ record QueryEndpoints(Gateway gateway) {
     Supplier<?> describeMailbox(Parameters parameters) {
         String mailbox = gateway.getMailboxName(parameters);
         ClusterClient client = getClient(parameters);
-        CompletableFuture<List<MailboxInfo>> summary = client.listMailboxes(Selector.of(mailbox));
+        CompletableFuture<Long> byteCount = measureMailbox(client, mailbox, description -> description.measureSubscriptions()
+                + description.groups().stream().mapToLong(MailboxDescription.Group::paramsBytes).sum());
         ReplyLease lease = parameters.lease();
         lease.beginRead(parameters.getCallOptions().timeoutMs());
         return () -> {
-            lease.awaitReservation(COPY_COUNT * sumBytes(summary.join(), MailboxDescription.Group::paramsBytes));
+            lease.awaitReservation(COPY_COUNT * byteCount.join());
             MailboxInfo info = client.describeMailbox(mailbox)
                     .join()
                     .orElseThrow(() -> new PostriderException(
@@ -58,12 +58,14 @@ record QueryEndpoints(Gateway gateway) {
         String mailbox = gateway.getMailboxName(parameters);
         String group = gateway.getName(parameters, "group");
         ClusterClient client = getClient(parameters);
-        CompletableFuture<List<MailboxInfo>> summary = client.listMailboxes(Selector.of(mailbox));
+        CompletableFuture<Long> briefcaseBytes = measureMailbox(client, mailbox, description -> description.groups().stream()
+                .filter(found -> found.name().equals(group))
+                .mapToLong(MailboxDescription.Group::briefcaseBytes)
+                .sum());
         ReplyLease lease = parameters.lease();
         lease.beginRead(parameters.getCallOptions().timeoutMs());
         return () -> {
-            long byteCount = COPY_COUNT
-                    * sumBytes(summary.join(), found -> found.name().equals(group) ? found.briefcaseBytes() : 0);
+            long byteCount = COPY_COUNT * briefcaseBytes.join();
             lease.awaitReservation(byteCount);
             lease.memory.requireHeap("the briefcase", byteCount);
             CompletableFuture<EncodedValue> briefcase = client.getBriefcase(mailbox, group);
@@ -77,12 +79,14 @@ record QueryEndpoints(Gateway gateway) {
         };
     }
 
-    /** Unlike a description, {@code summary} has no params, so it needs no reservation. */
-    private static long sumBytes(List<MailboxInfo> summary, ToLongFunction<MailboxDescription.Group> getByteCount) {
-        return summary.stream()
-                .flatMap(info -> info.description().groups().stream())
-                .mapToLong(getByteCount)
-                .sum();
+    /** Fetches no params and keeps only the number, so it needs no reservation. */
+    private static CompletableFuture<Long> measureMailbox(
+            ClusterClient client, String mailbox, ToLongFunction<MailboxDescription> getByteCount) {
+        return client.listMailboxes(Selector.of(mailbox))
+                .thenApply(infos -> infos.stream()
+                        .map(MailboxInfo::description)
+                        .mapToLong(getByteCount)
+                        .sum());
     }
 
     private static Reply convertToReply(

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -136,8 +137,7 @@ class LargeResponseTest {
 
     @Test
     void parallelDescriptionsOfLargeParamsHaltNoNode() throws Exception {
-        try (TestCluster cluster = new TestCluster(JVM_OPTIONS);
-                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS)) {
             attachBriefcase(cluster, "0");
             byte[] params = Values.encode(IntStream.range(0, 30_000)
                     .mapToObj(index -> Map.of("label", String.format("%0100d", index)))
@@ -145,18 +145,21 @@ class LargeResponseTest {
             cluster.client
                     .setParams(Selector.of("rig"), "trace", _ -> params, false)
                     .join();
-            Callable<Integer> describe = () -> cluster.sendRequest(
-                            0,
-                            cluster.file.deriveMonitorToken(),
-                            "GET /v1/mailbox?mailbox=rig&timeoutMs=10000",
-                            "",
-                            HttpResponse.BodyHandlers.discarding())
-                    .statusCode();
 
-            assertThat(executor.invokeAll(Collections.nCopies(200, describe)))
-                    .extracting(Future::resultNow)
-                    .contains(200)
-                    .isSubsetOf(200, 503, 504);
+            assertParallelDescriptionsEnd(cluster);
+        }
+    }
+
+    @Test
+    void parallelDescriptionsOfManySubscriptionsHaltNoNode() throws Exception {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS)) {
+            cluster.client.createMailbox("rig").join();
+            IntStream.range(0, 5000)
+                    .mapToObj(index -> cluster.client.openSubscription("rig", String.format("%0200d", index)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+
+            assertParallelDescriptionsEnd(cluster);
         }
     }
 
@@ -190,6 +193,22 @@ class LargeResponseTest {
 
             assertThat(result.status()).isEqualTo(413);
             assertThat(result.text()).contains("bytes of heap");
+        }
+    }
+
+    private static void assertParallelDescriptionsEnd(TestCluster cluster) throws InterruptedException {
+        Callable<Integer> describe = () -> cluster.sendRequest(
+                        0,
+                        cluster.file.deriveMonitorToken(),
+                        "GET /v1/mailbox?mailbox=rig&timeoutMs=10000",
+                        "",
+                        HttpResponse.BodyHandlers.discarding())
+                .statusCode();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(executor.invokeAll(Collections.nCopies(200, describe)))
+                    .extracting(Future::resultNow)
+                    .contains(200)
+                    .isSubsetOf(200, 503, 504);
         }
     }
 
