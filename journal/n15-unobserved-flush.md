@@ -24,5 +24,5 @@ Test: `SenderTest.handlerThatReceivesOnlyATimeoutIsNoReport`.
 **Regression.** A fourth tester (a model) received the failure with `handleAsync`, and every later flush threw it again. Only three of the twelve methods that
 receive a failure counted; now all do. Test: `FailureObservationTest`.
 
-**Open.** The same happens after `other.thenCompose(_ -> sender.flush()).join()`, which 0.5.0 counted. The client cannot see the outer future, so it cannot tell that `join` from a `get` that has timed out.
+**Open.** The same happens after `other.thenCompose(_ -> sender.flush()).join()`, which 0.5.0 counted, and after `minimalCompletionStage`. The client cannot see the outer future, so it cannot tell that `join` from a `get` that has timed out.
 Counting the first, or any fixed number, would hide a loss again, so it keeps throwing until a call on its own future receives the failure.

@@ -14,7 +14,7 @@ another shard may be in a transfer by then. The scenario is unchanged. In three 
 
 **Effect on two simulator tests.** The wait changed the timing of their set-up, which polls the status, and so the rest of their runs. `ReconnectTest` then counted 614 frames
 at one node, against a bound of 600; in 15 other runs, with and without the fix, it counted 358 to 553. In `StaleCatalogTest`, `recover` took over 21 s, because the revived catalog listed another shard and
-[the stages started again](n83-recovery-from-stale-topology.md). That test also fails for 3 of 30 other seeds without the fix. Neither bound nor seed changed: the set-up polls without the wait, as it did before.
-Both bounds therefore hold for their seeds, and not for all.
+[the stages started again](n83-recovery-from-stale-topology.md). Without the fix, that case fails for 3 of 30 other seeds. A tester (a model) counted 14 of 30 together with its cancelled variant. Neither bound nor seed changed: the set-up polls without the wait, as it did before.
+Both bounds therefore hold for their seeds, and not for all. The new timing also made [`RepeatedEffectTest`](n7-dropped-effects.md) and `WatchdogLimitsTest` fail.
 
 **Test.** `StatusDuringElectionTest`; its first case fails without the fix.
