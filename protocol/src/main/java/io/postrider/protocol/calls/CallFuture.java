@@ -22,7 +22,7 @@ final class CallFuture<T> extends CompletableFuture<T> {
     }
 
     @Override
-    public boolean complete(T value) {
+    public boolean complete(@Nullable T value) {
         detectAwaitingFutures();
         return super.complete(value);
     }

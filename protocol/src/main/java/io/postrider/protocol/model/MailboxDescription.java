@@ -37,7 +37,8 @@ public record MailboxDescription(
     /** Estimates the bytes of {@link #subscriptions}. */
     public long measureSubscriptions() {
         return subscriptions.stream()
-                .mapToLong(subscription -> BYTES_PER_SUBSCRIPTION + subscription.name().length())
+                .mapToLong(subscription ->
+                        BYTES_PER_SUBSCRIPTION + subscription.name().length())
                 .sum();
     }
 

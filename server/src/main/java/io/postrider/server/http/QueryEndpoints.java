@@ -39,8 +39,13 @@ record QueryEndpoints(Gateway gateway) {
     Supplier<?> describeMailbox(Parameters parameters) {
         String mailbox = gateway.getMailboxName(parameters);
         ClusterClient client = getClient(parameters);
-        CompletableFuture<Long> byteCount = measureMailbox(client, mailbox, description -> description.measureSubscriptions()
-                + description.groups().stream().mapToLong(MailboxDescription.Group::paramsBytes).sum());
+        CompletableFuture<Long> byteCount = measureMailbox(
+                client,
+                mailbox,
+                description -> description.measureSubscriptions()
+                        + description.groups().stream()
+                                .mapToLong(MailboxDescription.Group::paramsBytes)
+                                .sum());
         ReplyLease lease = parameters.lease();
         lease.beginRead(parameters.getCallOptions().timeoutMs());
         return () -> {
@@ -58,10 +63,13 @@ record QueryEndpoints(Gateway gateway) {
         String mailbox = gateway.getMailboxName(parameters);
         String group = gateway.getName(parameters, "group");
         ClusterClient client = getClient(parameters);
-        CompletableFuture<Long> briefcaseBytes = measureMailbox(client, mailbox, description -> description.groups().stream()
-                .filter(found -> found.name().equals(group))
-                .mapToLong(MailboxDescription.Group::briefcaseBytes)
-                .sum());
+        CompletableFuture<Long> briefcaseBytes = measureMailbox(
+                client,
+                mailbox,
+                description -> description.groups().stream()
+                        .filter(found -> found.name().equals(group))
+                        .mapToLong(MailboxDescription.Group::briefcaseBytes)
+                        .sum());
         ReplyLease lease = parameters.lease();
         lease.beginRead(parameters.getCallOptions().timeoutMs());
         return () -> {

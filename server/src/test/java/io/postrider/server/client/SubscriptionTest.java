@@ -147,7 +147,8 @@ class SubscriptionTest extends ClientFixture {
         createMailbox(mailbox);
         Subscription subscription = client.openSubscription(mailbox, "reader").join();
         var first = subscription.poll(60_000);
-        var pageSize = CompletableFuture.completedFuture(null).thenCompose(_ -> first).thenApply(List::size);
+        var pageSize =
+                CompletableFuture.completedFuture(null).thenCompose(_ -> first).thenApply(List::size);
         assertThatThrownBy(() -> first.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
         var next = isPending ? subscription.poll(60_000) : null;
         sendMessages(mailbox, 1);

@@ -199,7 +199,8 @@ final class HeldRequest {
             case OperationResult.Detached detached ->
                 detached.briefcase() == null ? 0 : Briefcase.measureChange(detached.briefcase());
             case OperationResult.Messages messages -> messages.records().length();
-            case OperationResult.Described(MailboxDescription description) -> measureParams(description.details()) + description.measureSubscriptions();
+            case OperationResult.Described(MailboxDescription description) ->
+                measureParams(description.details()) + description.measureSubscriptions();
             case OperationResult.DeadLetters letters ->
                 letters.deadLetters().stream()
                         .mapToLong(Diagnostics::measureDeadLetter)
