@@ -20,7 +20,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N12 | Fixed | [An interrupted Python `poll` skipped a page](n12-interrupted-poll.md) |
 | N13 | Fixed | [Python's `close` dropped concurrent sends](n13-send-during-close.md) |
 | N14 | Fixed | [A later device instance did not fence an operator](n14-unfenced-operator.md) |
-| N15 | Fixed | [`flush` and `close` succeeded after messages were discarded](n15-unobserved-flush.md) |
+| N15 | Fixed in part | [`flush` and `close` succeeded after messages were discarded](n15-unobserved-flush.md) |
 | N16 | Fixed | [Python's `get_last_sequence` was stale](n16-stale-last-sequence.md) |
 | N17 | Fixed | [commands exited with 0 when their output could not be written](n17-output-errors.md) |
 | N18 | Fixed | [A failed bulk delete removed later stages](n18-bulk-delete.md) |
@@ -145,6 +145,9 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N138 | Fixed in part | [Timers ignored an HTTP device that used its `clientId` again](reused-client-id.md) |
 | N139 | Attempt failed | [An assignment cannot shadow a property of a frozen prototype](shadowed-properties.md) |
 | N140 | Fixed | [`status` reported a shard without a leader during a planned transfer](status-during-transfer.md) |
+| N141 | Fixed | [Concurrent descriptions of a large mailbox halted a node](concurrent-descriptions.md) |
+| N142 | Attempt failed | [A proxy that answers only some unknown keys is copied without its traps](partial-proxy.md) |
+| N143 | Attempt failed | [A field's arrow function has no name in handlers](field-function-name.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |
@@ -186,7 +189,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K39 | Fixed in part | [A slow control effect delayed those of other groups](k52-slow-control-effect.md) |
 | K40 | Fixed | [Two copies of a node displaced each other for ever](k40-displacing-copies.md) |
 | K41 | Attempt failed; [an hour of churn](k41-hour-of-churn.md) showed no leak | [K41, K59: Sender names in the heap, and runs for unsaved sends](k41-k59-senders.md) |
-| K42 | Fixed in part | [The node trusted the length of a worker's frame](k42-worker-frame-length.md) |
+| K42 | Fixed | [The node trusted the length of a worker's frame](k42-worker-frame-length.md) |
 | K43 | Fixed in part | [The shared token can fence an operator's sender](k43-shared-token.md) |
 | K44 | Fixed in part | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
 | K45 | Fixed | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
@@ -260,19 +263,19 @@ The pages now state what the code does. Thirteen places promised less than the b
 
 Most were read in the code, and not reproduced.
 
-- N7: the control effects of a mailbox that a repeated run creates again are not compared, and a creation's evidence ends with its tombstone.
-- N22, reproduced by a tester (a model): if a lagging relay's timer also sends to the watchdog, a silence of 5 s gives 1 to 3 unmarked expirations, and 9 to 11 with 0.5.0. By the code, b9210688 cuts the silence at that timer's last send. No fix was tried. On loaded cores at 40 ms of delay, 3 of 16 silences still merged.
+- N7: the control effects of a mailbox that a repeated run creates again are not compared, and a creation's evidence ends with its tombstone if the repeat has another number.
+- N22: on loaded cores at 40 ms of delay, up to half of the silences behind a lagging relay merged. A move or failover loses the marks of reordered expirations.
 - N22: a rollback, move or failover after late expirations can lengthen one period. A lagging group can overstate a silence. In 34 of 300 random lags a silence had too few expirations, and in 32 with 0.5.0; those are not traced.
 - N73: an equal body under a used sequence counts as a retry. Nothing can tell the two apart.
 - N82: offsets repeat if the clocks were set back too. A restore can go unnoticed if, in addition, its first leader fails at once.
 - N86: a stored cache of an unknown shape that gains a function fails the run.
 - N103: a change whose repeat takes over 30 s can starve behind continuous changes of the same mailbox. At a round trip of 2.6 s, `setParams` times out on a mailbox that moves every 0.5 s, as in 0.5.0.
 - N132: the CPU time of blocked Python senders grows with the square of their number. 400 used 1.1 cores, and 0.45 with 0.5.0.
-- N138: timers ignore a reused `clientId` during its first poll.
+- N141: `GET /v1/status` fetches the params of the hottest mailboxes without a reservation.
+- K10: the alarm of a blocked device is not marked if another timer of the mailbox has used up the wait.
 - K2: a second forced recovery of a shard can undo a lost deletion that followed a lost move.
 - K45: the holder of the node key can run a false node that confirms a false list of voters.
 - K76: the benchmark's gate tolerates a timer that is 10 s late.
-- In handlers, the `name` of a field's arrow function that uses `this` is empty.
 
 ## Weak tests
 
@@ -282,7 +285,8 @@ Models read the changes of tests since 0.5.0, and those of K73 and K74. These ar
 - `TimerChecker` lets a repeated run that only sets timers count from its first execution, as the manual now does.
 - Four cases of `FaultyGroupTest` allow a slower repair without `immediate`. Their earlier bounds are expected failures of K20.
 - `WatchdogOracle` tolerates 150 ms where the manual says 100, and `TimerChecker` bounds no lateness. The checkers convert offsets with the product's own mapping.
-- `LateCreationTest` has no case of an applied create effect that is repeated after its eviction while its mailbox exists.
+- `RepeatedEffectTest` opens a relay's channel before its stream. Otherwise a slow open causes a burst that reaches the open case of N7.
+- `ReconnectTest` and one case of `StaleCatalogTest` [pass with their seeds, but not with all](status-during-transfer.md).
 - The test of K5 expects a refusal instead of delivery, and the simulator's operator attaches with `force`. That of K59 covers only Java groups.
 - `cluster_checks.py` does not count the time in which all senders of a mailbox restart.
 - `StaleCatalogTest` allows 21 s instead of 20, `OutboxLimitsTest` 8 s instead of 5, and `upgrade.js` 10 s for a tick.

@@ -1,4 +1,4 @@
-# N141: Concurrent descriptions of a mailbox with large params halted a node
+# N141: Concurrent descriptions of a large mailbox halted a node
 
 - **Found by:** a tester (a model), on node processes. Release 0.5.0 has it too.
 - **Symptom:** With params of 100,000 rows, 300 parallel `GET /v1/mailbox` requests halted a node with a heap of 256 MiB. The monitor token may send them.

@@ -1,4 +1,4 @@
-# A field's arrow function has no name in handlers
+# N143: A field's arrow function has no name in handlers
 
 Open. Found by a developer (a model), also in 0.5.0. In a module's `class Limit { isAbove = (value) => value > this.max }`, a handler reads `new Limit().isAbove.name` as an empty string.
 

@@ -1,4 +1,4 @@
-# A proxy that answers only some unknown keys is copied without its traps
+# N142: A proxy that answers only some unknown keys is copied without its traps
 
 Open. Found by a tester (a model), also in 0.5.0. If a `get` trap falls back from `'oven/7'` to `'oven'`, a handler silently reads `undefined` for the first key. Case-insensitive keys, computed members and `has` traps are lost too.
 

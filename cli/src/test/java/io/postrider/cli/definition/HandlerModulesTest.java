@@ -120,13 +120,13 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "field-function-name", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "N143", withExceptions = AssertionError.class)
     void arrowFunctionOfAFieldHasItsName(@TempDir Path directory) {
         scriptPassesItsAssertions("field-function-name", directory);
     }
 
     @Test
-    @ExpectedToFail(value = "partial-proxy", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "N142", withExceptions = AssertionError.class)
     void proxyThatAnswersSomeUnknownKeysIsShippedOrRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("partial-proxy", directory);
     }
