@@ -48,6 +48,13 @@ In a mailbox without sends, the timers of the message before a silence counted f
 A mailbox without routes seemed to have no sends, but a tester (a model) put its first request into the backlog, and its deadline expired at once
 (`timerBeforeTheFirstSendOfABacklogCountsFromItsRun`).
 
+## Failed attempt: timers count from the start of their batch
+
+That needs no run times from the workers. `slowRunWithAnOutputDoesNotPostponeAnEarlierTimer`, `silenceThatOutlastsTheBacklogRaisesItsAlarm` and `RandomTopologyTest` passed.
+But a timer could be due sooner than `delayMs` after its run: `deadlineOfARequestThatATimerSendsFollowsTheReply` and `deviceThatDescribesTheMailboxRaisesNoAlarm` got false alarms. It was not committed.
+
+`ctx.uncertainty` cannot help. A missed alarm has no expiration to mark, and an added one is a false alarm in each handler that does not read the mark.
+
 ## Considered: a report to the operator
 
 The owner knows when it accepts the end of a silence, but not whether the handler would have raised an alarm: only the run shows which timers the earlier message sets.

@@ -37,6 +37,7 @@
 - **Regression, fixed:** If the lagging group was at the second relay of a path, the periods always merged, as a tester (a model) showed. The round waited at that relay, so the first one had no query and passed on no silence.
   A relay with one sender now passes on a silence of 500 ms or more if timers have asked it within 10 minutes (`periodsDoNotMergeIfTheSecondRelayLags`). Each costs a log entry, and its message runs alone.
   Shorter ones still merge there: a link can need a round trip for each, and could fall behind for good. So do those at a relay that no timer has asked since its last move or failover. Release 0.5.0 passed on both.
+  A relay with timers is excluded too: the first version made one that sent keepalives look silent, as a tester (a model) showed, and 0.5.0 did not. That exclusion has no test.
 
 In 300 simulated histories with random lags of 1 to 18 s, heartbeat periods and routes, half of them with a silence of 3.7 s, the longest series of expirations was:
 
@@ -75,6 +76,9 @@ A relay forwards heartbeats, and its own timer sends to the same watchdog. The d
 - **Fix:** The silence keeps its duration. If the destination accepted a message over one period after its start, the late expirations have the uncertainty `stalledRelay`.
 - **Two pauses added up:** Such a send also ends the wait after late expirations, although it is no heartbeat. Pauses of 1.9 s then gave a series of 6 or 7 instead of 4.
   Keeping the wait would hide a second silence, so the expirations in the rest of the wait are marked too. Release 0.5.0 has no such wait, because its expirations overtake the lagging group.
+- **Incomplete at first:** If the lagging group itself forwards the heartbeats, the expirations were unmarked, as a tester (a model) showed. The silence of any link is now checked
+  (`expirationsBehindKeepalivesAreUncertainIfTheLaggingGroupForwards`). That marked false alarm is new since 0.5.0. A heartbeat that the lag delays into the silence also marks correct expirations.
+- **Still unmarked, without a test:** A second relay's keepalives wait for the lag too, so none arrives inside the silence, and they can follow the late expirations. Release 0.5.0 does the same.
 - **Cost:** After such a silence, the ordinary expirations of up to 16 periods are marked, and so are the mailbox's other timers in the same ticks. A move or failover loses the marks.
 - **Tests:** `keepalivesDoNotHideASilenceFromAWatchdogThatIgnoresThem`, `expirationsThatKeepalivesShouldSeparateAreUncertain` and `expirationsThatAddToThoseOfAnEarlierPauseAreUncertain`.
   Expected to fail: `usedRouteWithKeepalivesHasNoSilence`, `unusedRouteWithKeepalivesHasNoSilence` and `ignoredKeepaliveDoesNotJoinTheExpirationsOfTwoPauses`.

@@ -31,6 +31,7 @@ class LaggingRelayTest {
     private boolean sendsEarlyResult;
     private boolean sendsLateResult;
     private boolean hasGateway;
+    private boolean isForwarderSlow;
     private int keepalivePeriodMs;
     private boolean ignoresKeepalives;
     private int slowRunMs = 200;
@@ -213,6 +214,13 @@ class LaggingRelayTest {
         assertThat(maxExpirationCount).isGreaterThanOrEqualTo(9);
     }
 
+    @Test
+    void expirationsBehindKeepalivesAreUncertainIfTheLaggingGroupForwards() {
+        isForwarderSlow = true;
+        runSilenceWithKeepalives(false, 100);
+        assertThat(maxCertainExpirationCount).isOne();
+    }
+
     private void runSilenceWithKeepalives(boolean isRouteUsed, int periodMs) {
         sendsEarlyResult = isRouteUsed;
         keepalivePeriodMs = periodMs;
@@ -296,6 +304,11 @@ class LaggingRelayTest {
             if (keepalivePeriodMs > 0 && sequence == 1) {
                 run.emitEffect(new Effect.SetTimer("keepalive", keepalivePeriodMs, true));
             }
+            if (!isForwarderSlow) {
+                sendMessage(run, destination, false);
+            }
+        } else if (isForwarderSlow) {
+            run.setDurationMs(sequence > 100 && sequence <= LAST_SLOW_SEQUENCE ? slowRunMs : 0);
             sendMessage(run, destination, false);
         } else if (sendsEarlyResult && sequence == 50) {
             sendMessage(run, destination, false);

@@ -253,12 +253,13 @@ public final class SilenceGate {
         return RelayedSilences.findForwardedOffset(relay) < relay.inbox.getNextOffset();
     }
 
-    /** A round that waits at a lagging relay downstream does not ask this one meanwhile. */
+    /** A round that waits at a lagging relay downstream does not ask this one meanwhile. A relay with timers may not have been silent. */
     private boolean mayPrecedeLag(Mailbox relay, Silence silence) {
         return silence.durationMs() >= MIN_UNAWAITED_SILENCE_MS
                 && silence.endMs() != UNKNOWN_TIME
                 && relay.lastForwardingWaitMs != 0
-                && leadership.clock.getNowMs() - relay.lastForwardingWaitMs <= TimerDriver.MAX_OUTAGE_MS;
+                && leadership.clock.getNowMs() - relay.lastForwardingWaitMs <= TimerDriver.MAX_OUTAGE_MS
+                && Arrays.stream(relay.groups).allMatch(group -> group.getLiveTimerCount() == 0);
     }
 
     /** The expirations for the periods of {@code silence} then follow the message that ends it. */
@@ -385,14 +386,13 @@ public final class SilenceGate {
         }
         long endMs = Math.min(silence.endMs(), nowMs) + mailbox.clockOffsetMs;
         long startMs = endMs - silence.durationMs();
-        boolean isAheadOfLag =
-                silence.uncertainty() == Uncertainty.BACKLOG || silence.uncertainty() == Uncertainty.ROUTE_BACKLOG;
+        boolean isLink = mailbox.getSelectedSender().kind() == SenderIdentity.Kind.OUTBOX;
         long dueMs = Long.MAX_VALUE;
         for (Group group : mailbox.groups) {
             if (group.hasLiveTimers() && group.error == null) {
                 LiveTimers timers = group.getLiveTimers();
                 dueMs = Math.min(dueMs, timers.separatePeriods(startMs, endMs));
-                if (isAheadOfLag && mailbox.lastMessageClockMs != 0) {
+                if (isLink && mailbox.lastMessageClockMs != 0) {
                     timers.recordMessageInSilence(mailbox.lastMessageClockMs + mailbox.clockOffsetMs, startMs, endMs);
                 }
             }
