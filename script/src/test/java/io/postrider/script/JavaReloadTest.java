@@ -507,8 +507,11 @@ class JavaReloadTest {
                     if (CACHE.keySet().stream().anyMatch(key -> key != 20)) throw new IllegalStateException("" + CACHE);
                 }
                 Window getWindow()""");
-        assertThat(ReloadComparison.compareSchedules(defineWindow(stateClass, "0", ""), List.of(1, 2, 3)))
-                .isEqualTo("[20,20,20,20]");
+        // Without a reload between them, the second commit meets the discarded classes.
+        try (TestGroup group = new TestGroup(defineWindow(stateClass, "0", ""))) {
+            List.of(1, 2, 3).forEach(group::commit);
+            assertThat(group.getBriefcaseJson()).isEqualTo("[20,20,20,20]");
+        }
     }
 
     @Test

@@ -68,6 +68,27 @@ class PagedBriefcaseTest {
         }
     }
 
+    @Test
+    void commitMayReuseTheIdOfAPageThatItDeletes() {
+        try (TestGroup group = new TestGroup("""
+                { createBriefcase: () => ({
+                    pending: Array.from({ length: 400 }, (_, index) => `pending ${index}`.padEnd(100)),
+                    done: Array.from({ length: 400 }, (_, index) => `done ${index}`.padEnd(100)) }),
+                  onMessage(message, { briefcase: { pending, done } }) {
+                    done.push(...Array.from({ length: 50 }, () => pending.pop()));
+                  },
+                  onDetach(ctx) {
+                    const { pending, done } = ctx.briefcase;
+                    ctx.briefcase = [pending.length, done.length, pending.at(-1).trim(), done.at(-1).trim()].join();
+                  } }""")) {
+            group.simulateMove();
+            group.commit(0);
+            group.simulateMove();
+            group.runEvent(Handler.DETACH);
+            assertThat(group.getBriefcase()).isEqualTo("350,450,pending 349,pending 350");
+        }
+    }
+
     /** If entries shared a page, each commit would decode and compare all of their buffers. */
     @Test
     void entryWithALargeBufferHasItsOwnPage() {

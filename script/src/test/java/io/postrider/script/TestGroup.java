@@ -10,6 +10,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.value.JsonValues;
@@ -79,6 +80,12 @@ public final class TestGroup implements AutoCloseable {
     /** Handles the messages and returns their briefcase change. */
     public BriefcaseChange commit(Object... bodies) {
         TaskResult result = handle(bodies);
+        // The search for a ring's index in an earlier commit may have discarded the group's classes, once.
+        if (result instanceof TaskResult.Evicted
+                && definition.code().language() != GroupCode.Language.JAVASCRIPT
+                && evictionCount++ == 0) {
+            result = handle(bodies);
+        }
         assertThat(result).isInstanceOf(TaskResult.Committed.class);
         int count = result.completedCount();
         return count < bodies.length

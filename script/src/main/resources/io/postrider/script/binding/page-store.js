@@ -272,7 +272,7 @@ export class PageStore {
 
   /** @param {Page} page */
   storeLink(page) {
-    if (!this.pages.has(page.id)) return;
+    if (this.pages.get(page.id) !== page) return; // A new page may have the id of a deleted one.
     new DataView(page.bytes.buffer).setInt32(NEXT_ID_POSITION, page.next?.id ?? ROOT_ID, true);
     this.changedPages.add(page);
   }
