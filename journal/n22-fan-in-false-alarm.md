@@ -37,7 +37,8 @@
 - **Regression, fixed:** If the lagging group was at the second relay of a path, the periods always merged, as a tester (a model) showed. The round waited at that relay, so the first one had no query and passed on no silence.
   A relay with one sender now passes on a silence of 500 ms or more if timers have asked it within 10 minutes (`periodsDoNotMergeIfTheSecondRelayLags`). Each costs a log entry, and its message runs alone.
   Shorter ones still merge there: a link can need a round trip for each, and could fall behind for good. So do those at a relay that no timer has asked since its last move or failover. Release 0.5.0 passed on both.
-  A relay with timers is excluded too: the first version made one that sent keepalives look silent, as a tester (a model) showed, and 0.5.0 did not. That exclusion has no test.
+  A relay that sends keepalives now looks silent behind the lag, which 0.5.0 did not show; those expirations are marked. Excluding every relay with a timer was undone, because a tester (a model)
+  then hid a silence with an hourly timer, without a mark (`periodsDoNotMergeIfTheFirstRelayHasATimer`).
 
 In 300 simulated histories with random lags of 1 to 18 s, heartbeat periods and routes, half of them with a silence of 3.7 s, the longest series of expirations was:
 

@@ -31,6 +31,7 @@ class LaggingRelayTest {
     private boolean sendsEarlyResult;
     private boolean sendsLateResult;
     private boolean hasGateway;
+    private boolean hasGatewayTimer;
     private boolean isForwarderSlow;
     private int keepalivePeriodMs;
     private boolean ignoresKeepalives;
@@ -143,6 +144,14 @@ class LaggingRelayTest {
         hasGateway = true;
         sendsEarlyResult = isRouteUsed;
         scenario.cluster.getNetwork().setLatencyNanos(latencyMs * 1_000_000L);
+        runSilence("rig");
+        assertThat(maxExpirationCount).isBetween(5, 7);
+    }
+
+    @Test
+    void periodsDoNotMergeIfTheFirstRelayHasATimer() {
+        hasGateway = true;
+        hasGatewayTimer = true;
         runSilence("rig");
         assertThat(maxExpirationCount).isBetween(5, 7);
     }
@@ -297,6 +306,9 @@ class LaggingRelayTest {
                 run.emitEffect(new Effect.CancelTimer("check"));
             }
         } else if (run.getInvocation().mailbox().equals("gateway")) {
+            if (hasGatewayTimer && sequence == 1) {
+                run.emitEffect(new Effect.SetTimer("cleanup", 30_000, false));
+            }
             sendMessage(run, "relay", false);
         } else if (run.getInvocation().mailbox().equals("middle")) {
             sendMessage(run, "rig", isCancellation);

@@ -253,13 +253,12 @@ public final class SilenceGate {
         return RelayedSilences.findForwardedOffset(relay) < relay.inbox.getNextOffset();
     }
 
-    /** A round that waits at a lagging relay downstream does not ask this one meanwhile. A relay with timers may not have been silent. */
+    /** A round that waits at a lagging relay downstream does not ask this one meanwhile. */
     private boolean mayPrecedeLag(Mailbox relay, Silence silence) {
         return silence.durationMs() >= MIN_UNAWAITED_SILENCE_MS
                 && silence.endMs() != UNKNOWN_TIME
                 && relay.lastForwardingWaitMs != 0
-                && leadership.clock.getNowMs() - relay.lastForwardingWaitMs <= TimerDriver.MAX_OUTAGE_MS
-                && Arrays.stream(relay.groups).allMatch(group -> group.getLiveTimerCount() == 0);
+                && leadership.clock.getNowMs() - relay.lastForwardingWaitMs <= TimerDriver.MAX_OUTAGE_MS;
     }
 
     /** The expirations for the periods of {@code silence} then follow the message that ends it. */
