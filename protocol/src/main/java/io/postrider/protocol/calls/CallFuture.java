@@ -15,6 +15,7 @@ final class CallFuture<T> extends CompletableFuture<T> {
     private volatile boolean hasStage;
 
     private volatile int observerCount;
+    private boolean hasWaited;
 
     boolean isAbandoned() {
         detectAwaitingFutures();
@@ -29,12 +30,14 @@ final class CallFuture<T> extends CompletableFuture<T> {
 
     /** Finds the futures that have this one as an argument, as in {@code allOf}. A waiting {@code get} would count too. */
     private synchronized void detectAwaitingFutures() {
-        if (isAbandoned && getNumberOfDependents() > observerCount) {
+        if ((isAbandoned || !hasWaited) && getNumberOfDependents() > observerCount) {
             hasStage = true;
         }
     }
 
     private synchronized void beginWait() {
+        detectAwaitingFutures();
+        hasWaited = true;
         isAbandoned = false;
     }
 
