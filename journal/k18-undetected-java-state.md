@@ -52,3 +52,8 @@ a counter of ids and a counter of cache hits change alike, and only the first af
 
 **Still open.** Private state of a library's object, or of JDK classes such as `Random` and `CRC32`, is not detected, and neither is an omitted field of a collection's element.
 The expected failure is `JavaJarTest.privateStateInAnObjectOfAJarsLibraryFailsTheCommit`.
+
+## A known index hid the same field in another class
+
+A tester (a model) gave two briefcase classes one inherited field, as a ring's index in one and an unwritten counter in the other. Once the worker knew the index, it skipped the check for both, and a move reset the counter.
+The known indexes are now kept for each briefcase class (`JavaReloadTest.indexOfOneBriefcaseClassIsStillCheckedInAnother`). One class that uses a field in both ways still passes; 0.5.0 refused it.

@@ -515,6 +515,40 @@ class JavaReloadTest {
     }
 
     @Test
+    void indexOfOneBriefcaseClassIsStillCheckedInAnother() {
+        String source = """
+                import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*; import java.util.*;
+                public class Check implements HandlerGroup<Check.State> {
+                    static class State { int position; }
+                    static class Ring extends State { int[] values = new int[2]; }
+                    public State createBriefcase(Object params) { return new Ring(); }
+                    public void writeBriefcase(State state, ValueWriter writer) {
+                        writer.writeValue(state instanceof Ring ring
+                                ? List.of(ring.values[ring.position % 2], ring.values[(ring.position + 1) % 2])
+                                : List.of());
+                    }
+                    public State readBriefcase(ValueReader reader) {
+                        List<?> values = (List<?>) reader.readValue();
+                        if (values.isEmpty()) return new State();
+                        Ring ring = new Ring();
+                        Arrays.setAll(ring.values, index -> (Integer) values.get(index));
+                        return ring;
+                    }
+                    public void onMessage(HandlerMessage message, HandlerContext<State> context) {
+                        if (message.getBody().equals(2)) context.setBriefcase(new State());
+                        context.getBriefcase().position++;
+                    }
+                }""";
+        try (TestGroup group = new TestGroup(defineSource(source))) {
+            group.commit(1);
+            assertThat(group.handle(2))
+                    .isInstanceOfSatisfying(
+                            TaskResult.Failed.class,
+                            failure -> assertThat(failure.message()).contains("lose the field 'position'"));
+        }
+    }
+
+    @Test
     void restoredBriefcaseThatTheCodecRejectsFailsTheCommit() {
         String source = """
                 import io.postrider.protocol.handler.*; import io.postrider.protocol.value.*;

@@ -115,7 +115,7 @@ final class BriefcaseCodec {
             Object expected = Constants.readField(field, live);
             Object actual = Constants.readField(field, restored);
             if (isLost(expected, actual)) {
-                checkLostField(ownerPath, field, expected, restore);
+                checkLostField(live.getClass(), ownerPath, field, expected, restore);
             } else if (expected != null
                     && actual != null
                     && ownerPath.size() < MAX_OWNER_DEPTH
@@ -133,8 +133,9 @@ final class BriefcaseCodec {
      * such as the start index of a ring buffer, may be normalized. In a nested object, a field that is read may also be stale.
      */
     private void checkLostField(
-            List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
-        String fieldName = field.getDeclaringClass().getName() + "." + field.getName();
+            Class<?> ownerClass, List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
+        // Subclasses may use an inherited field differently.
+        String fieldName = ownerClass.getName() + ":" + field.getDeclaringClass().getName() + "." + field.getName();
         if (ownerPath.isEmpty() && loader.getIndexFieldNames().contains(fieldName)) {
             return;
         }
