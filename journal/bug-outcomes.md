@@ -130,7 +130,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N123 | Fixed | [`defineGroup` reported a syntax error for a template literal](template-literals.md) |
 | N124 | Fixed in part | [`sendMessage` bypassed a new `allowSender` veto](send-message-veto.md) |
 | N125 | Fixed | [`deleteDeadLetters` returned 0 for unlisted letters](unlisted-dead-letters.md) |
-| N126 | Fixed | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
+| N126 | Fixed in part | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
 | N127 | Changed, and not run under systemd | [systemd stopped a node when only a worker was killed](systemd-oom-policy.md) |
 | N128 | Fixed in part | [Moves kept a message waiting for 112 s](n128-moves-extend-deferral.md) |
 | N129 | Fixed | [A signal handler's `flush` or `close` stranded a Python message](signal-handler-in-send.md) |
@@ -148,6 +148,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N141 | Fixed | [Concurrent descriptions of a large mailbox halted a node](concurrent-descriptions.md) |
 | N142 | Attempt failed | [A proxy that answers only some unknown keys is copied without its traps](partial-proxy.md) |
 | N143 | Attempt failed | [A field's arrow function has no name in handlers](field-function-name.md) |
+| N144 | Fixed | [A reused page id suspended a group after a move](reused-page-id.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |
@@ -266,6 +267,9 @@ Most were read in the code, and not reproduced.
 - N7: the control effects of a mailbox that a repeated run creates again are not compared, and a creation's evidence ends with its tombstone if the repeat has another number.
 - N22: on loaded cores at 40 ms of delay, up to half of the silences behind a lagging relay merged. A move or failover loses the marks of reordered expirations.
 - N22: a rollback, move or failover after late expirations can lengthen one period. A lagging group can overstate a silence. In 34 of 300 random lags a silence had too few expirations, and in 32 with 0.5.0; those are not traced.
+- N22: the keepalives of a second relay give unmarked false alarms behind a lag, as in 0.5.0. New in 0.6.0, periods merge if an earlier relay's silence is below 500 ms, or no timer has asked that relay lately.
+- K12: over 96 silences at once at a shared relay. A simulated history missed alarms with 1 of 4 seeds.
+- K18: a field that one briefcase class uses both as a ring's index and as an unwritten counter. With over 32 Java codes whose rings hold equal values, a worker reloads classes at each commit, and is 7 times slower.
 - N73: an equal body under a used sequence counts as a retry. Nothing can tell the two apart.
 - N82: offsets repeat if the clocks were set back too. A restore can go unnoticed if, in addition, its first leader fails at once.
 - N86: a stored cache of an unknown shape that gains a function fails the run.
@@ -285,6 +289,7 @@ Models read the changes of tests since 0.5.0, and those of K73 and K74. These ar
 - `TimerChecker` lets a repeated run that only sets timers count from its first execution, as the manual now does.
 - Four cases of `FaultyGroupTest` allow a slower repair without `immediate`. Their earlier bounds are expected failures of K20.
 - `WatchdogOracle` tolerates 150 ms where the manual says 100, and `TimerChecker` bounds no lateness. The checkers convert offsets with the product's own mapping.
+- `TestGroup` repeats the runs of a Java group after one eviction, as a shard does. That could hide a needless reload.
 - `RepeatedEffectTest` opens a relay's channel before its stream. Otherwise a slow open causes a burst that reaches the open case of N7.
 - `ReconnectTest` and one case of `StaleCatalogTest` [pass with their seeds, but not with all](status-during-transfer.md).
 - The test of K5 expects a refusal instead of delivery, and the simulator's operator attaches with `force`. That of K59 covers only Java groups.

@@ -1,4 +1,4 @@
-# A commit failed when it reused the id of a page that it had deleted
+# N144: A commit failed when it reused the id of a page that it had deleted
 
 Found by a tester (a model), also in 0.5.0. After a move, a run that popped one paged array and pushed to another suspended its group with a `RangeError`, and so did each retry.
 

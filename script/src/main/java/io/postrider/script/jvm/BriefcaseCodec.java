@@ -133,9 +133,14 @@ final class BriefcaseCodec {
      * such as the start index of a ring buffer, may be normalized. In a nested object, a field that is read may also be stale.
      */
     private void checkLostField(
-            Class<?> ownerClass, List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
+            Class<?> ownerClass,
+            List<Field> ownerPath,
+            Field field,
+            @Nullable Object expected,
+            Supplier<Object> restore) {
         // Subclasses may use an inherited field differently.
-        String fieldName = ownerClass.getName() + ":" + field.getDeclaringClass().getName() + "." + field.getName();
+        String fieldName =
+                ownerClass.getName() + ":" + field.getDeclaringClass().getName() + "." + field.getName();
         if (ownerPath.isEmpty() && loader.getIndexFieldNames().contains(fieldName)) {
             return;
         }
