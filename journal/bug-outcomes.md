@@ -268,6 +268,7 @@ Most were read in the code, and not reproduced.
 - N22: on loaded cores at 40 ms of delay, up to half of the silences behind a lagging relay merged. A move or failover loses the marks of reordered expirations.
 - N22: a rollback, move or failover after late expirations can lengthen one period. A lagging group can overstate a silence. In 34 of 300 random lags a silence had too few expirations, and in 32 with 0.5.0; those are not traced.
 - N22: the keepalives of a second relay give unmarked false alarms behind a lag, as in 0.5.0. New in 0.6.0, periods merge if an earlier relay's silence is below 500 ms, or no timer has asked that relay lately.
+- N22: heartbeats that a relay's lag delays also mark correct expirations. Without a heartbeat after the slow messages, periods merged in 2 of 2 runs, and in 1 of 2 with 0.5.0; that is not traced.
 - K12: over 96 silences at once at a shared relay. A simulated history missed alarms with 1 of 4 seeds.
 - K18: a field that one briefcase class uses both as a ring's index and as an unwritten counter. With over 32 Java codes whose rings hold equal values, a worker reloads classes at each commit, and is 7 times slower.
 - N73: an equal body under a used sequence counts as a retry. Nothing can tell the two apart.
