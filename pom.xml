@@ -15,8 +15,9 @@
 
   <modules>
     <module>protocol</module>
-    <module>core</module>
     <module>replication</module>
+    <module>routing</module>
+    <module>core</module>
     <module>script</module>
     <module>transport</module>
     <module>client</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.postrider</groupId>
+      <artifactId>postrider-routing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.postrider</groupId>
       <artifactId>postrider-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

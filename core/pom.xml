@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.postrider</groupId>
-      <artifactId>postrider-protocol</artifactId>
+      <artifactId>postrider-routing</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -70,7 +70,7 @@ The earlier 101 and 169 ms came from five cores of a busy machine, so this is no
 
 ## Faults on many mailboxes
 
-`bench/scripts/faulty-groups.js` found four gaps. Each row has one run before and one after, with three nodes on six cores of a host
+`benchmarks/faulty-groups.js` found four gaps. Each row has one run before and one after, with three nodes on six cores of a host
 whose load was 16 to 70, so a factor below 2 is unresolved. Changes in one row were not measured separately.
 
 | Arguments | Change | Longest wait of a healthy mailbox, ms |

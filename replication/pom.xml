@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.postrider</groupId>
-      <artifactId>postrider-core</artifactId>
+      <artifactId>postrider-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,9 +1,9 @@
 package io.postrider.client;
 
 import io.postrider.protocol.client.PostriderException;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.sending.SendChannel;
+import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.sending.SendChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;

@@ -1,6 +1,5 @@
 package io.postrider.client;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.calls.CallRunner;
@@ -16,6 +15,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.access.Router;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.TokenSigner;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.postrider.client;
 
-import io.postrider.protocol.access.Router;
-import io.postrider.protocol.access.TopologyPoller;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
@@ -13,9 +11,11 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.ValueMap;
 import io.postrider.protocol.value.Values;
+import io.postrider.routing.access.Router;
+import io.postrider.routing.access.TopologyPoller;
+import io.postrider.routing.sending.SenderSession;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.FileErrors;
 import io.postrider.transport.Transport;

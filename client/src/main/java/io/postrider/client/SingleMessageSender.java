@@ -1,18 +1,18 @@
 package io.postrider.client;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.routing.ClusterAccess;
-import io.postrider.protocol.routing.PendingItem;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.protocol.sending.ChannelRelease;
-import io.postrider.protocol.sending.SendChannel;
-import io.postrider.protocol.sending.SenderSession;
+import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.PendingItem;
+import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.ChannelRelease;
+import io.postrider.routing.sending.SendChannel;
+import io.postrider.routing.sending.SenderSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,12 +1,12 @@
 package io.postrider.core.catalog;
 
 import io.postrider.core.log.RecordSnapshots;
-import io.postrider.core.log.StateMachine;
 import io.postrider.core.log.StateSampler;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.topology.ControllerSet;

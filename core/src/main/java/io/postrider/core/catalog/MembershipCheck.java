@@ -1,6 +1,5 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -8,6 +7,7 @@ import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.topology.Membership;
+import io.postrider.routing.access.Router;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,6 @@
 package io.postrider.core.catalog;
 
 import io.postrider.core.policy.RequestValidator;
-import io.postrider.protocol.access.Router;
-import io.postrider.protocol.admin.ClusterAdmin;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.CallOptions;
@@ -19,6 +17,8 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.routing.access.Router;
+import io.postrider.routing.admin.ClusterAdmin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

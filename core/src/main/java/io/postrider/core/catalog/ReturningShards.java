@@ -1,11 +1,11 @@
 package io.postrider.core.catalog;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.routing.access.Router;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.postrider.core.code;
 
 import io.postrider.core.context.ShardContext;
-import io.postrider.core.log.ReplicatedLog;
+import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.rpc.CodeMapper;

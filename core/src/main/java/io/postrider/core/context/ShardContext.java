@@ -6,8 +6,8 @@ import io.postrider.core.policy.PolicyService;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.routing.ClusterAccess;
 
 /** The environment of one replica of a data shard. Its services belong to {@code loop}. */
 public record ShardContext(

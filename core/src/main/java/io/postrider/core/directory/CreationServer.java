@@ -1,9 +1,9 @@
 package io.postrider.core.directory;
 
 import io.postrider.core.context.ShardContext;
-import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.mailbox.SpecHash;
 import io.postrider.core.name.Glob;
+import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;

@@ -2,12 +2,12 @@ package io.postrider.core.directory;
 
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.log.RecordSnapshots;
-import io.postrider.core.log.StateMachine;
 import io.postrider.core.log.StateSampler;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;

@@ -1,7 +1,6 @@
 package io.postrider.core.directory;
 
 import io.postrider.core.name.Glob;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
@@ -9,6 +8,7 @@ import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.TopologySource;
+import io.postrider.routing.ClusterAccess;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.postrider.core.directory;
 
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.routing.ClusterAccess;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

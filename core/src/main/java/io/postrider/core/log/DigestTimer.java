@@ -1,6 +1,7 @@
 package io.postrider.core.log;
 
 import io.postrider.protocol.cluster.StateDigest;
+import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;

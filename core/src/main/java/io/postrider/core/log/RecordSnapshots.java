@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

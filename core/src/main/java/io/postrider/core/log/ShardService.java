@@ -1,5 +1,7 @@
 package io.postrider.core.log;
 
+import io.postrider.protocol.log.ReplicatedLog;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;

@@ -1,10 +1,10 @@
 package io.postrider.core.state;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxAssembler;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.model.GroupCode;
 import java.util.Arrays;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package io.postrider.core.state;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxPart;
@@ -8,6 +7,7 @@ import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.core.mailbox.Prefetcher;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.model.GroupCode;
 import java.util.ArrayDeque;
 import java.util.Arrays;

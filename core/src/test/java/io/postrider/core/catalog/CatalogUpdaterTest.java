@@ -2,9 +2,9 @@ package io.postrider.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.topology.FailureDomain;

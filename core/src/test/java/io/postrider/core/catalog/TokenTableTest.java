@@ -2,8 +2,8 @@ package io.postrider.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.topology.ControllerSet;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.postrider.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;

@@ -1,10 +1,9 @@
 package io.postrider.protocol.topology;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import org.jspecify.annotations.Nullable;
 
-/** The topology cache of a {@link Router}. */
+/** The topology cache of a router. */
 public interface TopologySource {
     TopologySnapshot getSnapshot();
 

@@ -1,6 +1,6 @@
 package io.postrider.replication.api;
 
-import io.postrider.core.log.StateMachine;
+import io.postrider.protocol.log.StateMachine;
 import java.io.IOException;
 
 /** The owner of a loop's replicas. All calls happen on the loop. */

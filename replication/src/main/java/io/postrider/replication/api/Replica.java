@@ -1,7 +1,7 @@
 package io.postrider.replication.api;
 
-import io.postrider.core.log.ReplicatedLog;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.topology.Membership;
 import org.jspecify.annotations.Nullable;
 

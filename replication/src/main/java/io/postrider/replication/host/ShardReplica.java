@@ -1,8 +1,8 @@
 package io.postrider.replication.host;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.StateDigest;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;

@@ -1,7 +1,7 @@
 package io.postrider.replication.snapshot;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.replication.disk.DiskQueue;
 import io.postrider.replication.raft.ReplicaContext;

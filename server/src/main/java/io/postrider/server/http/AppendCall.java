@@ -1,21 +1,21 @@
 package io.postrider.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MessageHash;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.OperationResult.ClaimVerdict;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
-import io.postrider.protocol.sending.SendChannel;
+import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.SendChannel;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

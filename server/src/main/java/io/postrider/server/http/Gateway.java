@@ -1,7 +1,6 @@
 package io.postrider.server.http;
 
 import io.postrider.core.policy.RequestValidator;
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.calls.ClusterClient;
@@ -9,11 +8,12 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.access.Router;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -2,7 +2,7 @@ package io.postrider.server.http;
 
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.MailboxLocation;
-import io.postrider.protocol.routing.Locator;
+import io.postrider.routing.Locator;
 import io.postrider.transport.TokenSigner;
 import java.nio.charset.StandardCharsets;
 

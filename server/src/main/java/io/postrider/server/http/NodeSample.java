@@ -1,8 +1,8 @@
 package io.postrider.server.http;
 
-import io.postrider.protocol.access.Router;
-import io.postrider.protocol.access.TopologyPoller;
 import io.postrider.protocol.topology.Topology;
+import io.postrider.routing.access.Router;
+import io.postrider.routing.access.TopologyPoller;
 import io.postrider.transport.Addresses;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
@@ -8,6 +7,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
+import io.postrider.routing.access.Router;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 

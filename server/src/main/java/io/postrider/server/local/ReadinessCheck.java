@@ -1,9 +1,9 @@
 package io.postrider.server.local;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.routing.access.Router;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;

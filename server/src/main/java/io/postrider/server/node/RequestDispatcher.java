@@ -1,6 +1,5 @@
 package io.postrider.server.node;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
@@ -23,6 +22,7 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Topology;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.serving.HeldWatches;

@@ -1,6 +1,5 @@
 package io.postrider.server.process;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ProcessInfo;
@@ -8,6 +7,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.routing.access.Router;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.JsonFiles;
 import io.postrider.transport.Transport;

@@ -1,8 +1,8 @@
 package io.postrider.server.warmup;
 
-import io.postrider.core.log.ReplicatedLog;
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.ReplicatedLog;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,6 @@ package io.postrider.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -19,6 +18,7 @@ import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.access.Router;
 import io.postrider.server.http.TestCluster.Result;
 import io.postrider.transport.TokenSigner;
 import io.postrider.transport.Transport;

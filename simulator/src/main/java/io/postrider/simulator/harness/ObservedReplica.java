@@ -1,8 +1,8 @@
 package io.postrider.simulator.harness;
 
-import io.postrider.core.log.ReplicatedLog;
 import io.postrider.core.log.ShardService;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;

@@ -1,7 +1,7 @@
 package io.postrider.simulator.harness;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.routing.access.Router;
 import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.SimulatedProcess;

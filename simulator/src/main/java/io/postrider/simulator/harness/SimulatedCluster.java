@@ -1,12 +1,12 @@
 package io.postrider.simulator.harness;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.routing.access.Router;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.environment.Host;

@@ -1,9 +1,9 @@
 package io.postrider.simulator.history;
 
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.sending.SendChannel;
-import io.postrider.protocol.sending.SenderSession;
+import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.sending.SendChannel;
+import io.postrider.routing.sending.SenderSession;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.postrider.simulator.history;
 
-import io.postrider.protocol.sending.SenderSession;
+import io.postrider.routing.sending.SenderSession;
 import io.postrider.simulator.harness.SimulatedClient;
 import java.util.ArrayList;
 import java.util.List;

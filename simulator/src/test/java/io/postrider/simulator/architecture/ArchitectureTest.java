@@ -18,7 +18,17 @@ import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
     private static final List<String> MODULE_ORDER = List.of(
-            "protocol", "core", "replication", "transport", "script", "client", "server", "bench", "cli", "simulator");
+            "protocol",
+            "replication",
+            "transport",
+            "routing",
+            "core",
+            "script",
+            "client",
+            "server",
+            "bench",
+            "cli",
+            "simulator");
 
     static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -30,6 +40,7 @@ class ArchitectureTest {
 
     private static final DescribedPredicate<JavaClass> PROTOCOL_LOGIC = JavaClass.Predicates.resideInAnyPackage(
                     "io.postrider.protocol..",
+                    "io.postrider.routing..",
                     "io.postrider.core..",
                     "io.postrider.replication..",
                     "io.postrider.server.node..")
@@ -67,9 +78,10 @@ class ArchitectureTest {
     }
 
     @Test
-    void clientNeedsOnlyProtocolAndTransport() {
+    void clientNeedsNoServerModule() {
         forbidDependencies("client", List.of("core", "replication", "script"));
-        forbidDependencies("transport", List.of("core", "replication", "script"));
+        forbidDependencies("routing", List.of("replication", "transport"));
+        forbidDependencies("transport", List.of("replication"));
     }
 
     @Test
@@ -125,18 +137,18 @@ class ArchitectureTest {
 
     private static void forbidDependencies(String module, List<String> forbiddenModules) {
         noClasses()
-                .that()
-                .resideInAPackage(formatPackagePattern(module))
+                .that(resideInModules(List.of(module)))
                 .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage(forbiddenModules.stream()
-                        .map(ArchitectureTest::formatPackagePattern)
-                        .toArray(String[]::new))
+                .dependOnClassesThat(resideInModules(forbiddenModules))
                 .check(CLASSES);
     }
 
-    private static String formatPackagePattern(String module) {
-        return "io.postrider." + module + "..";
+    private static DescribedPredicate<JavaClass> resideInModules(List<String> modules) {
+        return DescribedPredicate.describe("reside in the modules " + modules, type -> {
+            // The routing module has one package whose documented name predates it.
+            String name = type.getName().replace("io.postrider.protocol.calls.", "io.postrider.routing.calls.");
+            return modules.stream().anyMatch(module -> name.startsWith("io.postrider." + module + "."));
+        });
     }
 
     private static void forbidAccess(String... targetPatterns) {

@@ -2,20 +2,20 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.access.Router;
-import io.postrider.protocol.admin.ClusterAdmin;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Role;
-import io.postrider.protocol.sending.SendChannel;
-import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
+import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.access.Router;
+import io.postrider.routing.admin.ClusterAdmin;
+import io.postrider.routing.sending.SendChannel;
+import io.postrider.routing.sending.SenderSession;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedClient;

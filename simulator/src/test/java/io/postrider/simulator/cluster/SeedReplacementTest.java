@@ -2,9 +2,9 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.protocol.access.TopologyPoller;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.access.TopologyPoller;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.cluster.RecoveryMode;
-import io.postrider.protocol.sending.SenderSession;
 import io.postrider.protocol.value.Values;
+import io.postrider.routing.sending.SenderSession;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import java.util.concurrent.atomic.AtomicLong;

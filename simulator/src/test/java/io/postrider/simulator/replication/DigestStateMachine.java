@@ -2,10 +2,10 @@ package io.postrider.simulator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.replication.api.Replica;
 import java.util.ArrayDeque;
 import java.util.Arrays;

@@ -3,8 +3,8 @@ package io.postrider.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.replication.disk.DiskFile;
 import io.postrider.replication.raft.ReplicaContext;
 import io.postrider.replication.snapshot.Compactor;

@@ -1,7 +1,7 @@
 package io.postrider.simulator.replication;
 
-import io.postrider.core.log.StateMachine;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.replication.api.HostEnvironment;

@@ -3,7 +3,6 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
@@ -13,6 +12,7 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.access.Router;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;

@@ -1,11 +1,11 @@
 package io.postrider.core.shard.outbox;
 
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.routing.ClusterAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.routing.ClusterAccess;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

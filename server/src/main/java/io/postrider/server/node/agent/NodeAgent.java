@@ -1,7 +1,5 @@
 package io.postrider.server.node.agent;
 
-import io.postrider.protocol.access.Router;
-import io.postrider.protocol.admin.ReportCollector;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
@@ -17,6 +15,8 @@ import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.protocol.topology.TopologySource;
+import io.postrider.routing.access.Router;
+import io.postrider.routing.admin.ReportCollector;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.discovery.AddressBook;

@@ -1,6 +1,5 @@
 package io.postrider.server.node.agent;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
@@ -12,6 +11,7 @@ import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.protocol.topology.Topology;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.discovery.CatalogClient;

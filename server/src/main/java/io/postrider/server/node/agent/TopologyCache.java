@@ -1,7 +1,6 @@
 package io.postrider.server.node.agent;
 
 import io.postrider.core.catalog.CatalogShard;
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -18,6 +17,7 @@ import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.TopologySnapshot;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.discovery.CatalogClient;

@@ -1,10 +1,10 @@
 package io.postrider.server.node.discovery;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.postrider.server.node.discovery;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
@@ -10,6 +9,7 @@ import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.access.Router;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

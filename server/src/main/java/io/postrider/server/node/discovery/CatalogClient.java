@@ -1,6 +1,5 @@
 package io.postrider.server.node.discovery;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -9,6 +8,7 @@ import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Membership;
+import io.postrider.routing.access.Router;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.postrider.server.node.discovery;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -12,6 +11,7 @@ import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.TopologySource;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.support.StateFile;

@@ -1,6 +1,5 @@
 package io.postrider.server.node.discovery;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
@@ -13,6 +12,7 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology.NodeEntry;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.support.StateFile;

@@ -1,11 +1,11 @@
 package io.postrider.server.node.placement;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.protocol.topology.Topology;
+import io.postrider.routing.access.Router;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,6 @@
 package io.postrider.server.node.placement;
 
 import io.postrider.core.log.ShardService;
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -14,6 +13,7 @@ import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.serving.HostedShard;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package io.postrider.server.node.placement;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.replication.host.ReplicaHost;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.discovery.AddressBook;
 import io.postrider.server.node.discovery.CatalogClient;

@@ -1,6 +1,5 @@
 package io.postrider.server.node.policy;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -9,6 +8,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.topology.ControllerSet;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.discovery.AddressBook;
 import java.util.ArrayList;
 import java.util.List;

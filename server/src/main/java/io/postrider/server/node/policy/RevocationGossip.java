@@ -1,6 +1,5 @@
 package io.postrider.server.node.policy;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
@@ -11,6 +10,7 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ControllerSet;
 import io.postrider.protocol.topology.ShardPlan;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.discovery.AddressBook;
 import java.util.ArrayList;
 import java.util.HashSet;

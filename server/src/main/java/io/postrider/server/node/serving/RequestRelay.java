@@ -1,6 +1,5 @@
 package io.postrider.server.node.serving;
 
-import io.postrider.protocol.access.Router;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
@@ -14,6 +13,7 @@ import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.topology.Topology;
+import io.postrider.routing.access.Router;
 import io.postrider.server.node.discovery.AddressBook;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

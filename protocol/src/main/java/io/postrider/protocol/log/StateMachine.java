@@ -1,0 +1,74 @@
+package io.postrider.protocol.log;
+
+import io.postrider.protocol.codec.Slice;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of one shard. All calls happen on the shard's event loop, never inside a call to the log. */
+public interface StateMachine {
+    /**
+     * Applies a committed entry. The result must depend only on the state, {@code term} and {@code entry}.
+     *
+     * @param term the term in which the entry was appended
+     * @param attachment what the proposer passed, on the replica that proposed the entry and has led ever since
+     */
+    void apply(long index, long term, Slice entry, @Nullable Object attachment);
+
+    /** This replica leads, and has applied every entry of earlier terms. */
+    void onLeadershipAcquired(long term);
+
+    /** Entries that were proposed and not yet applied may still apply, without their attachments. */
+    void onLeadershipLost();
+
+    /** Returns the last index at which the state was unusually small, or 0. */
+    default long getCheckpointIndex() {
+        return 0;
+    }
+
+    /** Returns whether further growth of the state may halt this replica's node. A follower reports that to its leader. */
+    default boolean isHeapCritical() {
+        return false;
+    }
+
+    /** Tells the replica, once per heartbeat period, whether it leads and a responsive follower has a critical heap. */
+    default void setFollowerHeapCritical(boolean isCritical) {}
+
+    /** Captures the state as of the last applied entry. Entries keep applying. At most one snapshot is open. */
+    SnapshotSource beginSnapshot();
+
+    /** Discards the state. Never called on a leader or with a snapshot open. No entry applies until the sink finishes. */
+    SnapshotSink beginRestore();
+
+    /** Produces a snapshot in chunks of about 256 KiB, each in a short time. */
+    interface SnapshotSource {
+        /** Returns null after the last chunk. */
+        @Nullable
+        Slice readChunk();
+
+        /** Must be called once, also to abandon the snapshot. */
+        void close();
+    }
+
+    /** Consumes the chunks of a snapshot in order and with their boundaries intact. */
+    interface SnapshotSink {
+        void writeChunk(Slice chunk);
+
+        void finish();
+
+        /** Returns a sink that runs {@code onFinished} after this one has finished. */
+        default SnapshotSink andThen(Runnable onFinished) {
+            SnapshotSink delegate = this;
+            return new SnapshotSink() {
+                @Override
+                public void writeChunk(Slice chunk) {
+                    delegate.writeChunk(chunk);
+                }
+
+                @Override
+                public void finish() {
+                    delegate.finish();
+                    onFinished.run();
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.postrider</groupId>
+    <artifactId>postrider</artifactId>
+    <version>0.6.0</version>
+  </parent>
+  <artifactId>postrider-routing</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.postrider</groupId>
+      <artifactId>postrider-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

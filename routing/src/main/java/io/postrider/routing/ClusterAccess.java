@@ -1,0 +1,106 @@
+package io.postrider.routing;
+
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard leader needs from the rest of the cluster. Clients use the same implementation.
+ *
+ * <p>Each call is retried through failovers and moves, without a deadline, until it is answered or cancelled. Callbacks
+ * run later on the caller's event loop, never inside the call.
+ */
+public interface ClusterAccess {
+    /** Calls the leader of {@code shardId}. The response is never {@code NotLeader}. */
+    Cancellable callShard(int shardId, Request request, Consumer<Response> callback);
+
+    /** Runs {@code onAbsent} if the catalog has no shard {@code shardId}, so that a call to it would never end. */
+    Cancellable checkShardAbsence(int shardId, Runnable onAbsent);
+
+    /** Returns whether the location of {@code mailbox} is cached and the leader there has responded recently. */
+    boolean isConnectedTo(String mailbox);
+
+    /**
+     * Runs {@code operation} wherever {@code mailbox} is, batched with other operations.
+     *
+     * @param mailboxId the required id, or 0 for whichever mailbox has the name; a mismatch is {@code MAILBOX_NOT_FOUND}
+     */
+    Cancellable execute(
+            String mailbox, long mailboxId, RequestId requestId, Operation operation, OperationCallback callback);
+
+    /** Chooses a shard for {@code target} and runs a {@code Move} operation. */
+    Cancellable moveMailbox(
+            String mailbox, long mailboxId, Target target, RequestId requestId, OperationCallback callback);
+
+    /** Chooses a shard for the target and creates the mailbox. Reports null on success. See {@code NewMailbox} for {@code doubtMs}. */
+    Cancellable createMailbox(
+            MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback);
+
+    /** Continues a channel that is already open. The first message passed to it gets {@code nextSequence}. */
+    OutboundChannel resumeChannel(
+            String mailbox, long mailboxId, int channelId, long nextSequence, ChannelListener listener);
+
+    /** Receives a final result, which is never {@code Pending} or {@code NotHere}. */
+    interface OperationCallback {
+        /** {@code mailboxId} is the mailbox that answered, or 0 if none was found. */
+        void onResult(long mailboxId, OperationResult result);
+
+        /** The mailbox answered {@code Pending}; {@code advanced} tells whether its progress value changed. */
+        default void onPending(boolean advanced) {}
+
+        /** The leader has issued a ticket, with which {@code transmission} sends the change. It precedes all calls that start later. */
+        default void onTicket(Runnable transmission) {
+            transmission.run();
+        }
+    }
+
+    /** The sending end of a channel. The caller bounds its unacknowledged bytes. Cancelling it sends nothing. */
+    interface OutboundChannel extends Cancellable {
+        void send(byte[] body);
+
+        /** Declares that the next message ended a silence, not before {@code endMs} on the loop's monotonic clock. */
+        void markSilence(int durationMs, long endMs, Uncertainty uncertainty);
+    }
+
+    /** Observes an {@link OutboundChannel}. */
+    interface ChannelListener {
+        /** The mailbox has opened a new channel, whose next message follows {@code lastSequence}. */
+        default void onOpened(long lastSequence) {}
+
+        /** The mailbox refused for a retryable reason, such as a full backlog. The channel keeps retrying. */
+        default void onStalled(Failure reason) {}
+
+        /** The mailbox has refused {@code attemptCount} attempts in succession, the last for an overdue timer. The channel keeps retrying. */
+        default void onDeferred(int attemptCount) {}
+
+        /**
+         * The mailbox's node has received the next message for the first time, but needs it again. That restarts a
+         * caller's timeout, because the repeat takes as long on a slow link.
+         */
+        default void onFirstThrottling() {}
+
+        /** All messages up to {@code sequence} are saved. */
+        void onAcknowledged(long sequence);
+
+        /**
+         * The channel or its mailbox no longer exists. No callback follows.
+         *
+         * @param inDoubt whether an unacknowledged message may have been saved by an attempt that got no answer
+         */
+        void onFailed(Failure failure, boolean inDoubt);
+
+        /** Reads the objects that {@link #onAcknowledged} reaches through {@code depth} references. The result has no meaning. */
+        default long prefetchState(int depth) {
+            return 0;
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.postrider.routing;
+
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Batched directory lookups, and a bounded cache of the locations that they and the data shards report. */
+public final class Locator {
+    private final EventLoop loop;
+    private final int cacheCapacity;
+    private final LinkedHashMap<String, MailboxLocation> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final LookupBatcher lookups;
+
+    public Locator(EventLoop loop, Batcher.RequestSender directory, int cacheCapacity) {
+        this.loop = loop;
+        this.cacheCapacity = cacheCapacity;
+        lookups = new LookupBatcher(directory);
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Asks the directory, bypassing the cache. */
+    public Cancellable lookUpName(String name, Consumer<DirectoryResponse.NameResult> callback) {
+        return lookups.addItem(ShardIds.getDirectoryShard(name), new Lookup(name, callback));
+    }
+
+    @Nullable
+    public MailboxLocation getCachedLocation(String name) {
+        return cache.get(name);
+    }
+
+    /** Caches {@code location} unless a higher epoch of the same mailbox id is known. */
+    void cacheLocation(String name, MailboxLocation location) {
+        MailboxLocation known = cache.get(name);
+        if (known == null || known.mailboxId() != location.mailboxId() || known.epoch() < location.epoch()) {
+            cache.put(name, location);
+            if (cache.size() > cacheCapacity) {
+                cache.pollFirstEntry();
+            }
+        }
+    }
+
+    /** Caches a location that a client has remembered, unless the name is known to have another mailbox id. */
+    public void suggestLocation(String name, MailboxLocation location) {
+        MailboxLocation known = cache.get(name);
+        if (known == null || known.mailboxId() == location.mailboxId()) {
+            cacheLocation(name, location);
+        }
+    }
+
+    /** Caches {@code location} even if a higher epoch is known. */
+    void replaceCachedLocation(String name, MailboxLocation location) {
+        cache.remove(name);
+        cacheLocation(name, location);
+    }
+
+    DirectoryResponse.NameResult recordResult(String name, int index, Response response) {
+        DirectoryResponse.NameResult result = response instanceof DirectoryResponse.Locations locations
+                ? locations.results().get(index)
+                : new DirectoryResponse.NameResult(null, (Failure) response);
+        MailboxLocation location = result.location();
+        if (location == null) {
+            cache.remove(name);
+        } else {
+            cacheLocation(name, location);
+        }
+        return result;
+    }
+
+    private record Lookup(String name, Consumer<DirectoryResponse.NameResult> callback) {}
+
+    private final class LookupBatcher extends Batcher<Integer, Lookup> {
+        LookupBatcher(RequestSender directory) {
+            super(getLoop(), directory);
+        }
+
+        @Override
+        int getShardId(Integer key) {
+            return key;
+        }
+
+        @Override
+        Request buildRequest(List<Entry> entries) {
+            return new DirectoryRequest.LookUp(
+                    entries.stream().map(entry -> entry.item.name()).toList());
+        }
+
+        @Override
+        void deliverResult(Lookup item, int index, Response response) {
+            item.callback().accept(recordResult(item.name(), index, response));
+        }
+    }
+}

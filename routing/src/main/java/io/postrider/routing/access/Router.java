@@ -1,0 +1,228 @@
+package io.postrider.routing.access;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.TopologySnapshot;
+import io.postrider.protocol.topology.TopologySource;
+import io.postrider.routing.Batcher;
+import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.CreationDispatcher;
+import io.postrider.routing.DirectoryCaller;
+import io.postrider.routing.DirectoryRelay;
+import io.postrider.routing.FenceDispatcher;
+import io.postrider.routing.Locator;
+import io.postrider.routing.OperationDispatcher;
+import io.postrider.routing.RemoteTopologySource;
+import io.postrider.routing.RpcCaller;
+import io.postrider.routing.ShardCaller;
+import io.postrider.routing.placement.TargetResolver;
+import io.postrider.routing.sending.SendChannel;
+import io.postrider.routing.sending.SendContext;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's access to the cluster, on a node or in a client. It receives the loop's response frames. */
+public final class Router implements ClusterAccess {
+    private static final int NODE_CACHE_CAPACITY = 1 << 14;
+    private static final int CLIENT_CACHE_CAPACITY = 1 << 18;
+    private static final int MAX_CONNECTION_SILENCE_MS = 15_000;
+
+    private final EventLoop loop;
+    private final RpcCaller caller;
+    private final TopologySource topology;
+    private final ShardCaller shards;
+    private final Batcher.RequestSender directory;
+    private final DirectoryRelay relay;
+    private final Locator locator;
+    private final OperationDispatcher operations;
+    private final CreationDispatcher creations;
+    private final FenceDispatcher fences;
+    private final TargetResolver targets;
+    private final SendContext sendContext;
+
+    /** Creates the router of a node's loop. */
+    public Router(EventLoop loop, Network network, TopologySource topology, NodeInfo self) {
+        this(loop, network, new RpcCaller(loop, network), topology, self);
+    }
+
+    private Router(
+            EventLoop loop, Network network, RpcCaller caller, TopologySource topology, @Nullable NodeInfo self) {
+        this.loop = loop;
+        this.caller = caller;
+        this.topology = topology;
+        shards = new ShardCaller(loop, network, caller, topology);
+        directory = self == null
+                ? shards::callUntilAvailable
+                : new DirectoryCaller(loop, shards, topology, self)::callDirectory;
+        relay = new DirectoryRelay(loop, shards);
+        locator = new Locator(loop, directory, self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
+        operations = new OperationDispatcher(loop, shards, locator);
+        creations = new CreationDispatcher(loop, shards, operations);
+        fences = new FenceDispatcher(loop, shards);
+        targets = new TargetResolver(loop, caller, shards, topology);
+        sendContext = new SendContext(loop, shards, locator, operations, topology, self == null);
+    }
+
+    /** Creates a router that fetches the topology from {@code seeds}, and later from any node. */
+    public static Router createForClient(EventLoop loop, Network network, List<NodeInfo> seeds) {
+        RpcCaller caller = new RpcCaller(loop, network);
+        return new Router(loop, network, caller, new RemoteTopologySource(loop, caller, seeds), null);
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public TopologySource getTopology() {
+        return topology;
+    }
+
+    public DirectoryRelay getRelay() {
+        return relay;
+    }
+
+    public CreationDispatcher getCreations() {
+        return creations;
+    }
+
+    public FenceDispatcher getFences() {
+        return fences;
+    }
+
+    public OperationDispatcher getOperations() {
+        return operations;
+    }
+
+    public TargetResolver getTargets() {
+        return targets;
+    }
+
+    public SendContext getSendContext() {
+        return sendContext;
+    }
+
+    public Optional<Integer> findCachedShardId(String mailbox) {
+        return Optional.ofNullable(locator.getCachedLocation(mailbox)).map(MailboxLocation::shardId);
+    }
+
+    public Locator getLocator() {
+        return locator;
+    }
+
+    /** Records a membership that may be newer than the catalog's. */
+    public void learnMembership(Membership membership) {
+        shards.learnMembership(membership);
+    }
+
+    /**
+     * Calls the loop of {@code node} that hosts {@code shardId}. The response may be {@code NotLeader}, and is an
+     * {@code UNAVAILABLE} failure after a disconnect or {@code timeoutMs}.
+     */
+    public Cancellable callNode(
+            NodeInfo node, int shardId, Request request, long timeoutMs, Consumer<Response> callback) {
+        return caller.callNode(node, shardId, request, timeoutMs, callback);
+    }
+
+    /** Like {@link #callNode}. If its connection fails or it is silent for half of {@code timeoutMs}, the node is called through the supplied relay, if any. */
+    public Cancellable callNodeOrRelay(
+            NodeInfo node,
+            int shardId,
+            @Nullable Supplier<@Nullable NodeInfo> relaySupplier,
+            Request request,
+            long timeoutMs,
+            Consumer<Response> callback) {
+        return caller.callNode(node, relaySupplier, shardId, request, timeoutMs, callback);
+    }
+
+    @Override
+    public Cancellable callShard(int shardId, Request request, Consumer<Response> callback) {
+        return request instanceof DirectoryRequest.UpdateLocations
+                ? directory.sendRequest(shardId, request, callback)
+                : shards.callShard(shardId, request, callback);
+    }
+
+    @Override
+    public Cancellable checkShardAbsence(int shardId, Runnable onAbsent) {
+        TopologySnapshot snapshot = topology.getSnapshot();
+        if (snapshot.getShard(shardId) != null) {
+            return Cancellable.NONE;
+        }
+        return shards.callUntilAvailable(
+                ShardIds.CATALOG, new ClusterRequest.GetTopology(snapshot.getVersion()), response -> {
+                    if (response instanceof ClusterResponse.TopologyChanges changes
+                            && changes.topology().version() > 0
+                            && snapshot.merge(changes.topology()).getShard(shardId) == null) {
+                        onAbsent.run();
+                    }
+                });
+    }
+
+    @Override
+    public boolean isConnectedTo(String mailbox) {
+        MailboxLocation location = locator.getCachedLocation(mailbox);
+        return location != null && shards.getConfirmedLeader(location.shardId(), MAX_CONNECTION_SILENCE_MS) != null;
+    }
+
+    /** Like {@link #callShard}, but also retries after an {@code UNAVAILABLE} failure. */
+    public Cancellable callUntilAvailable(int shardId, Request request, Consumer<Response> callback) {
+        return shards.callUntilAvailable(shardId, request, callback);
+    }
+
+    @Override
+    public Cancellable execute(
+            String mailbox, long mailboxId, RequestId requestId, Operation operation, OperationCallback callback) {
+        return operations.executeByName(mailbox, mailboxId, requestId, operation, callback);
+    }
+
+    @Override
+    public Cancellable moveMailbox(
+            String mailbox, long mailboxId, Target target, RequestId requestId, OperationCallback callback) {
+        CancellableSlot slot = new CancellableSlot();
+        slot.setStep(targets.resolveTarget(
+                target,
+                TargetResolver.MIN_MOVE_PROBE_COUNT,
+                placement -> slot.setStep(execute(mailbox, mailboxId, requestId, placement.assignMove(), callback)),
+                // An earlier owner of the outbox may have sent the move, so the mailbox must log the refusal.
+                failure ->
+                        slot.setStep(execute(mailbox, mailboxId, requestId, new Operation.Refuse(failure), callback))));
+        return slot;
+    }
+
+    @Override
+    public Cancellable createMailbox(
+            MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback) {
+        CancellableSlot slot = new CancellableSlot();
+        slot.setStep(targets.resolveTarget(
+                spec.target(),
+                1,
+                placement -> slot.setStep(
+                        creations.createMailbox(spec, placement.assignShard(), requestId, doubtMs, callback)),
+                failure -> slot.setStep(creations.failUnlessExists(spec, failure, requestId, callback))));
+        return slot;
+    }
+
+    @Override
+    public OutboundChannel resumeChannel(
+            String mailbox, long mailboxId, int channelId, long nextSequence, ChannelListener listener) {
+        return SendChannel.resume(sendContext, mailbox, mailboxId, channelId, nextSequence, listener);
+    }
+}

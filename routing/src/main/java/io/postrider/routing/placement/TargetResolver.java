@@ -1,0 +1,304 @@
+package io.postrider.routing.placement;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Backoff;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.TopologySnapshot;
+import io.postrider.protocol.topology.TopologySource;
+import io.postrider.routing.RpcCaller;
+import io.postrider.routing.ShardCaller;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Finds the data shards whose leader is alive and matches a target.
+ *
+ * <p>Shards whose preferred leader also matches come first, because the others leave the target when leadership
+ * returns. Only as many shards are probed as the caller can use, least assigned first, so the cost of a call does not
+ * include a connection to every node. Secondary nodes are used only if the target names one or has no live primary node.
+ */
+public final class TargetResolver {
+    /** Enough probes to find a machine with headroom. */
+    public static final int MIN_MOVE_PROBE_COUNT = 4;
+
+    private static final int MAX_TOPOLOGY_AGE_MS = 2000;
+    private static final int MAX_LEADER_AGE_MS = 500;
+    private static final int PROBE_TIMEOUT_MS = 3000;
+    private static final int MAX_LIVENESS_PROBES = 16;
+    private static final int MAX_CACHED_TARGETS = 4096;
+    private static final Backoff RETRY_BACKOFF = new Backoff(20, 400);
+    /** How long a matching node may be alive without leading a shard, as it is after a restart. */
+    private static final int LEADERSHIP_TIMEOUT_MS = 45_000;
+
+    private final EventLoop loop;
+    private final RpcCaller caller;
+    private final ShardCaller shards;
+    private final TopologySource topology;
+    private final Map<Integer, ShardUsage> usagesByShard = new HashMap<>();
+    private final Map<TargetShards.Scope, TargetShards> cachedShards = new HashMap<>();
+    private long cachedTopologyVersion;
+    private long topologyExpiresAtNs;
+
+    public TargetResolver(EventLoop loop, RpcCaller caller, ShardCaller shards, TopologySource topology) {
+        this.loop = loop;
+        this.caller = caller;
+        this.shards = shards;
+        this.topology = topology;
+        topologyExpiresAtNs = loop.getNanoTime();
+    }
+
+    /** Calls one of the callbacks later. {@code probeCount} is the number of shards that the caller can use. */
+    public Cancellable resolveTarget(
+            Target target, int probeCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
+        Resolution resolution = new Resolution(target, probeCount, onResolved, onFailed);
+        runWithRecentTopology(resolution::probeShards);
+        return resolution;
+    }
+
+    /** Runs {@code task} later, after refreshing the topology unless that was tried in the last seconds. */
+    public void runWithRecentTopology(Runnable task) {
+        if (loop.getNanoTime() - topologyExpiresAtNs < 0) {
+            loop.execute(task);
+            return;
+        }
+        topology.refresh(() -> {
+            topologyExpiresAtNs = loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(MAX_TOPOLOGY_AGE_MS);
+            task.run();
+        });
+    }
+
+    private TargetShards findShards(TargetShards.Scope scope) {
+        TopologySnapshot snapshot = topology.getSnapshot();
+        if (snapshot.getVersion() != cachedTopologyVersion || cachedShards.size() >= MAX_CACHED_TARGETS) {
+            cachedTopologyVersion = snapshot.getVersion();
+            cachedShards.clear();
+        }
+        return cachedShards.computeIfAbsent(scope, _ -> new TargetShards(snapshot, scope));
+    }
+
+    private ShardUsage getUsage(int shardId) {
+        return usagesByShard.computeIfAbsent(shardId, _ -> new ShardUsage(shardId, loop.getNanoTime()));
+    }
+
+    /** Breaks ties randomly, so that different callers start at different shards. */
+    private List<ShardUsage> sortByAssignments(List<Integer> shardIds) {
+        List<ShardUsage> usages = new ArrayList<>(shardIds.size());
+        shardIds.forEach(shardId -> usages.add(getUsage(shardId)));
+        Collections.shuffle(usages, loop.getRandom());
+        usages.sort(Comparator.comparingLong(ShardUsage::getAssignmentCount));
+        return usages;
+    }
+
+    private final class Resolution implements Cancellable {
+        private final Target target;
+        private final Consumer<Placement> onResolved;
+        private final Consumer<Failure> onFailed;
+        private final long startedAtNs = loop.getNanoTime();
+        private final List<Cancellable> pendingSteps = new ArrayList<>();
+
+        /** The probed shards whose leader responded and is eligible. */
+        private final Set<Integer> liveShardIds = new HashSet<>();
+
+        private TargetShards.Scope scope;
+        private int probeCount;
+        private int openProbeCount;
+        private int retryCount;
+        private boolean probesOtherShards;
+        private boolean refreshed;
+        private boolean cancelled;
+
+        Resolution(Target target, int probeCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
+            this.target = target;
+            scope = new TargetShards.Scope(target, target.node() != null);
+            this.probeCount = probeCount;
+            this.onResolved = onResolved;
+            this.onFailed = onFailed;
+        }
+
+        private void refreshTopology() {
+            refreshed = true;
+            topology.refresh(this::probeShards);
+        }
+
+        void probeShards() {
+            if (cancelled) {
+                return;
+            }
+            TargetShards matches = findShards(scope);
+            List<ShardUsage> candidates = sortByAssignments(matches.preferredIds);
+            if (probesOtherShards) {
+                candidates.addAll(sortByAssignments(matches.otherIds));
+            }
+            List<ShardUsage> probed = candidates.subList(0, Math.min(probeCount, candidates.size()));
+            liveShardIds.clear();
+            openProbeCount = 0;
+            for (ShardUsage usage : probed) {
+                claimLeadership(matches, usage);
+                boolean needsLoad = probed.size() > 1 && usage.needsSample(loop.getNanoTime());
+                if (!recordLeader(usage.shardId) || needsLoad || retryCount > 0) {
+                    openProbeCount++;
+                    pendingSteps.add(shards.callShard(usage.shardId, new ClusterRequest.Ping(), response -> {
+                        recordLeader(usage.shardId);
+                        if (response instanceof Response.Leading leading) {
+                            usage.offerSample(leading.cpuPercent(), loop.getNanoTime());
+                        }
+                        if (--openProbeCount == 0) {
+                            chooseShards();
+                        }
+                    }));
+                }
+            }
+            if (openProbeCount == 0) {
+                chooseShards();
+            } else {
+                pendingSteps.add(loop.schedule(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS, this::chooseShards));
+            }
+        }
+
+        /** A node on a busy machine delegates within its site, unless a target names the machine or the node. */
+        private void claimLeadership(TargetShards matches, ShardUsage usage) {
+            NodeInfo owner = matches.ownersByShard.get(usage.shardId);
+            if (owner != null
+                    && (target.machine() != null || target.node() != null)
+                    && usage.tryStartClaim(loop.getNanoTime())) {
+                caller.callNode(owner, usage.shardId, new ClusterRequest.ClaimLeadership(), PROBE_TIMEOUT_MS, _ -> {});
+            }
+        }
+
+        /** Returns whether the leader of {@code shardId} is known. */
+        private boolean recordLeader(int shardId) {
+            NodeInfo leader = shards.getConfirmedLeader(shardId, MAX_LEADER_AGE_MS);
+            if (leader != null && findShards(scope).isEligible(leader)) {
+                liveShardIds.add(shardId);
+            } else {
+                liveShardIds.remove(shardId);
+            }
+            return leader != null;
+        }
+
+        private void chooseShards() {
+            cancelSteps();
+            TargetShards matches = findShards(scope);
+            List<Integer> preferred = filterLiveShards(matches.preferredIds);
+            List<Integer> destinations = preferred.isEmpty() ? filterLiveShards(matches.otherIds) : preferred;
+            if (!destinations.isEmpty()) {
+                List<Integer> acceptable = new ArrayList<>(matches.acceptableIds);
+                if (preferred.isEmpty()) {
+                    acceptable.addAll(destinations);
+                }
+                onResolved.accept(new Placement(target, sortByAssignments(destinations), acceptable));
+            } else if (!probesOtherShards || probeCount < matches.countCandidates()) {
+                probesOtherShards = true;
+                probeCount = Math.clamp(8L * probeCount, 1, Integer.MAX_VALUE);
+                probeShards();
+            } else if (!refreshed) {
+                refreshTopology();
+            } else if (target.equals(Target.ANY) || topology.getSnapshot().getVersion() == 0) {
+                scheduleRetry();
+            } else if (TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startedAtNs) > LEADERSHIP_TIMEOUT_MS) {
+                widenScopeOrFail("no matching node leads a shard");
+            } else {
+                probeNodes();
+            }
+        }
+
+        private List<Integer> filterLiveShards(List<Integer> shardIds) {
+            return shardIds.stream().filter(liveShardIds::contains).toList();
+        }
+
+        private List<NodeInfo> listEligibleNodes(TargetShards.Scope nodeScope) {
+            TargetShards matches = findShards(nodeScope);
+            List<NodeInfo> nodes = new ArrayList<>();
+            topology.getSnapshot().getNodes().forEach(node -> nodes.add(node.info()));
+            nodes.removeIf(node -> !matches.isEligible(node));
+            return nodes;
+        }
+
+        /** Retries if a matching node is alive and eligible, since it will lead its shards again. */
+        private void probeNodes() {
+            List<NodeInfo> nodes = listEligibleNodes(scope);
+            Collections.shuffle(nodes, loop.getRandom());
+            openProbeCount = Math.min(nodes.size(), MAX_LIVENESS_PROBES);
+            if (openProbeCount == 0) {
+                widenScopeOrFail("no active node matches it");
+                return;
+            }
+            Request request = new ClusterRequest.CheckEligibility();
+            List<Failure> refusals = new ArrayList<>();
+            for (NodeInfo node : nodes.subList(0, openProbeCount)) {
+                pendingSteps.add(caller.callNode(node, ShardIds.CATALOG, request, PROBE_TIMEOUT_MS, response -> {
+                    if (!(response instanceof Failure failure)) {
+                        scheduleRetry();
+                        return;
+                    }
+                    if (failure.code() != ErrorCode.UNAVAILABLE) {
+                        refusals.add(failure);
+                    }
+                    if (--openProbeCount == 0) {
+                        onProbesFailed(refusals);
+                    }
+                }));
+            }
+        }
+
+        private void onProbesFailed(List<Failure> refusals) {
+            if (refusals.isEmpty()) {
+                widenScopeOrFail("no matching node responds");
+            } else if (TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startedAtNs) < PROBE_TIMEOUT_MS) {
+                // A node polls its free space and its workers, so the cause may have ended already.
+                scheduleRetry();
+            } else {
+                widenScopeOrFail(refusals.getFirst().code(), refusals.getFirst().message());
+            }
+        }
+
+        private void scheduleRetry() {
+            cancelSteps();
+            pendingSteps.add(RETRY_BACKOFF.scheduleRetry(loop, retryCount++, this::refreshTopology));
+        }
+
+        private void widenScopeOrFail(String reason) {
+            widenScopeOrFail(ErrorCode.NO_LIVE_NODE, reason);
+        }
+
+        private void widenScopeOrFail(ErrorCode code, String reason) {
+            TargetShards.Scope widerScope = new TargetShards.Scope(target, true);
+            if (!scope.includesSecondaries()
+                    && listEligibleNodes(widerScope).stream().anyMatch(NodeInfo::isSecondary)) {
+                cancelSteps();
+                scope = widerScope;
+                probeShards();
+                return;
+            }
+            cancel();
+            onFailed.accept(new Failure(code, "target " + target.formatLabels() + " has no live node: " + reason));
+        }
+
+        private void cancelSteps() {
+            pendingSteps.forEach(Cancellable::cancel);
+            pendingSteps.clear();
+        }
+
+        @Override
+        public void cancel() {
+            cancelled = true;
+            cancelSteps();
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.postrider.routing.placement;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.topology.Topology;
+import io.postrider.protocol.topology.TopologySnapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The data shards that can serve a target in one version of the topology. */
+final class TargetShards {
+    /** The shards whose preferred leader is eligible. */
+    final List<Integer> preferredIds = new ArrayList<>();
+
+    /** The shards with only eligible followers, which leave the target when leadership returns. */
+    final List<Integer> otherIds = new ArrayList<>();
+
+    /** The shards whose mailboxes are at the target already, including those of secondary nodes. */
+    final List<Integer> acceptableIds = new ArrayList<>();
+
+    /** The preferred leaders of {@link #preferredIds}. */
+    final Map<Integer, NodeInfo> ownersByShard = new HashMap<>();
+
+    private final TopologySnapshot topology;
+    private final Scope scope;
+
+    record Scope(Target target, boolean includesSecondaries) {}
+
+    TargetShards(TopologySnapshot topology, Scope scope) {
+        this.topology = topology;
+        this.scope = scope;
+        for (Topology.ShardEntry shard : topology.getShards()) {
+            int shardId = shard.membership().shardId();
+            if (!ShardIds.isDataShard(shardId) || !isActive(shard.preferredLeaderId())) {
+                continue;
+            }
+            List<Integer> shardIds = null;
+            for (NodeInfo voter : shard.membership().voters()) {
+                boolean isPreferred = voter.id() == shard.preferredLeaderId();
+                if (isPreferred && scope.target().matchesNode(voter)) {
+                    acceptableIds.add(shardId);
+                }
+                if (shardIds != preferredIds && isEligible(voter)) {
+                    shardIds = isPreferred ? preferredIds : otherIds;
+                    if (isPreferred) {
+                        ownersByShard.put(shardId, getCurrentInfo(voter));
+                    }
+                }
+            }
+            if (shardIds != null) {
+                shardIds.add(shardId);
+            }
+        }
+    }
+
+    int countCandidates() {
+        return preferredIds.size() + otherIds.size();
+    }
+
+    boolean isEligible(NodeInfo node) {
+        if (!scope.target().matchesNode(node) || !isActive(node.id())) {
+            return false;
+        }
+        return scope.includesSecondaries() || !getCurrentInfo(node).isSecondary();
+    }
+
+    /** A membership may still describe an earlier process of the node. */
+    private NodeInfo getCurrentInfo(NodeInfo node) {
+        Topology.NodeEntry entry = topology.getNode(node.id());
+        return entry == null ? node : entry.info();
+    }
+
+    private boolean isActive(long nodeId) {
+        Topology.NodeEntry entry = topology.getNode(nodeId);
+        return entry == null || entry.state() == Topology.NodeState.ACTIVE;
+    }
+}

@@ -1,0 +1,676 @@
+package io.postrider.routing.sending;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Backoff;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.MailboxTracker;
+import io.postrider.routing.OperationCall;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending end of one channel. It numbers messages and keeps each until the mailbox has saved it.
+ *
+ * <p>A refusal ends the current attempt: the channel pauses, finds out where and when to continue, and sends again from
+ * the first unacknowledged message. Refusals of earlier attempts are ignored, but their acknowledgements count.
+ */
+public final class SendChannel extends MailboxTracker
+        implements ClusterAccess.OutboundChannel, ChannelRelease.ClosableChannel {
+    /** The bytes that {@link #getBufferedBytes} counts for each message in addition to its body. */
+    public static final int MESSAGE_OVERHEAD_BYTES = Integer.BYTES;
+
+    private static final int WINDOW_BYTES = 2 << 20;
+    /** The window of a mailbox that refused the last attempt for lack of capacity. */
+    private static final int PROBE_WINDOW_BYTES = 16 << 10;
+
+    private static final Backoff THROTTLE_BACKOFF = new Backoff(2, 32);
+    private static final int NOT_QUEUED = -1;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    /** After this time, an application that seems blocked no longer delays the timers of its other mailboxes. */
+    private static final int MAX_BLOCKED_MS = 30_000;
+
+    /** An owner repeats an open query sooner, unless the mailbox has left it. */
+    private static final int MAX_QUERY_INTERVAL_MS = 1000;
+
+    private static final int MAX_ANSWER_WAIT_MS = 1000;
+    private static final int ANSWER_CHECK_INTERVAL_MS = 10;
+
+    private final SendContext context;
+    private final @Nullable SenderSession session;
+    private final ClusterAccess.ChannelListener listener;
+    private final MessageBuffer buffer;
+
+    private @Nullable Failure stallReason;
+    private Cancellable pendingStep = Cancellable.NONE;
+    private int channelId;
+    private int queuedShardId = NOT_QUEUED;
+    private int attempt;
+    private int retryCount;
+
+    /** Shrinks to what a full backlog accepts, because refused messages occupy the log too. */
+    private int windowBytes = WINDOW_BYTES;
+
+    private int unansweredRunCount;
+    private long acknowledgedSequence;
+    /** The acknowledged sequence at the start of the current attempt. */
+    private long attemptStartSequence;
+    /** The last message of any transmission whose outcome will never be known. */
+    private long inDoubtSequence;
+
+    /** The client that answers for a resumed channel, once that is determined. An outbox has none. */
+    private @Nullable ClientId client;
+
+    /** Whether the mailbox may not know {@link #client} yet. */
+    private boolean needsRegistration;
+
+    private long lastSendMs = Long.MIN_VALUE / 2;
+    /** The time between the last two messages, or 0. */
+    private int sendIntervalMs;
+    /** The client's deferred time at the last message, or at its last deferral. */
+    private long coveredDeferredMs = Long.MAX_VALUE;
+
+    private @Nullable PendingSilence lastSilence;
+    // The client's stalled time at the last message, and when all messages were last acknowledged.
+    private long stalledAtSendMs;
+    private long stalledAtAcknowledgementMs = Long.MAX_VALUE;
+
+    /** The application's blocked time at the last message, or when timers last finished waiting for it. */
+    private long coveredBlockedMs = Long.MAX_VALUE;
+
+    /** When timers began to wait for further blocked time. */
+    private long timerWaitStartMs = NOT_WAITING;
+
+    /** Until then, timers have stopped waiting for blocked time that may still delay the next message. */
+    private long uncertainUntilMs = Long.MIN_VALUE;
+
+    private boolean paused = true;
+    private boolean opened;
+    private boolean closed;
+
+    private SendChannel(
+            SendContext context,
+            @Nullable SenderSession session,
+            String mailbox,
+            long mailboxId,
+            ClusterAccess.ChannelListener listener) {
+        super(context.locator, mailbox, mailboxId);
+        this.context = context;
+        this.session = session;
+        this.listener = listener;
+        buffer = new MessageBuffer(context.blocks);
+    }
+
+    /** Implements {@link ClusterAccess#resumeChannel}. */
+    public static SendChannel resume(
+            SendContext context,
+            String mailbox,
+            long mailboxId,
+            int channelId,
+            long nextSequence,
+            ClusterAccess.ChannelListener listener) {
+        SendChannel channel = resumePaused(context, mailbox, mailboxId, channelId, nextSequence, listener);
+        channel.startSending();
+        return channel;
+    }
+
+    /** Like {@link #resume}, but the channel only buffers its messages until {@link #startSending}. */
+    public static SendChannel resumePaused(
+            SendContext context,
+            String mailbox,
+            long mailboxId,
+            int channelId,
+            long nextSequence,
+            ClusterAccess.ChannelListener listener) {
+        SendChannel channel = new SendChannel(context, null, mailbox, mailboxId, listener);
+        channel.opened = true;
+        channel.channelId = channelId;
+        channel.acknowledgedSequence = nextSequence - 1;
+        return channel;
+    }
+
+    public void startSending() {
+        if (adoptCachedLocation()) {
+            onLocated();
+        } else {
+            lookUpLocation();
+        }
+    }
+
+    static SendChannel open(
+            SendContext context, SenderSession session, String mailbox, ClusterAccess.ChannelListener listener) {
+        SendChannel channel = new SendChannel(context, session, mailbox, 0, listener);
+        context.reporter.addOpeningChannel(channel);
+        channel.startOpening(session);
+        return channel;
+    }
+
+    /** The request names the client, whose id needs the shard of its first mailbox. */
+    private void startOpening(SenderSession owner) {
+        MailboxLocation cached = context.locator.getCachedLocation(getName());
+        ClientId id = cached == null ? context.reporter.getId() : context.reporter.getOrCreateId(cached.shardId());
+        if (id != null) {
+            requestChannelId(owner.getOpenOperation(id));
+            return;
+        }
+        pendingStep = context.locator.lookUpName(getName(), result -> {
+            MailboxLocation location = result.location();
+            if (location == null) {
+                retryOrFail(Objects.requireNonNull(result.failure()), () -> startOpening(owner));
+            } else {
+                requestChannelId(owner.getOpenOperation(context.reporter.getOrCreateId(location.shardId())));
+            }
+        });
+    }
+
+    @Override
+    public void send(byte[] body) {
+        send(body, 0, body.length);
+    }
+
+    /** Copies one encoded body into the buffer. Does nothing after the channel has failed or been cancelled. */
+    public void send(byte[] body, int offset, int length) {
+        if (closed) {
+            return;
+        }
+        if (session != null) {
+            measureSilence();
+        }
+        buffer.addMessage(body, offset, length);
+        if (queuedShardId == NOT_QUEUED) {
+            enqueueIfReady();
+        } else {
+            context.getShardSender(queuedShardId).addReadyBytes(MESSAGE_OVERHEAD_BYTES + length);
+        }
+    }
+
+    private void measureSilence() {
+        long nowMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
+        long stalledMs = context.stalls.getStalledMs();
+        long silenceMs = nowMs - lastSendMs - (stalledMs - stalledAtSendMs);
+        if (silenceMs >= DataRequest.EndedSilence.MIN_DURATION_MS && !context.reporter.isGateway) {
+            // Without the stalls since its timer was set, the application might have sent that much earlier.
+            long delayMs = buffer.isEmpty() ? Math.max(0, stalledMs - stalledAtAcknowledgementMs) : 0;
+            markSilence((int) Math.min(silenceMs, Integer.MAX_VALUE), nowMs - delayMs);
+            context.stalls.recordSilenceEnd(nowMs - delayMs);
+        }
+        stalledAtSendMs = stalledMs;
+        sendIntervalMs = nowMs - lastSendMs > Integer.MAX_VALUE ? 0 : (int) (nowMs - lastSendMs);
+        lastSendMs = nowMs;
+
+        context.stalls.recordSend(nowMs);
+        coveredDeferredMs = context.stalls.getDeferredMs();
+        coveredBlockedMs = context.stalls.getBlockedMs();
+        uncertainUntilMs = Long.MIN_VALUE;
+        if (buffer.isEmpty()) {
+            context.stalls.addWaitingChannel();
+        }
+    }
+
+    public void markSilence(int durationMs, long endMs) {
+        markSilence(durationMs, endMs, Uncertainty.NONE);
+    }
+
+    @Override
+    public void markSilence(int durationMs, long endMs, Uncertainty uncertainty) {
+        int maxCount = session == null ? PendingSilence.MAX_LINK_COUNT : PendingSilence.MAX_CLIENT_COUNT;
+        if (lastSilence == null || lastSilence.count() < maxCount) {
+            lastSilence = PendingSilence.append(lastSilence, getLastSentSequence() + 1, durationMs, endMs, uncertainty);
+        }
+    }
+
+    /** Makes the mailbox's timers wait for {@code remoteClient}, or for this process if that is null. */
+    public void registerClient(@Nullable ClientId remoteClient) {
+        client = remoteClient;
+        needsRegistration = true;
+        if (remoteClient == null) {
+            context.reporter.addChannel(this);
+        }
+    }
+
+    ChannelKey getKey() {
+        return new ChannelKey(getMailboxId(), channelId);
+    }
+
+    /** Returns the id of the mailbox that may have opened this channel and awaits its messages, or 0. */
+    long getOpeningMailboxId() {
+        return !buffer.isEmpty() && pendingStep instanceof OperationCall call ? call.getMailboxId() : 0;
+    }
+
+    /**
+     * Returns the answer to a timer's query. An application that was blocked by the cluster sends its next message that much
+     * later, so the answer stays open for as long, or until that message.
+     */
+    long reportSequence() {
+        long nowMs = context.loop.getMonotonicMs();
+        long blockedMs = context.stalls.getBlockedMs() - coveredBlockedMs;
+        boolean hasSent = lastSendMs >= timerWaitStartMs;
+        if (blockedMs > 0 && !(hasSent && nowMs - lastSendMs < MAX_QUERY_INTERVAL_MS)) {
+            timerWaitStartMs = hasSent ? nowMs : Math.min(timerWaitStartMs, nowMs);
+            // Short stalls add up in an idle channel, so only a long one extends the limit.
+            long longStallMs = context.stalls.getLastLongStallMs();
+            long nextSendMs = longStallMs + (longStallMs > lastSendMs ? sendIntervalMs : 0);
+            long limitMs = Math.max(timerWaitStartMs, nextSendMs) + MAX_BLOCKED_MS;
+            if (nowMs - timerWaitStartMs < blockedMs && nowMs < limitMs) {
+                return nowMs - timerWaitStartMs >= MAX_BLOCKED_MS && buffer.isEmpty()
+                        ? DataRequest.SequenceAnswer.BLOCKED
+                        : DataRequest.SequenceAnswer.OPEN;
+            }
+            uncertainUntilMs = timerWaitStartMs + blockedMs;
+            coveredBlockedMs = blockedMs >= MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
+        }
+        timerWaitStartMs = NOT_WAITING;
+        long delayMs = buffer.isEmpty() ? context.stalls.getDeferredMs() - coveredDeferredMs : 0;
+        long deferralAnswer = context.stalls.reportDeferral(lastSendMs, sendIntervalMs, delayMs);
+        if (deferralAnswer != 0) {
+            return deferralAnswer;
+        }
+        if (buffer.isEmpty() && nowMs < uncertainUntilMs) {
+            return DataRequest.SequenceAnswer.UNCERTAIN;
+        }
+        // A timer must not wait for acknowledged messages, which a forced recovery may have lost.
+        return buffer.isEmpty() && acknowledgedSequence > 0
+                ? DataRequest.SequenceAnswer.ACKNOWLEDGED
+                : getLastSentSequence();
+    }
+
+    private long getLastSentSequence() {
+        return acknowledgedSequence + buffer.getMessageCount();
+    }
+
+    /** Sends the buffered messages without waiting for more. */
+    public void skipPacing() {
+        if (queuedShardId != NOT_QUEUED) {
+            context.getShardSender(queuedShardId).skipPacing();
+        }
+    }
+
+    /** Returns the size of the unacknowledged messages. */
+    public int getBufferedBytes() {
+        return buffer.getByteCount();
+    }
+
+    /** Returns the retryable refusal, such as {@code BACKLOG_FULL}, that the channel is waiting out. */
+    public @Nullable Failure getStallReason() {
+        return stallReason;
+    }
+
+    /** Returns whether an unacknowledged message may be saved although the channel sends nothing more. */
+    public boolean isInDoubt() {
+        return !buffer.isEmpty() && (unansweredRunCount > 0 || inDoubtSequence > acknowledgedSequence);
+    }
+
+    @Override
+    public void cancel() {
+        endAttempt();
+        closed = true;
+        if (session != null && !buffer.isEmpty()) {
+            context.stalls.removeWaitingChannel();
+        }
+        buffer.clear();
+        if (needsRegistration || client != null || session != null) {
+            context.reporter.removeChannel(this);
+        }
+        if (session != null) {
+            session.removeChannel(this);
+        }
+    }
+
+    /** Holds the next messages of this open, idle channel until the controllers have admitted its sender again. */
+    public void repeatOpening() {
+        endAttempt();
+        Operation opening =
+                new Operation.OpenChannel(Objects.requireNonNull(session).getIdentity());
+        pendingStep = executeOperation(opening, (_, result) -> {
+            if (result instanceof Failure failure && failure.code() == ErrorCode.VETOED) {
+                failChannel(failure);
+            } else {
+                onLocated();
+            }
+        });
+    }
+
+    /** Cancels the channel and releases its state in the mailbox. */
+    @Override
+    public Cancellable close(Runnable onClosed) {
+        cancel();
+        if (!opened) {
+            return context.loop.schedule(0, TimeUnit.MILLISECONDS, onClosed);
+        }
+        return executeOperation(new Operation.CloseChannel(channelId), (_, _) -> onClosed.run());
+    }
+
+    /** Reads this object at depth 0, and otherwise its buffer; see {@link SendContext#PREFETCH_COUNT}. */
+    public long prefetchState(int depth) {
+        return depth == 0
+                ? getMailboxId() + lastSendMs + (closed ? 1 : 0) + (stallReason == null ? 0 : 1)
+                : buffer.prefetchFields();
+    }
+
+    /** Reads what {@link #writeRun} needs, for a depth from 0 to 2. */
+    long prefetchForRun(int depth) {
+        return depth < 2 ? prefetchState(depth) : buffer.prefetchUnsent();
+    }
+
+    /** Reads what {@link #onRunSaved} needs, for a depth from 0 to 3. */
+    long prefetchForAcknowledgement(int depth) {
+        return prefetchState(depth) + (depth == 0 ? 0 : listener.prefetchState(depth - 1));
+    }
+
+    boolean isQueuedAt(int shardId) {
+        return queuedShardId == shardId;
+    }
+
+    boolean isCurrentAttempt(int runAttempt) {
+        return runAttempt == attempt;
+    }
+
+    /** Takes this channel's turn in a batch, and returns the number of messages written. */
+    int writeRun(ByteWriter writer, AppendBatch batch, int targetBytes) {
+        queuedShardId = NOT_QUEUED;
+        int readyBytes = getReadyBytes();
+        if (readyBytes <= 0) {
+            return 0;
+        }
+        long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
+        int position = writer.reserve(MessageRun.HEADER_BYTES);
+        int messageCount =
+                buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes), countRunMessages(firstSequence));
+        MessageRun.putHeader(writer.getArray(), position, getMailboxId(), firstSequence, channelId, messageCount);
+        int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
+        batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
+        unansweredRunCount++;
+        if (needsRegistration) {
+            if (client == null) {
+                client = context.reporter.getOrCreateId(getShardId());
+            }
+            batch.addRegistration(client, getKey());
+        }
+        for (PendingSilence silence = lastSilence; silence != null; silence = silence.previous()) {
+            if (silence.sequence() >= firstSequence && silence.sequence() < firstSequence + messageCount) {
+                batch.addSilence(getMailboxId(), channelId, silence);
+            }
+        }
+        if (getReadyBytes() > 0) {
+            joinQueue();
+        }
+        return messageCount;
+    }
+
+    /** An outbox starts a run at each silence, because the owner defers whole runs and must accept the earlier messages. */
+    private long countRunMessages(long firstSequence) {
+        long count = Long.MAX_VALUE;
+        if (session == null) {
+            for (PendingSilence silence = lastSilence;
+                    silence != null && silence.sequence() > firstSequence;
+                    silence = silence.previous()) {
+                count = silence.sequence() - firstSequence;
+            }
+        }
+        return count;
+    }
+
+    /** Records that a run is no longer in flight. Either sequence may be 0, which says nothing. */
+    void finishRun(long savedSequence, long unknownSequence) {
+        unansweredRunCount--;
+        inDoubtSequence = Math.max(inDoubtSequence, unknownSequence);
+        if (buffer.isEmpty() || savedSequence <= acknowledgedSequence) {
+            return;
+        }
+        // An earlier leader of an outbox may have sent more than this channel has been given so far.
+        int savedCount = (int) Math.min(savedSequence - acknowledgedSequence, buffer.getMessageCount());
+        acknowledgeMessages(savedCount, buffer.measureFirst(savedCount));
+    }
+
+    void onRunSaved(AppendBatch.Run run) {
+        if (isCurrentAttempt(run.attempt())) {
+            confirmLocation();
+            needsRegistration = false;
+            retryCount = 0;
+            windowBytes = Math.min(WINDOW_BYTES, windowBytes + run.byteCount());
+            stallReason = null;
+        }
+        if (!closed && run.lastSequence() - run.messageCount() == acknowledgedSequence) {
+            // The usual case does not read the messages, which have left the processor's cache.
+            unansweredRunCount--;
+            acknowledgeMessages(run.messageCount(), run.byteCount());
+        } else {
+            finishRun(run.lastSequence(), 0);
+        }
+    }
+
+    private void acknowledgeMessages(int messageCount, int byteCount) {
+        acknowledgedSequence += messageCount;
+        if (lastSilence != null && lastSilence.sequence() <= acknowledgedSequence) {
+            lastSilence = null;
+        }
+        int previousReadyBytes = getReadyBytes();
+        buffer.removeFirst(messageCount, byteCount);
+        if (session != null && buffer.isEmpty()) {
+            stalledAtAcknowledgementMs = context.stalls.getStalledMs();
+            context.stalls.removeWaitingChannel();
+        }
+        if (queuedShardId == NOT_QUEUED) {
+            enqueueIfReady();
+        } else if (getReadyBytes() > previousReadyBytes) {
+            context.getShardSender(queuedShardId).addReadyBytes(getReadyBytes() - previousReadyBytes);
+        }
+        listener.onAcknowledged(acknowledgedSequence);
+    }
+
+    void onRunRefused(int runAttempt, DataResponse.RunRefusal refusal) {
+        if (!isCurrentAttempt(runAttempt)) {
+            return;
+        }
+        endAttempt();
+        if (acknowledgedSequence > attemptStartSequence) {
+            // A mailbox that accepts a part of each attempt is draining, so the delay must not keep growing.
+            retryCount = 0;
+        }
+        switch (refusal.reason()) {
+            case SEQUENCE_GAP -> onSequenceGap(refusal.lastSequence());
+            case REPEATED -> throw new IllegalArgumentException("a repeated run is saved");
+            case NOT_HERE -> followRedirect(refusal.hint());
+            case NOT_ARRIVED -> pendingStep = context.awaitArrival(getName(), getLocation(), this::onArrival);
+            case UNKNOWN_CHANNEL -> onUnknownChannel();
+            case DELETING -> {
+                // The mailbox accepts nothing more, so a sequence that it reports is final.
+                boolean inDoubt = refusal.lastSequence() == 0 && isInDoubt();
+                failChannel(createFailure(ErrorCode.MAILBOX_NOT_FOUND, "is being deleted"), inDoubt);
+            }
+            case BACKLOG_FULL -> {
+                windowBytes = Math.clamp(windowBytes * 3L / 4, 1, PROBE_WINDOW_BYTES);
+                long limit = context.topology.getSnapshot().getLimits().maxBacklogBytes();
+                String detail =
+                        "has a full backlog; maxBacklogBytes is " + limit + ", and its node's heap may allow less";
+                retryOrFail(createFailure(ErrorCode.BACKLOG_FULL, detail), this::onLocated);
+            }
+            case DISK_FULL ->
+                retryOrFail(createFailure(ErrorCode.DISK_FULL, "is on a node whose disk is full"), this::onLocated);
+            case THROTTLED -> {
+                pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
+                if (retryCount == 1) {
+                    listener.onFirstThrottling();
+                }
+            }
+            case TIMER_DUE -> {
+                pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
+                if (session != null) {
+                    // Two clients whose messages wait for timers would otherwise wait for each other.
+                    context.stalls.ignoreStall();
+                    coveredDeferredMs = context.stalls.getDeferredMs();
+                }
+                listener.onDeferred(retryCount);
+            }
+        }
+    }
+
+    void onBatchFailed(int runAttempt, Failure failure) {
+        if (isCurrentAttempt(runAttempt)) {
+            endAttempt();
+            retryOrFail(failure, this::onLocated);
+        }
+    }
+
+    void failChannel(Failure failure) {
+        failChannel(failure, isInDoubt());
+    }
+
+    private void failChannel(Failure failure, boolean inDoubt) {
+        if (!closed) {
+            cancel();
+            if (session != null && failure.code() == ErrorCode.SENDER_FENCED) {
+                session.fenceChannels();
+            }
+            listener.onFailed(failure, inDoubt);
+        }
+    }
+
+    @Override
+    protected void onLocated() {
+        endAttempt();
+        paused = false;
+        attemptStartSequence = acknowledgedSequence;
+        enqueueIfReady();
+        if (retryCount == 0) {
+            skipPacing();
+        }
+    }
+
+    @Override
+    protected void onLost(Failure failure, @Nullable MailboxLocation replacement) {
+        endAttempt();
+        failAfterAnswers(
+                replacement == null ? failure : new Failure(ErrorCode.SENDER_EXPIRED, failure.message()),
+                context.loop.getMonotonicMs() + MAX_ANSWER_WAIT_MS);
+    }
+
+    /** The directory's answer can overtake the refusal of a run, without which a client's outcome would be unknown. */
+    private void failAfterAnswers(Failure failure, long deadlineMs) {
+        if (session == null || unansweredRunCount == 0 || context.loop.getMonotonicMs() >= deadlineMs) {
+            failChannel(failure);
+        } else {
+            pendingStep = context.loop.schedule(
+                    ANSWER_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> failAfterAnswers(failure, deadlineMs));
+        }
+    }
+
+    private void requestChannelId(Operation.OpenChannel operation) {
+        pendingStep = context.operations.executeByName(getName(), 0, RequestId.NONE, operation, (_, result) -> {
+            if (result instanceof OperationResult.ChannelState state) {
+                replaceLocation(((OperationCall) pendingStep).getLocation());
+                opened = true;
+                channelId = state.channelId();
+                acknowledgedSequence = state.lastSequence();
+                context.reporter.addChannel(this);
+                lastSilence = PendingSilence.renumber(lastSilence, acknowledgedSequence);
+                retryCount = 0;
+                stallReason = null;
+                onLocated();
+                listener.onOpened(acknowledgedSequence);
+            } else {
+                retryOrFail((Failure) result, () -> requestChannelId(operation));
+            }
+        });
+    }
+
+    private void onSequenceGap(long lastSequence) {
+        if (lastSequence >= attemptStartSequence) {
+            onLocated();
+        } else {
+            // Only a recovery that accepted data loss can remove acknowledged messages.
+            String detail = "has saved up to sequence " + lastSequence + " of this sender, but had acknowledged "
+                    + attemptStartSequence;
+            failChannel(createFailure(ErrorCode.SENDER_EXPIRED, detail));
+        }
+    }
+
+    private void onArrival(OperationResult result) {
+        if (result instanceof OperationResult.Located located) {
+            adoptLocation(located.location());
+            onLocated();
+        } else {
+            followRedirect(null);
+        }
+    }
+
+    private void onUnknownChannel() {
+        Failure expired = createFailure(ErrorCode.SENDER_EXPIRED, "no longer has the channel of this sender");
+        SenderSession owner = session;
+        if (owner == null || owner.getIdentity().kind() != SenderIdentity.Kind.NAMED) {
+            failChannel(expired);
+            return;
+        }
+        pendingStep = executeOperation(new Operation.GetChannel(owner.getIdentity()), (_, result) -> {
+            boolean fenced = result instanceof OperationResult.ChannelState state
+                    && state.generation() > owner.getIdentity().generation();
+            failChannel(fenced ? owner.createFencedFailure() : expired);
+        });
+    }
+
+    private void retryOrFail(Failure failure, Runnable retry) {
+        if (failure.code().isRetryable()) {
+            stallReason = failure;
+            pendingStep = Backoff.DEFAULT.scheduleRetry(context.loop, retryCount++, retry);
+            listener.onStalled(failure);
+        } else {
+            failChannel(failure);
+        }
+    }
+
+    private void endAttempt() {
+        cancelLookup();
+        pendingStep.cancel();
+        pendingStep = Cancellable.NONE;
+        attempt++;
+        paused = true;
+        queuedShardId = NOT_QUEUED;
+        buffer.markAllUnsent();
+    }
+
+    /** Returns the unsent bytes that the window admits. A message that starts inside the window is sent whole. */
+    private int getReadyBytes() {
+        if (paused) {
+            return 0;
+        }
+        int limitBytes = retryCount == 0 ? windowBytes : Math.min(windowBytes, PROBE_WINDOW_BYTES);
+        return Math.min(buffer.getByteCount(), limitBytes) - buffer.getSentBytes();
+    }
+
+    private void enqueueIfReady() {
+        int readyBytes = getReadyBytes();
+        if (queuedShardId == NOT_QUEUED && readyBytes > 0) {
+            joinQueue().addReadyBytes(MessageRun.HEADER_BYTES + readyBytes);
+        }
+    }
+
+    private ShardSender joinQueue() {
+        queuedShardId = getShardId();
+        ShardSender sender = context.getShardSender(queuedShardId);
+        sender.enqueueChannel(this);
+        return sender;
+    }
+
+    private Cancellable executeOperation(Operation operation, ClusterAccess.OperationCallback callback) {
+        return context.operations.executeAt(getName(), getLocation(), RequestId.NONE, operation, callback);
+    }
+
+    private Failure createFailure(ErrorCode code, String detail) {
+        return new Failure(code, "mailbox '" + getName() + "' " + detail);
+    }
+}

@@ -1,0 +1,115 @@
+package io.postrider.routing.sending;
+
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.TopologySource;
+import io.postrider.routing.Locator;
+import io.postrider.routing.OperationDispatcher;
+import io.postrider.routing.ShardCaller;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** What all senders and channels of one event loop share. */
+public final class SendContext {
+    /**
+     * The channels that are read ahead, in one short loop per depth of references. Their cache misses then overlap,
+     * where in use each would stall alone.
+     */
+    static final int PREFETCH_COUNT = 128;
+
+    /** Receives the results of prefetching, so that the JIT compiler cannot remove the loads. */
+    long prefetchResult;
+
+    public final SequenceReporter reporter;
+
+    /** The number of {@code setController} calls of this client that have ended. */
+    public final AtomicLong controllerChangeCount = new AtomicLong();
+
+    public final BatchClock batchClock;
+    final SmallBatchLimiter smallBatches;
+    final StallDetector stalls;
+    final EventLoop loop;
+    final ShardCaller shards;
+    final Locator locator;
+    final OperationDispatcher operations;
+    final TopologySource topology;
+    final BlockPool blocks = new BlockPool();
+    final Map<String, SenderSession> namedSessions = new HashMap<>();
+
+    private final Int2ObjectOpenHashMap<ShardSender> shardSenders = new Int2ObjectOpenHashMap<>();
+    private final Map<MailboxLocation, ArrivalWait> arrivalWaits = new HashMap<>();
+    private ByteWriter batchWriter = new ByteWriter();
+
+    public SendContext(
+            EventLoop loop,
+            ShardCaller shards,
+            Locator locator,
+            OperationDispatcher operations,
+            TopologySource topology,
+            boolean isClient) {
+        this.loop = loop;
+        batchClock = new BatchClock(loop, isClient);
+        smallBatches = new SmallBatchLimiter(loop, batchClock);
+        reporter = new SequenceReporter(loop, shards);
+        stalls = new StallDetector(loop, batchClock);
+        this.shards = shards;
+        this.locator = locator;
+        this.operations = operations;
+        this.topology = topology;
+        shards.addOutageListener(shardId -> getShardSender(shardId).verifyLocations());
+    }
+
+    ShardSender getShardSender(int shardId) {
+        ShardSender sender = shardSenders.get(shardId);
+        if (sender == null) {
+            sender = new ShardSender(this, shardId);
+            shardSenders.put(shardId, sender);
+        }
+        return sender;
+    }
+
+    /** Returns an empty writer whose content is valid until the next call. */
+    ByteWriter resetBatchWriter() {
+        if (batchWriter.getSize() < ShardSender.FULL_BATCH_BYTES
+                && batchWriter.getArray().length > 8 * ShardSender.FULL_BATCH_BYTES) {
+            batchWriter = new ByteWriter();
+        }
+        batchWriter.truncate(0);
+        return batchWriter;
+    }
+
+    /** Waits until a mailbox has arrived at {@code location}. All channels to that mailbox share one {@code Locate}. */
+    Cancellable awaitArrival(String mailbox, MailboxLocation location, Consumer<OperationResult> callback) {
+        ArrivalWait wait = arrivalWaits.computeIfAbsent(location, _ -> new ArrivalWait(mailbox, location));
+        wait.callbacks.add(callback);
+        return () -> {
+            if (wait.callbacks.remove(callback) && wait.callbacks.isEmpty()) {
+                wait.call.cancel();
+                arrivalWaits.remove(location, wait);
+            }
+        };
+    }
+
+    private final class ArrivalWait {
+        private final LinkedHashSet<Consumer<OperationResult>> callbacks = new LinkedHashSet<>();
+        private final Cancellable call;
+
+        ArrivalWait(String mailbox, MailboxLocation location) {
+            call = operations.executeAt(mailbox, location, RequestId.NONE, new Operation.Locate(), (_, result) -> {
+                arrivalWaits.remove(location);
+                while (!callbacks.isEmpty()) {
+                    callbacks.removeFirst().accept(result);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package io.postrider.routing;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.protocol.rpc.DataResponse.RunRefusal;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** A model of the directory and the data shards, as far as routing and sending can observe them. */
+public final class ModelShards {
+    public final Map<String, ModelMailbox> directory = new TreeMap<>();
+    private final List<ModelMailbox> mailboxesById = new ArrayList<>();
+    private final VirtualLoop loop;
+    private long lastGeneration;
+
+    /** A mailbox whose message bodies start with an int32. */
+    public static final class ModelMailbox {
+        public final Map<String, List<Integer>> valuesBySender = new HashMap<>();
+        public final Map<Integer, SenderIdentity> channels = new HashMap<>();
+        public MailboxLocation location;
+        /** The results of the next move and locate operations. */
+        public final ArrayDeque<OperationResult> moveResults = new ArrayDeque<>();
+
+        public boolean full;
+        public boolean isThrottled;
+        private final Map<Integer, MailboxLocation> hints = new HashMap<>();
+        private MailboxLocation directoryLocation;
+        private boolean arrived = true;
+        private boolean deleted;
+        private int lastChannelId;
+
+        public List<Integer> getValues(SenderIdentity sender) {
+            return valuesBySender.computeIfAbsent(sender.name(), _ -> new ArrayList<>());
+        }
+
+        private boolean isOnShard(int shardId) {
+            return !deleted && location.shardId() == shardId;
+        }
+    }
+
+    ModelShards(VirtualLoop loop) {
+        this.loop = loop;
+    }
+
+    public ModelMailbox createMailbox(String name, int shardId) {
+        return directory.computeIfAbsent(name, _ -> {
+            ModelMailbox mailbox = new ModelMailbox();
+            mailboxesById.add(mailbox);
+            mailbox.location = new MailboxLocation(mailboxesById.size(), shardId, 1);
+            mailbox.directoryLocation = mailbox.location;
+            return mailbox;
+        });
+    }
+
+    public void deleteMailbox(String name) {
+        directory.remove(name).deleted = true;
+    }
+
+    /** The mailbox arrives after 3 ms, and the directory learns it after 10 ms. Does nothing during another move. */
+    public void moveMailbox(ModelMailbox mailbox, int shardId) {
+        if (mailbox.arrived && !mailbox.isOnShard(shardId)) {
+            MailboxLocation next =
+                    new MailboxLocation(mailbox.location.mailboxId(), shardId, mailbox.location.epoch() + 1);
+            mailbox.hints.put(mailbox.location.shardId(), next);
+            mailbox.location = next;
+            mailbox.arrived = false;
+            loop.schedule(3, TimeUnit.MILLISECONDS, () -> mailbox.arrived = true);
+            loop.schedule(10, TimeUnit.MILLISECONDS, () -> mailbox.directoryLocation = next);
+        }
+    }
+
+    Response serveRequest(int shardId, Request request) {
+        return switch (request) {
+            case ClusterRequest.Ping _ -> new Response.Leading(0);
+            case DataRequest.PollQueries _ -> new DataResponse.SequenceQueries(List.of());
+            case DataRequest.Reconcile _, DataRequest.CloseClient _ -> Response.DONE;
+            case DirectoryRequest.AllocateGeneration _ -> new DirectoryResponse.Generation(++lastGeneration);
+            case DirectoryRequest.LookUp lookUp -> lookUpNames(lookUp.names());
+            case DirectoryRequest.Create create -> {
+                create.mailboxes().stream()
+                        .filter(mailbox -> ShardIds.isDataShard(mailbox.shardId()))
+                        .forEach(mailbox -> createMailbox(mailbox.name(), mailbox.shardId()));
+                yield lookUpNames(create.mailboxes().stream()
+                        .map(DirectoryRequest.NewMailbox::name)
+                        .toList());
+            }
+            case DataRequest.Append append -> appendRuns(shardId, new ByteReader(append.runs()));
+            case DataRequest.Execute execute ->
+                new DataResponse.Executed(execute.groups().stream()
+                        .flatMap(group -> group.items().stream()
+                                .map(item ->
+                                        executeOperation(shardId, getMailbox(item.mailboxId()), group.operation())))
+                        .toList());
+            default -> throw new AssertionError("unexpected request " + request);
+        };
+    }
+
+    private ModelMailbox getMailbox(long mailboxId) {
+        return mailboxesById.get((int) mailboxId - 1);
+    }
+
+    private Response lookUpNames(List<String> names) {
+        return new DirectoryResponse.Locations(names.stream()
+                .map(name -> directory.containsKey(name)
+                        ? new DirectoryResponse.NameResult(directory.get(name).directoryLocation, null)
+                        : new DirectoryResponse.NameResult(null, new Failure(ErrorCode.MAILBOX_NOT_FOUND, name)))
+                .toList());
+    }
+
+    private Response appendRuns(int shardId, ByteReader reader) {
+        List<RunRefusal> refusals = new ArrayList<>();
+        for (int runIndex = 0; reader.hasRemaining(); runIndex++) {
+            ModelMailbox mailbox = getMailbox(reader.readLong());
+            int firstSequence = (int) reader.readLong();
+            SenderIdentity sender = mailbox.channels.get(reader.readInt());
+            List<Integer> run = new ArrayList<>();
+            for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+                run.add(LittleEndian.getInt(reader.getArray(), reader.skip(reader.readInt())));
+            }
+            if (!mailbox.isOnShard(shardId)) {
+                refusals.add(new RunRefusal(runIndex, Reason.NOT_HERE, 0, mailbox.hints.get(shardId)));
+            } else if (!mailbox.arrived || sender == null) {
+                refusals.add(new RunRefusal(
+                        runIndex, mailbox.arrived ? Reason.UNKNOWN_CHANNEL : Reason.NOT_ARRIVED, 0, null));
+            } else {
+                List<Integer> values = mailbox.getValues(sender);
+                int duplicateCount = values.size() + 1 - firstSequence;
+                if (duplicateCount < 0 || mailbox.full) {
+                    Reason reason = duplicateCount < 0 ? Reason.SEQUENCE_GAP : Reason.BACKLOG_FULL;
+                    refusals.add(new RunRefusal(runIndex, reason, values.size(), null));
+                } else if (mailbox.isThrottled) {
+                    refusals.add(new RunRefusal(runIndex, Reason.THROTTLED, values.size(), null));
+                } else {
+                    values.addAll(run.subList(Math.min(duplicateCount, run.size()), run.size()));
+                }
+            }
+        }
+        return new DataResponse.Appended(refusals);
+    }
+
+    private static OperationResult executeOperation(int shardId, ModelMailbox mailbox, Operation operation) {
+        if (!mailbox.isOnShard(shardId)) {
+            return new OperationResult.NotHere(mailbox.hints.get(shardId));
+        }
+        if (!mailbox.arrived) {
+            return new OperationResult.Pending(0, 0);
+        }
+        return switch (operation) {
+            case Operation.OpenChannel open -> openChannel(mailbox, open.sender());
+            case Operation.GetChannel get -> getChannel(mailbox, get.sender());
+            case Operation.CloseChannel close -> {
+                mailbox.channels.remove(close.channelId());
+                yield OperationResult.COMPLETED;
+            }
+            case Operation.Locate _ when !mailbox.moveResults.isEmpty() -> mailbox.moveResults.remove();
+            case Operation.Locate _ ->
+                new OperationResult.Located(mailbox.location, new NodeInfo(1, "", 0, 1, "", "", ""));
+            case Operation.Move _ -> mailbox.moveResults.remove();
+            default -> OperationResult.COMPLETED;
+        };
+    }
+
+    private static OperationResult openChannel(ModelMailbox mailbox, SenderIdentity sender) {
+        OperationResult.ChannelState state = getChannel(mailbox, sender);
+        if (state.generation() > sender.generation()) {
+            return new Failure(ErrorCode.SENDER_FENCED, sender.name());
+        }
+        if (state.generation() < sender.generation()) {
+            mailbox.channels.remove(state.channelId());
+            mailbox.channels.put(++mailbox.lastChannelId, sender);
+        }
+        return getChannel(mailbox, sender);
+    }
+
+    private static OperationResult.ChannelState getChannel(ModelMailbox mailbox, SenderIdentity sender) {
+        return mailbox.channels.entrySet().stream()
+                .filter(entry -> entry.getValue().name().equals(sender.name()))
+                .map(entry -> new OperationResult.ChannelState(
+                        entry.getKey(),
+                        entry.getValue().generation(),
+                        mailbox.getValues(sender).size()))
+                .findAny()
+                .orElse(new OperationResult.ChannelState(0, 0, 0));
+    }
+}
