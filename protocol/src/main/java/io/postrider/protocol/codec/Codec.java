@@ -16,6 +16,11 @@ public interface Codec<T> {
         return (Codec<T>) new StoredCodec(type);
     }
 
+    /** Returns whether this codec is from {@link #ofStored}. */
+    default boolean isStored() {
+        return false;
+    }
+
     void write(ByteWriter writer, T value);
 
     T read(ByteReader reader);

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives codecs from type declarations, which must not be recursive. docs/storage-format.md describes the encoding.
  *
- * <p>A declaration may gain record components and enum constants at its end, and members with a new {@link Tag}.
+ * <p>A declaration may gain record components with a new {@link Field} number, enum constants at its end, and members
+ * with a new {@link Tag}.
  */
 sealed class CodecFactory permits Format1CodecFactory {
     static final CodecFactory CURRENT = new CodecFactory();

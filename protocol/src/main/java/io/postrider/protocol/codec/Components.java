@@ -42,11 +42,11 @@ public final class Components {
         array[position + byteCount - 1] &= 0x7f;
     }
 
-    public static long readMask(ByteReader reader, int componentCount) {
+    public static long readMask(ByteReader reader, long declaredMask) {
         long mask = reader.readVarLong();
-        if (mask >>> componentCount != 0) {
+        if ((mask & ~declaredMask) != 0) {
             throw new MalformedDataException("presence mask 0x" + Long.toHexString(mask)
-                    + " has an unknown component; the record has " + componentCount);
+                    + " has an unknown component; the record declares 0x" + Long.toHexString(declaredMask));
         }
         return mask;
     }

@@ -38,11 +38,17 @@ final class RecordCodecGenerator {
     private final ClassDesc recordType;
     private final ClassDesc codecType;
     private final RecordComponent[] components;
+    private final long[] bits;
+    private final long declaredMask;
 
     private RecordCodecGenerator(Class<?> type) {
         recordType = describeClass(type);
         codecType = ClassDesc.of(type.getName() + "$Codec");
         components = type.getRecordComponents();
+        bits = Arrays.stream(FieldNumbers.listNumbers(type))
+                .mapToLong(number -> 1L << number)
+                .toArray();
+        declaredMask = Arrays.stream(bits).sum();
     }
 
     static GeneratedCodec generateCodec(Class<?> type) {
@@ -97,7 +103,7 @@ final class RecordCodecGenerator {
 
     /** The local variables are the writer (1), the record (2) and the mask's position (3). The mask is on the stack. */
     private void emitWrite(CodeBuilder code) {
-        int maskBytes = Math.max(1, Math.ceilDiv(components.length, 7));
+        int maskBytes = Math.max(1, Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(declaredMask), 7));
         code.aload(2).checkcast(recordType).astore(2);
         code.aload(1).loadConstant(maskBytes);
         code.invokevirtual(WRITER, "reserve", MethodTypeDesc.of(CD_int, CD_int)).istore(3);
@@ -105,7 +111,7 @@ final class RecordCodecGenerator {
         for (int index = 0; index < components.length; index++) {
             Class<?> type = components[index].getType();
             ClassDesc valueType = describeClass(type);
-            code.aload(1).loadConstant(1L << index);
+            code.aload(1).loadConstant(bits[index]);
             code.aload(2).invokevirtual(recordType, components[index].getName(), MethodTypeDesc.of(valueType));
             if (UNBOXED_READERS.containsKey(type)) {
                 code.invokestatic(COMPONENTS, "write", MethodTypeDesc.of(CD_long, WRITER, CD_long, valueType));
@@ -125,15 +131,15 @@ final class RecordCodecGenerator {
 
     /** The local variables are the reader (1) and the mask (2). */
     private void emitRead(CodeBuilder code) {
-        code.aload(1).loadConstant(components.length);
-        code.invokestatic(COMPONENTS, "readMask", MethodTypeDesc.of(CD_long, READER, CD_int))
+        code.aload(1).loadConstant(declaredMask);
+        code.invokestatic(COMPONENTS, "readMask", MethodTypeDesc.of(CD_long, READER, CD_long))
                 .lstore(2);
         code.new_(recordType).dup();
         ClassDesc[] valueTypes = new ClassDesc[components.length];
         for (int index = 0; index < components.length; index++) {
             Class<?> type = components[index].getType();
             valueTypes[index] = describeClass(type);
-            code.aload(1).lload(2).loadConstant(1L << index).land();
+            code.aload(1).lload(2).loadConstant(bits[index]).land();
             String reader = UNBOXED_READERS.get(type);
             if (reader != null) {
                 code.invokestatic(COMPONENTS, reader, MethodTypeDesc.of(valueTypes[index], READER, CD_long));

@@ -3,7 +3,7 @@ package io.postrider.protocol.codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes format 2, and also reads format 1. Each value identifies its format, because replication and moves copy
+ * Writes the encoding of formats 2 and later, and also reads format 1. Each value identifies its format, because replication and moves copy
  * encoded values between files of both formats.
  */
 final class StoredCodec implements Codec<Object> {
@@ -17,6 +17,11 @@ final class StoredCodec implements Codec<Object> {
     StoredCodec(Class<?> type) {
         this.type = type;
         currentCodec = CodecFactory.CURRENT.createCodec(type);
+    }
+
+    @Override
+    public boolean isStored() {
+        return true;
     }
 
     @Override

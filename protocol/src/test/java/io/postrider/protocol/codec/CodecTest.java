@@ -41,6 +41,32 @@ class CodecTest {
             @Nullable Long optional,
             @Nullable Shape shape) {}
 
+    private record Sparse(
+            int count,
+            @Field(4) String text,
+            List<Long> values,
+            @Field(62) long last) {}
+
+    private record Duplicate(int count, @Field(0) long total) {}
+
+    @Test
+    void fieldNumbersIdentifyComponents() {
+        Codec<Sparse> codec = Codec.of(Sparse.class);
+        Sparse value = new Sparse(7, "a", List.of(1L), 9);
+        Extended extended = new Extended(7, 0, false, 0, "a", List.of(1L), Role.DEVICE, new Original(0), null, null);
+
+        assertThat(codec.decode(codec.encode(value))).isEqualTo(value);
+        assertThat(Codec.of(Extended.class).decode(codec.encode(new Sparse(7, "a", List.of(1L), 0))))
+                .isEqualTo(extended);
+        assertThatThrownBy(() -> codec.decode(Slice.of(new byte[] {2, 1}))).hasMessageContaining("unknown component");
+    }
+
+    @Test
+    void repeatedFieldNumberIsRefused() {
+        assertThatThrownBy(() -> Codec.of(Duplicate.class).encode(new Duplicate(1, 2)))
+                .hasMessageEndingWith("Duplicate.total has field number 0; expected 1 to 62");
+    }
+
     @Test
     void absentComponentsGetTheirDefaults() {
         assertThat(Codec.of(Extended.class).decode(Codec.of(Original.class).encode(new Original(7))))

@@ -2,151 +2,141 @@ package io.postrider.simulator.architecture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.tngtech.archunit.core.domain.JavaField;
-import io.postrider.protocol.codec.Codec;
-import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.codec.Tag;
-import io.postrider.protocol.runtime.FrameType;
-import io.postrider.replication.store.RecordType;
+import io.postrider.simulator.architecture.StoredSchema.Declaration;
+import io.postrider.simulator.architecture.StoredSchema.Member;
 import java.io.IOException;
-import java.lang.reflect.AnnotatedParameterizedType;
-import java.lang.reflect.AnnotatedType;
-import java.lang.reflect.ParameterizedType;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Codecs are derived from type declarations, so reordering can change a disk or wire format. This test pins
- * every declaration that a codec uses. After a deliberate change, run it with {@code -DupdateFixtures}.
+ * Codecs are derived from type declarations, so an edit can change the disk format. This test pins every stored
+ * declaration. After a deliberate change, run it with {@code -DupdateFixtures}.
  */
 class FormatSchemaTest {
-    private static final Path SCHEMA_FILE = Path.of("src/test/resources/format-3.schema");
-    private static final Path FORMAT_2_FILE = Path.of("src/test/resources/format-2.schema");
-
+    private static final int LATEST_RELEASED_FORMAT = 3;
+    private static final Path RESOURCES = Path.of("src/test/resources");
+    private static final Path SCHEMA_DIRECTORY = RESOURCES.resolve("format-4");
     private static final Path FORMAT_1_FILE =
             Path.of("../protocol/src/main/resources/io/postrider/protocol/codec/format-1.schema");
 
-    private final Set<Class<?>> visitedTypes = new HashSet<>();
-    private final List<String> declarations = new ArrayList<>();
+    private static final List<Declaration> DECLARATIONS = StoredSchema.listDeclarations();
 
-    @BeforeEach
-    void declareTypes() {
-        ArchitectureTest.CLASSES.stream()
-                .flatMap(type -> type.getFields().stream())
-                .filter(field -> field.getRawType().isEquivalentTo(Codec.class))
-                .map(JavaField::reflect)
-                .forEach(field -> {
-                    if (field.getGenericType() instanceof ParameterizedType codec
-                            && codec.getActualTypeArguments()[0] instanceof Class<?> type) {
-                        declareType(type);
-                    }
-                });
-        // Their ordinals are written without a codec.
-        List.of(RecordType.class, FrameType.class).forEach(this::declareType);
-        Collections.sort(declarations);
+    /** A line of a released schema, in which a member's number is its index. */
+    private record Released(String name, String kind, List<String> members) {
+        static Released parseLine(String line) {
+            String members = line.substring(line.indexOf('(') + 1, line.length() - 1);
+            return new Released(
+                    line.substring(0, line.indexOf(' ')),
+                    line.substring(line.indexOf(' ') + 1, line.indexOf('(')),
+                    members.isEmpty() ? List.of() : List.of(members.split(", ")));
+        }
+
+        boolean isExtendedBy(Declaration current, UnaryOperator<String> normalize) {
+            if (kind.equals("union")) {
+                return current.members().stream().map(Member::text).toList().containsAll(members);
+            }
+            return current.members().size() >= members.size()
+                    && IntStream.range(0, members.size()).allMatch(index -> {
+                        Member member = current.members().get(index);
+                        return member.number() == index
+                                && normalize.apply(member.text()).equals(normalize.apply(members.get(index)));
+                    });
+        }
     }
 
     @Test
     void declarationsExtendFormatVersion1() throws IOException {
-        List<String> signatures = declarations.stream()
-                .map(FormatSchemaTest::removeComponentNames)
-                .toList();
-        for (String declaration : Files.readAllLines(FORMAT_1_FILE)) {
-            if (declaration.contains(" union(")) {
-                continue;
+        for (Released released : readDeclarations(FORMAT_1_FILE)) {
+            if (!released.kind().equals("union")) {
+                assertThat(findDeclarations(released.name()))
+                        .as(released.toString())
+                        .anyMatch(current -> released.isExtendedBy(current, text -> text.replaceAll(" \\w+$", "")));
+                assertThat(released.name().replaceAll(".*\\.", "").hashCode() & 0xffff)
+                        .as("the prefix of format 2")
+                        .isNotEqualTo(0x80);
             }
-            String signature = removeComponentNames(declaration);
-            String prefix = signature.endsWith("()") ? signature.replace(")", "") : signature.replace(")", ",");
-            assertThat(signatures.stream().anyMatch(current -> current.equals(signature) || current.startsWith(prefix)))
-                    .as(declaration)
-                    .isTrue();
-            String simpleName = declaration.replaceAll("^(\\w+\\.)*| .*", "");
-            assertThat(simpleName.hashCode() & 0xffff)
-                    .as("the prefix of format 2")
-                    .isNotEqualTo(0x80);
         }
     }
 
-    private static String removeComponentNames(String declaration) {
-        return declaration.contains(" enum(") ? declaration : declaration.replaceAll(" \\w+(?=[,)])| tag \\d+", "");
-    }
-
-    @Test
-    void declarationsExtendFormatVersion2() throws IOException {
-        for (String released : Files.readAllLines(FORMAT_2_FILE)) {
-            String heading = released.substring(0, released.indexOf('(') + 1);
-            List<String> expected = listMembers(released);
-            assertThat(declarations)
-                    .filteredOn(current -> current.startsWith(heading))
-                    .map(FormatSchemaTest::listMembers)
-                    .as(released)
-                    .anyMatch(members -> heading.endsWith(" union(")
-                            ? members.containsAll(expected)
-                            : Collections.indexOfSubList(members, expected) == 0);
+    @ParameterizedTest
+    @ValueSource(ints = {2, LATEST_RELEASED_FORMAT})
+    void declarationsExtendReleasedFormat(int version) throws IOException {
+        for (Released released : readDeclarations(getReleasedFile(version))) {
+            assertThat(findDeclarations(released.name()))
+                    .as(released.toString())
+                    .anyMatch(current -> current.kind().equals(released.kind())
+                            && released.isExtendedBy(current, UnaryOperator.identity()));
         }
     }
 
-    private static List<String> listMembers(String declaration) {
-        String members = declaration.substring(declaration.indexOf('(') + 1, declaration.length() - 1);
-        return members.isEmpty() ? List.of() : List.of(members.split(", "));
+    @Test
+    void componentsAddedToReleasedRecordsHaveExplicitNumbers() throws IOException {
+        for (Released released : readDeclarations(getReleasedFile(LATEST_RELEASED_FORMAT))) {
+            for (Declaration current : findDeclarations(released.name())) {
+                if (current.kind().endsWith("record") && released.isExtendedBy(current, UnaryOperator.identity())) {
+                    assertThat(current.members().stream()
+                                    .skip(released.members().size()))
+                            .as("the @Field annotations of " + current.name())
+                            .allMatch(Member::hasExplicitNumber);
+                }
+            }
+        }
     }
 
     @Test
-    void declarationsMatchFormatVersion3() throws IOException {
+    void declarationsMatchFormatVersion4() throws IOException {
+        Map<Path, String> expected = DECLARATIONS.stream()
+                .collect(Collectors.groupingBy(
+                        declaration -> SCHEMA_DIRECTORY.resolve(
+                                declaration.packageName().replace("io.postrider.", "") + ".schema"),
+                        TreeMap::new,
+                        Collectors.mapping(FormatSchemaTest::formatDeclaration, Collectors.joining("\n"))));
         if (Boolean.getBoolean("updateFixtures")) {
-            Files.write(SCHEMA_FILE, declarations);
+            Files.createDirectories(SCHEMA_DIRECTORY);
+            for (Path file : listSchemaFiles()) {
+                Files.delete(file);
+            }
+            for (Map.Entry<Path, String> entry : expected.entrySet()) {
+                Files.writeString(entry.getKey(), entry.getValue());
+            }
         }
-        assertThat(SCHEMA_FILE).hasContent(String.join("\n", declarations));
+        assertThat(listSchemaFiles()).containsExactlyInAnyOrderElementsOf(expected.keySet());
+        expected.forEach((file, content) -> assertThat(file).hasContent(content));
     }
 
-    /** Returns the name of {@code type} without its package, which is no part of the format. */
-    private String declareType(Class<?> type) {
-        String name = type.getCanonicalName().replace(type.getPackageName() + ".", "");
-        if (!visitedTypes.add(type)) {
-            return name;
-        }
-        if (type.isEnum()) {
-            addDeclaration(
-                    name + " enum",
-                    Arrays.stream(type.getEnumConstants()).map(constant -> ((Enum<?>) constant).name()));
-        } else if (type.isSealed()) {
-            addDeclaration(
-                    name + " union",
-                    Arrays.stream(type.getPermittedSubclasses())
-                            .map(this::declareType)
-                            .sorted());
-        } else if (type.isRecord() && type != Slice.class) {
-            addDeclaration(
-                    name
-                            + (type.isAnnotationPresent(Tag.class)
-                                    ? " tag " + type.getAnnotation(Tag.class).value()
-                                    : "")
-                            + " record",
-                    Arrays.stream(type.getRecordComponents())
-                            .map(component -> formatType(component.getAnnotatedType()) + " " + component.getName()));
-        }
-        return name;
+    private static Path getReleasedFile(int version) {
+        return RESOURCES.resolve("format-" + version + ".schema");
     }
 
-    private void addDeclaration(String heading, Stream<String> members) {
-        declarations.add(members.collect(Collectors.joining(", ", heading + "(", ")")));
+    private static List<Released> readDeclarations(Path file) throws IOException {
+        return Files.readAllLines(file).stream().map(Released::parseLine).toList();
     }
 
-    private String formatType(AnnotatedType type) {
-        String name = type instanceof AnnotatedParameterizedType list
-                ? "List<" + formatType(list.getAnnotatedActualTypeArguments()[0]) + ">"
-                : declareType((Class<?>) type.getType());
-        return type.isAnnotationPresent(Nullable.class) ? name + "?" : name;
+    private static List<Declaration> findDeclarations(String name) {
+        return DECLARATIONS.stream()
+                .filter(declaration -> declaration.name().equals(name))
+                .toList();
+    }
+
+    private static List<Path> listSchemaFiles() throws IOException {
+        try (Stream<Path> files = Files.list(SCHEMA_DIRECTORY)) {
+            return files.toList();
+        }
+    }
+
+    private static String formatDeclaration(Declaration declaration) {
+        return declaration.members().stream()
+                .map(member -> "  " + (member.number() < 0 ? "" : member.number() + ": ") + member.text() + "\n")
+                .collect(Collectors.joining("", declaration.name() + " " + declaration.kind() + "\n", ""));
     }
 }
