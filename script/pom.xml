@@ -36,7 +36,7 @@
       <artifactId>icu4j</artifactId>
       <version>${graal.version}</version>
     </dependency>
-    <!-- Only its JavaScript parser is used, which needs only Guava; see journal/handler-modules.md. -->
+    <!-- Only its JavaScript parser is used, which needs only Guava; see journal/design/handler-modules.md. -->
     <dependency>
       <groupId>com.google.javascript</groupId>
       <artifactId>closure-compiler-unshaded</artifactId>

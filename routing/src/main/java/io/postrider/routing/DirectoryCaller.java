@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 /**
  * Sends a node's lookups and location updates to the directory. In a large cluster they go through the {@link
  * DirectoryRelay} at the leader of a data shard, so that most nodes never connect to the directory. See
- * journal/directory-relays.md.
+ * journal/design/directory-relays.md.
  */
 public final class DirectoryCaller {
     private static final int MAX_DIRECT_NODE_COUNT = 64;

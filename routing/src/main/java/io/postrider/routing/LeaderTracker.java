@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The preferred leader is assumed at first. A search pings the voters in rounds until one says that it leads. A
  * silent leader stays the leader during a search, so a slow one costs only pings.
  *
- * <p>A leader that other nodes reach, but this caller does not, is called through one of them. See journal/lost-links.md.
+ * <p>A leader that other nodes reach, but this caller does not, is called through one of them. See journal/design/lost-links.md.
  */
 final class LeaderTracker {
     private static final int MIN_LEADER_PING_TIMEOUT_MS = 40;

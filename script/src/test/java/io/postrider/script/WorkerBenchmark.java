@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
  * Drives one worker with the campaign's traffic: two groups per mailbox, Zipf access, 100-byte bodies, 1% sends and about
  * 0.1 commits per run. Arguments: {@code js} or {@code java}, the mailbox count and the duration in seconds. With
  * {@code -DattachAtSecond=N}, new code replaces the second group at that time;
- * {@code -DidleSeconds=N} delays the load. journal/handler-speed.md has the command.
+ * {@code -DidleSeconds=N} delays the load. journal/design/handler-speed.md has the command.
  */
 public final class WorkerBenchmark {
     private static final int BATCH_MESSAGE_COUNT = 1000;

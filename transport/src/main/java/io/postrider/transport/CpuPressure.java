@@ -5,7 +5,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Turns a shortage of CPU time on this machine into a delay for batches. Packets, log entries and wake-ups cost more than the messages
- * in them, so longer batches free most of a core. Thread-safe. See journal/cpu-pressure.md.
+ * in them, so longer batches free most of a core. Thread-safe. See journal/design/cpu-pressure.md.
  */
 final class CpuPressure {
     private static final long MIN_WINDOW_NS = TimeUnit.MILLISECONDS.toNanos(150);

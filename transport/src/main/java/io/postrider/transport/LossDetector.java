@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides when a connection loses so many packets that TCP should retransmit early. Early retransmission also shortens
- * delayed acknowledgements, which would add packets to healthy connections. See journal/connections.md.
+ * delayed acknowledgements, which would add packets to healthy connections. See journal/design/connections.md.
  */
 final class LossDetector {
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);

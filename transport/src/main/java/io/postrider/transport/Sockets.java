@@ -70,7 +70,7 @@ final class Sockets {
 
     /**
      * Keeps one large message from stalling a connection for up to 200 ms. It must precede the TCP handshake, and accepted
-     * sockets inherit it. See journal/tail-latency.md.
+     * sockets inherit it. See journal/measurements/tail-latency.md.
      */
     private static <C extends Channel> C tuneForBursts(C channel) {
         // Linux grows the buffer to fit the low-water mark. Unlike SO_RCVBUF, this ignores rmem_max and keeps

@@ -4,7 +4,7 @@ import io.postrider.protocol.runtime.TcpSlowStart;
 
 /**
  * Chooses the size of one connection's TLS records. A receiver decrypts only whole records, and a full one exceeds TCP's
- * initial window, so it would delay the first frames after an idle period by a round trip. See journal/wan-moves.md.
+ * initial window, so it would delay the first frames after an idle period by a round trip. See journal/design/wan-moves.md.
  */
 final class TlsRecordSizer {
     static final int SMALL_RECORD_BYTES = 4 << 10;

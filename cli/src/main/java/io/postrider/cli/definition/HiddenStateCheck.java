@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the variables that no export leads to with their shipped copies: the closures of the user's modules, and the settings
  * of packages. A package also has caches and scratch variables, so a setting is a variable of a function that the script calls only
- * for its effect, or one that {@code SettingAnalysis} finds. See journal/k16-hidden-settings.md.
+ * for its effect, or one that {@code SettingAnalysis} finds. See journal/bugs/k16-hidden-settings.md.
  */
 final class HiddenStateCheck {
     private final Inspector inspector;

@@ -30,7 +30,7 @@ import java.util.regex.Pattern;
 
 /**
  * Finds the settings of a package's file: variables that one function writes, and that an entry point reads without reaching a
- * writer. Each use of a cache, counter or scratch variable reaches one. See journal/k16-hidden-settings.md.
+ * writer. Each use of a cache, counter or scratch variable reaches one. See journal/bugs/k16-hidden-settings.md.
  */
 final class SettingAnalysis {
     private static final Set<String> MUTATOR_NAMES =

@@ -16,7 +16,7 @@ import org.graalvm.polyglot.io.IOAccess;
 
 /**
  * A Jazzer target: the validator, the Java decoder and the JavaScript decoder accept the same input, and refuse the rest
- * with {@link MalformedDataException} only. journal/value-format.md has the command.
+ * with {@link MalformedDataException} only. journal/design/value-format.md has the command.
  */
 public final class ValueDecoderFuzzer {
     static final Context CONTEXT = Context.newBuilder("js")

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /**
  * Answers a change of controllers once no shard can decide a request without it: all earlier leases have expired, and
- * every majority of each shard's voters includes a node that has saved the change. See journal/controllers.md.
+ * every majority of each shard's voters includes a node that has saved the change. See journal/design/controllers.md.
  */
 final class ControllerRollout {
     private static final int POLL_INTERVAL_MS = 100;

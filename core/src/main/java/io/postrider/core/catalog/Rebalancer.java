@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one rebalancing policy for one term of the catalog's leader. Each round collects the best moves of all data shards
- * and starts them at the policy's rate. See journal/rebalancing.md.
+ * and starts them at the policy's rate. See journal/design/rebalancing.md.
  */
 final class Rebalancer {
     private static final int MAX_PATTERN_COUNT = 100;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a delayed creation request from following a deletion or a fence of its name, for one term. Only a caller that is still waiting fetches
- * another ticket. See journal/n103-late-abandoned-call.md.
+ * another ticket. See journal/bugs/n103-late-abandoned-call.md.
  */
 final class CreationTickets {
     private static final int MAX_DELETION_COUNT = 16_384;

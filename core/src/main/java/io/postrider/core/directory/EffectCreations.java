@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * Recognizes a repeated create effect whose mailbox has been deleted, however many creations followed it. It holds only positive
- * evidence, so it never refuses an effect that has not applied. See journal/k23-late-retries.md.
+ * evidence, so it never refuses an effect that has not applied. See journal/bugs/k23-late-retries.md.
  */
 final class EffectCreations {
     private static final int MAX_DELETED_COUNT = 16_384;

@@ -80,7 +80,7 @@ public final class HeapBudget {
     /**
      * Like {@link #reserveSpace}, with a lower limit, so that four copies cause no shortage. A leader held that many while
      * a handler rewrote every key, and three during a move or a read. An idle briefcase has one, which the replica and the
-     * worker share. See journal/heap-budget.md.
+     * worker share. See journal/design/heap-budget.md.
      */
     public @Nullable String reserveBriefcaseSpace(long previousByteCount, long byteCount) {
         long maxBytes = maxHeapBytes / 8;

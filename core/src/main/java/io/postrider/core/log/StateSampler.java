@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 
 /**
  * Hashes a bounded sample of a state, so that no comparison of replicas stalls an event loop. Equal states and seeds select the
- * same sample. See journal/state-digests.md.
+ * same sample. See journal/design/state-digests.md.
  */
 public final class StateSampler {
     /** The limit for one array, and roughly for the whole sample. */

@@ -26,7 +26,7 @@ public final class LiveTimers {
     /** The time of the last tick that the group has reached. */
     public long reachedTickMs;
 
-    /** These are searched linearly, so that a reset changes no reference. See journal/large-machine-latency.md. */
+    /** These are searched linearly, so that a reset changes no reference. See journal/measurements/large-machine-latency.md. */
     private final List<Entry> unsortedEntries = new ArrayList<>(2);
 
     // The further timers.

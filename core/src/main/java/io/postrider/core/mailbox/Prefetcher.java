@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Almost every mailbox of a batch misses the cache several times in a chain. Each pass here follows one more
  * reference than the previous one, so its misses are independent and overlap. The processor looks ahead only a few
- * hundred instructions, so each pass is a short loop of its own. See journal/apply-path.md.
+ * hundred instructions, so each pass is a short loop of its own. See journal/design/apply-path.md.
  */
 public final class Prefetcher {
     /** The number of mailboxes to load at once. Their objects fit in the second-level cache. */

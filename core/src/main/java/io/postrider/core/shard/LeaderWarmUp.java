@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 
 /**
  * Does on a follower what would otherwise delay its first outputs as the leader: connects to the mailboxes to which the groups
- * send, and warms its worker with runs that it would have to repeat. See journal/leadership-return.md.
+ * send, and warms its worker with runs that it would have to repeat. See journal/design/leadership-return.md.
  */
 final class LeaderWarmUp {
     private static final int MAX_DESTINATIONS = 256;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Protects clients after a restart of a whole shard, which its nodes cannot always tell from a restore. Channel ids jump, and so do
- * the offsets of mailboxes with readers. That jump follows the clock, so a reader whose offset is beyond it is also refused. See journal/n82-restore-ids.md.
+ * the offsets of mailboxes with readers. That jump follows the clock, so a reader whose offset is beyond it is also refused. See journal/bugs/n82-restore-ids.md.
  */
 public final class RestartGuard {
     private static final int CHANNEL_ID_GAP = 1 << 22;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * events stay in pinned pages until their chunk is written, so a backlog is never copied to the heap as a whole.
  */
 public final class SnapshotWriter implements StateMachine.SnapshotSource {
-    /** Keeps a chunk near 0.5 ms, because a request waits for one at each of its steps. See journal/apply-path.md. */
+    /** Keeps a chunk near 0.5 ms, because a request waits for one at each of its steps. See journal/design/apply-path.md. */
     private static final int MAX_SOURCES_PER_CHUNK = 96;
 
     private static final int MAX_SMALL_MAILBOX_BYTES = 1024;

@@ -24,7 +24,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
-/** Also a Jazzer target: decoders throw only {@link MalformedDataException}. journal/value-format.md has the command. */
+/** Also a Jazzer target: decoders throw only {@link MalformedDataException}. journal/design/value-format.md has the command. */
 public class StoredDataFuzzTest {
     private static final GroupCode CODE = new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[0], "", 0);
 

@@ -9,7 +9,7 @@ import java.util.List;
  * @param id a positive random number below 2^48, chosen when the data directory is created
  * @param loopCount the number of event loops, fixed when the data directory is created
  * @param isSecondary whether the node shares the core of a primary node. Placement avoids such a node, because a second busy
- *     log would split the core's batches. See journal/secondary-nodes.md.
+ *     log would split the core's batches. See journal/design/secondary-nodes.md.
  */
 public record NodeInfo(
         long id,

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Replaces each handler code of a request, in a fixed order. See journal/code-references.md. */
+/** Replaces each handler code of a request, in a fixed order. See journal/design/code-references.md. */
 @FunctionalInterface
 public interface CodeMapper {
     GroupCode mapCode(GroupCode code);

@@ -2,7 +2,7 @@ package io.postrider.protocol.runtime;
 
 /**
  * Lower bounds for counters that must not repeat after a forced recovery or a restore. The surviving state cannot supply them,
- * because the lost history may have derived the same values from it. See journal/n6-repeated-identifiers.md.
+ * because the lost history may have derived the same values from it. See journal/bugs/n6-repeated-identifiers.md.
  */
 public final class CounterFloors {
     /** Exceeds the recovery numbers of release 0.5.0 and earlier, which counted from 1. */

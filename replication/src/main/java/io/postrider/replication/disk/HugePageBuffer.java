@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Allocates buffers for direct I/O in one huge page each. The device then gets one memory range per write, instead of one
- * per 4 KiB. See journal/segment-store.md.
+ * per 4 KiB. See journal/design/segment-store.md.
  */
 final class HugePageBuffer {
     private static final int HUGE_PAGE_BYTES = 2 << 20;

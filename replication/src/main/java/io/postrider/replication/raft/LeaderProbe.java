@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a leader on demand, which finds a silent failure sooner than heartbeats do and costs an idle shard nothing. See
- * journal/failover-time.md.
+ * journal/design/failover-time.md.
  */
 final class LeaderProbe {
     private static final int MIN_TIMEOUT_MS = 200;

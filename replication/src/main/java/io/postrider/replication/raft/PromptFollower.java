@@ -2,7 +2,7 @@ package io.postrider.replication.raft;
 
 /**
  * Chooses the follower that gets each entry at once, which costs it several times as much as deferred entries. That is the
- * first to store the latest entry, unless one on a less busy machine is nearly as fast. See journal/delegation.md.
+ * first to store the latest entry, unless one on a less busy machine is nearly as fast. See journal/design/delegation.md.
  */
 final class PromptFollower {
     /** The lateness that is accepted per point of CPU load. */

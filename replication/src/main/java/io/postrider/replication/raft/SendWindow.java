@@ -5,7 +5,7 @@ import io.postrider.replication.api.ReplicationSettings;
 /**
  * Limits a member's unacknowledged bytes to what its link delivers in about half a second. Heartbeats, queries and the other
  * shards' acknowledgements wait behind them. A slow disk does not delay the responses to heartbeats, and so keeps the full window.
- * See journal/slow-leaders.md.
+ * See journal/design/slow-leaders.md.
  */
 final class SendWindow {
     private static final int MAX_QUEUE_DELAY_MS = 200;

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * For each node that has had a replica of a shard, the number of the one copy of its data directory that may act for
- * it. A replica takes a higher number whenever it recovers. See journal/copied-directories.md.
+ * it. A replica takes a higher number whenever it recovers. See journal/bugs/copied-directories.md.
  *
  * @param entries ordered by node id
  */

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 final class LogWriter {
     private static final LogRecord BATCH_END = new LogRecord(RecordType.BATCH_END, 0, 0, 0, Slice.EMPTY);
 
-    /** Saturated cores alone make batches of up to four frames. See journal/log-compression.md. */
+    /** Saturated cores alone make batches of up to four frames. See journal/design/log-compression.md. */
     private static final int SATURATED_BATCH_FRAMES = 5;
 
     private final HostEnvironment environment;

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Keeps replaced snapshot files for a short time, so that the next snapshots of a busy store overwrite them. Allocating and
- * discarding blocks costs a device several times as much as overwriting them. See journal/segment-store.md.
+ * discarding blocks costs a device several times as much as overwriting them. See journal/design/segment-store.md.
  */
 public final class SnapshotFilePool {
     /** Less than the time after which an idle shard takes its last snapshot, which therefore gets a file of its own size. */

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  * The last stage of {@code recover --accept-data-loss}. The directory may have lost creations and moves too, so all
  * data shards reclaim their names and then announce their locations before any of them resolves a conflict. A second pass
  * covers the mailboxes that were between two shards until the recovered ones resumed. See
- * journal/lost-names.md.
+ * journal/bugs/lost-names.md.
  */
 final class ClusterReconciliation implements Cancellable {
 

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The live shards of one target, handed out in turn. See journal/destinations-by-load.md. */
+/** The live shards of one target, handed out in turn. See journal/design/destinations-by-load.md. */
 public final class Placement {
     private final Target target;
     private final List<ShardUsage> destinations;

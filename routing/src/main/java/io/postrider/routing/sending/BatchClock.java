@@ -9,10 +9,10 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>An interval is a power of two, and batches leave at its multiples, so one wake-up serves all shards. It follows the
  * shortest recent round trip, which shows the fixed cost of a batch. The mean would grow with the interval itself. See
- * journal/batch-once.md.
+ * journal/design/batch-once.md.
  */
 public final class BatchClock {
-    /** CPU pressure lengthens no batch or log entry beyond this size, at which its fixed cost is small. See journal/moving-tail.md. */
+    /** CPU pressure lengthens no batch or log entry beyond this size, at which its fixed cost is small. See journal/measurements/moving-tail.md. */
     public static final int AMORTIZED_BATCH_BYTES = 128 << 10;
 
     private static final long MIN_INTERVAL_NS = 1L << 19;

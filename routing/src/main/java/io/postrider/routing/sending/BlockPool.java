@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * Blocks whose sizes are powers of two, with one array per size. A block is a position and not an object, so taking one
- * costs no allocation and no write barrier. See journal/sender-batching.md.
+ * costs no allocation and no write barrier. See journal/design/sender-batching.md.
  */
 final class BlockPool {
     static final int NO_BLOCK = -1;

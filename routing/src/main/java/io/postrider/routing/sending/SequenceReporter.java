@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the owners of mailboxes what a client has sent, so that their timers wait for it. See journal/timers.md. */
+/** Tells the owners of mailboxes what a client has sent, so that their timers wait for it. See journal/design/timers.md. */
 public final class SequenceReporter {
     /** Several polls must fit into the time after which the cluster gives up on a client. */
     private static final int RETRY_INTERVAL_MS = 400;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the rate of small batches while this machine is short of CPU time. Each costs several packets, so a sender to many shards
- * could otherwise saturate it with a few messages per second to each. See journal/sender-fan-out.md.
+ * could otherwise saturate it with a few messages per second to each. See journal/design/sender-fan-out.md.
  *
  * <p>The largest product of size and age goes first. A shard's batch rate then follows the square root of its traffic, which
  * minimizes the mean wait.

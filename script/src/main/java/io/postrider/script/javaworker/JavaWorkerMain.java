@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 
-/** The process that runs a node's Java handlers, so that they cannot exhaust the node's heap. See journal/java-worker.md. */
+/** The process that runs a node's Java handlers, so that they cannot exhaust the node's heap. See journal/design/java-worker.md. */
 public final class JavaWorkerMain {
     private final WorkerOptions options;
     private final ProcessServices services;

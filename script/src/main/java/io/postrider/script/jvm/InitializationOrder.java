@@ -25,7 +25,7 @@ import java.util.Set;
 
 /**
  * Orders the static initializers of a group's classes. The class that starts a cycle decides its values, so a cycle starts at a
- * class for which no initializer reads another's field before its assignment. See journal/n89-initialization-order.md.
+ * class for which no initializer reads another's field before its assignment. See journal/bugs/n89-initialization-order.md.
  */
 final class InitializationOrder {
     private final Map<String, ClassModel> modelsByName;

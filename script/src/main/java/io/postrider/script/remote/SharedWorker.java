@@ -11,7 +11,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Lets several shards use one worker, each with slot numbers of its own. A shard that fails over then runs on code that is
- * compiled already. See journal/failover-time.md.
+ * compiled already. See journal/design/failover-time.md.
  */
 final class SharedWorker {
     private static final int FOREIGN_SLOT = Integer.MIN_VALUE;

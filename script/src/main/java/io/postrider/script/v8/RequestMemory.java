@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shared memory for the large requests of one connection, which cost the kernel more than their copies. The worker creates
- * the file, and the node deletes it when it maps it. See journal/peer-throughput.md.
+ * the file, and the node deletes it when it maps it. See journal/measurements/peer-throughput.md.
  */
 public final class RequestMemory implements AutoCloseable {
     private static final int MAX_BYTES = 16 << 20;

@@ -1,5 +1,5 @@
 // V8 needs 2 us to allocate a buffer of more than 64 bytes, which is ten times the cost of a run. So the byte arrays of
-// bodies share buffers if the handler's code cannot tell the difference. See journal/v8-engine.md.
+// bodies share buffers if the handler's code cannot tell the difference. See journal/design/v8-engine.md.
 import { Decoder } from './decoder.js';
 
 const MAX_ON_HEAP_BYTES = 64;

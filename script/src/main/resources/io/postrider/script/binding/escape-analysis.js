@@ -1,6 +1,6 @@
 // Finds the code that could leave a value in a briefcase that cannot be stored. Such a run must fail even if no commit
 // follows it, so the briefcases of this code are encoded after each run. The analysis is lexical, because a cold node cannot
-// wait for a parser, and reports whatever it does not recognize as harmless. See journal/unstorable-values.md.
+// wait for a parser, and reports whatever it does not recognize as harmless. See journal/bugs/unstorable-values.md.
 import { tokenize } from './tokenizer.js';
 
 const NAME = /^[\w$]/;

@@ -1,5 +1,5 @@
 // V8 keeps each fraction, large integer and nested object of a briefcase in an object of its own. A handler would wait for
-// those cache misses one at a time. See journal/peer-throughput.md.
+// those cache misses one at a time. See journal/measurements/peer-throughput.md.
 import { isObject } from './format.js';
 import { hasBecomeIrregular } from './irregular-objects.js';
 

@@ -1,5 +1,5 @@
 // Backreferences, word classes and strings in sets need case folding that CaseFolding.java cannot write into a pattern, so they
-// match a copy of the text in which the characters that V8 folds incorrectly have another case. See journal/n41-unicode.md.
+// match a copy of the text in which the characters that V8 folds incorrectly have another case. See journal/bugs/n41-unicode.md.
 import { NativeMap, replaceMembers } from './collections.js';
 
 const MAX_CACHED_CHARACTER_COUNT = 8192;

@@ -1,5 +1,5 @@
 // A large briefcase stays encoded, in pages. Runs decode the pages that they use, and a commit encodes those again,
-// reports the ones that differ, and drops all decoded objects. See journal/paged-briefcases.md.
+// reports the ones that differ, and drops all decoded objects. See journal/design/paged-briefcases.md.
 import { applyIntegrity, BriefcaseDecoder } from './briefcase-decoder.js';
 import { ByteReader } from './byte-reader.js';
 import { ByteWriter, hasBytesAt } from './byte-writer.js';
@@ -182,7 +182,7 @@ export class PageStore {
 
   /**
    * Throws REPEAT_RUNS if one of `arrays` has a named property. Only the view of a detached buffer can list those without
-   * visiting its elements, and no run uses these views again. See journal/unstorable-values.md.
+   * visiting its elements, and no run uses these views again. See journal/bugs/unstorable-values.md.
    * @param {ArrayBufferView[]} arrays
    */
   inspectArrays(arrays) {

@@ -1,5 +1,5 @@
 // The id of a constant or class is valid only for the definition that stored it, so a replacement rewrites the stored ids.
-// See journal/n30-stored-classes.md.
+// See journal/bugs/n30-stored-classes.md.
 import { BriefcaseDecoder } from './briefcase-decoder.js';
 import { ConstantConverter } from './constant-converter.js';
 import { Attribute, Tag } from './format.js';

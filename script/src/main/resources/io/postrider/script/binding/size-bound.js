@@ -1,4 +1,4 @@
-// Bounds the encoded size of a briefcase with few values, without encoding it. See journal/k19-transient-briefcase-size.md.
+// Bounds the encoded size of a briefcase with few values, without encoding it. See journal/bugs/k19-transient-briefcase-size.md.
 import { getArrayBuffer } from './byte-pool.js';
 import { LazyChain } from './page.js';
 

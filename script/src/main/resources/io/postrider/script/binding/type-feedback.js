@@ -1,5 +1,5 @@
 // The codecs' methods serve several subclasses. Code that V8 has compiled for only some of them is discarded when the first mailbox
-// arrives with a briefcase, and is compiled again under that mailbox's load. See journal/moving-tail.md.
+// arrives with a briefcase, and is compiled again under that mailbox's load. See journal/measurements/moving-tail.md.
 import { BodyDecoder } from './byte-pool.js';
 import { Decoder } from './decoder.js';
 import { Definition } from './definitions.js';

@@ -1,4 +1,4 @@
-// V8 is built without Unicode data, so the host implements the built-in functions that need it. See journal/n41-unicode.md.
+// V8 is built without Unicode data, so the host implements the built-in functions that need it. See journal/bugs/n41-unicode.md.
 import { replaceMembers } from './collections.js';
 import { callUntimed, host } from './control.js';
 import { replaceMatching } from './folded-matching.js';

@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /**
  * Lets G1 expand the heap only when live data needs it. G1 counts old garbage when it applies {@code MinHeapFreeRatio}, so
- * with a fixed ratio every marking cycle expands the heap until its maximum. See journal/garbage-collection.md.
+ * with a fixed ratio every marking cycle expands the heap until its maximum. See journal/design/garbage-collection.md.
  */
 final class HeapExpansion {
     private static final int EXPANDING_FREE_PERCENT = 40;

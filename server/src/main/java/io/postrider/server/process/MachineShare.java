@@ -33,14 +33,14 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
 
     /**
      * Most survivors are long-lived mailbox state, so they are copied only once. The low time ratio keeps G1 from expanding
-     * the heap after slow pauses, because untouched memory makes the next ones slower. See journal/garbage-collection.md.
+     * the heap after slow pauses, because untouched memory makes the next ones slower. See journal/design/garbage-collection.md.
      */
     private static final List<String> G1_OPTIONS =
             List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-XX:MaxTenuringThreshold=0", "-XX:GCTimeRatio=2");
 
     /**
      * This code runs once per frame, also for the heartbeats of an idle node. Inlining it into each of its callers would cost
-     * the compiler more time than it saves. See journal/idle-cpu.md.
+     * the compiler more time than it saves. See journal/design/idle-cpu.md.
      */
     private static final List<String> METHODS_WITHOUT_INLINING = List.of(
             "io.netty.channel.*::fire*",
@@ -66,17 +66,17 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
 
     /**
      * For nodes with few collector threads. If log entries in flight are promoted, marking cannot keep up, and pauses touch
-     * new memory. They die in the survivor space of a large young generation instead. See journal/heap-expansion.md.
+     * new memory. They die in the survivor space of a large young generation instead. See journal/design/heap-expansion.md.
      */
     private static final List<String> SURVIVOR_OPTIONS = List.of("-XX:MaxTenuringThreshold=1", "-XX:SurvivorRatio=3");
 
-    /** A larger young generation that is not pre-touched has pauses above 100 ms. See journal/workload-shapes.md. */
+    /** A larger young generation that is not pre-touched has pauses above 100 ms. See journal/measurements/workload-shapes.md. */
     private static final long MAX_UNTOUCHED_YOUNG_MIB = 128;
 
     /**
      * For a node with at most one core. The C2 compiler would take the core from the event loop for minutes, and a small
      * young generation keeps pauses short. The last two options keep the code cache from starting full collections. See
-     * journal/scale-machines.md.
+     * journal/measurements/scale-machines.md.
      */
     private static final List<String> ONE_CORE_OPTIONS = List.of(
             "-XX:+UseSerialGC",
@@ -89,7 +89,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
 
     /**
      * For a node that has a whole core and may be busy. Log entries in flight die in the survivor spaces, and no message waits
-     * for a page fault. The code of a move runs rarely, so only low thresholds compile it. See journal/one-core-jvm.md.
+     * for a page fault. The code of a move runs rarely, so only low thresholds compile it. See journal/design/one-core-jvm.md.
      */
     private static final List<String> WHOLE_CORE_OPTIONS = List.of(
             "-XX:CompileThresholdScaling=0.02",
@@ -165,7 +165,8 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-XX:MetaspaceSize=256m",
                 "-XX:+UseCompactObjectHeaders",
-                // The default table grows too late for the classes that a node loads; see journal/restart-time.md.
+                // The default table grows too late for the classes that a node loads; see
+                // journal/design/restart-time.md.
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:SymbolTableSize=524288"));
         if (System.getProperty("os.name").equals("Linux")) {
@@ -204,7 +205,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
             if (coreCount == 1 && hasDefaultHeap && hasDefaultCollector) {
                 options.addAll(WHOLE_CORE_OPTIONS);
                 // A replay fills the core, and would stay interpreted at the lower priority. See
-                // journal/leadership-return.md.
+                // journal/design/leadership-return.md.
                 options.add("-XX:CompilerThreadPriority=" + (isRestart ? 5 : 10));
             }
         } else {

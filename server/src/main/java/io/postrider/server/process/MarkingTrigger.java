@@ -13,7 +13,7 @@ import javax.management.openmbean.CompositeData;
 
 /**
  * Starts a concurrent marking cycle of G1 when the old generation has grown by half. G1's own threshold is a part of the
- * committed heap, so garbage would make an untouched heap resident over hours. See journal/resident-memory.md.
+ * committed heap, so garbage would make an untouched heap resident over hours. See journal/measurements/resident-memory.md.
  */
 final class MarkingTrigger {
     private static final long MIN_OLD_BYTES = 256L << 20;

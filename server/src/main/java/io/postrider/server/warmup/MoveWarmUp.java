@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a mailbox under load between the shards of a {@link LoopbackCluster} when a node starts. Otherwise the JVM
- * would load and link the code of a move inside the pause of the first real one. See journal/move-pause.md.
+ * would load and link the code of a move inside the pause of the first real one. See journal/design/move-pause.md.
  */
 public final class MoveWarmUp implements ClusterAccess.ChannelListener {
     private static final String MAILBOX = "moving";

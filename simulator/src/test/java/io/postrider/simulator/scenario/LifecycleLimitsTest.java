@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Shows the known issues of journal/lifecycle-limits.md. */
+/** Shows the known issues of journal/bugs/lifecycle-limits.md. */
 class LifecycleLimitsTest {
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withQueueLimits(20_000, 20_000, 1000));
     private final SimulatedCluster cluster = scenario.cluster;

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * Proposes the sweep of each bucket once a period.
  *
  * <p>The wall clock selects the bucket, and a mailbox has the same bucket on every shard. Its sweeps therefore stay a
- * period apart across moves and failovers. See journal/sweep-phase.md.
+ * period apart across moves and failovers. See journal/design/sweep-phase.md.
  */
 public final class SweepDriver {
     /** Bounds the time for which deferred sweeps occupy the event loop. */

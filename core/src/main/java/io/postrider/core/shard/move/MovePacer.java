@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 
 /**
  * Spreads the starts of a shard's moves, so that messages do not wait behind the steps of hundreds at once. The unit of time
- * is the interval of log entries, which grows when the machines are slow or busy. See journal/workload-shapes.md.
+ * is the interval of log entries, which grows when the machines are slow or busy. See journal/measurements/workload-shapes.md.
  */
 final class MovePacer {
 

@@ -6,7 +6,7 @@ import io.postrider.protocol.runtime.Cancellable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Times the steps of a busy mailbox's move by the batches of its senders. See journal/move-between-batches.md. */
+/** Times the steps of a busy mailbox's move by the batches of its senders. See journal/design/move-between-batches.md. */
 final class StreamWait {
     /** Exceeds the longest interval between the batches of a stream. */
     private static final long BATCH_TIMEOUT_MS = 25;

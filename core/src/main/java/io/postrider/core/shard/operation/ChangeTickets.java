@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Orders the changes of clients by their start, so that a delayed request of an abandoned call cannot follow a later call.
  *
  * <p>A change needs a ticket, which holds the time of its issue. It expires when a related change with a later ticket is logged, and with
- * the term or the mailbox's epoch. Only a caller that is still waiting fetches another. See journal/n103-late-abandoned-call.md.
+ * the term or the mailbox's epoch. Only a caller that is still waiting fetches another. See journal/bugs/n103-late-abandoned-call.md.
  */
 final class ChangeTickets {
     /** Below the time for which a mailbox keeps a result, so that no copy applies after that. */

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Counts each mailbox's messages in consecutive windows and keeps the busiest, without a scan. See journal/diagnostics.md. */
+/** Counts each mailbox's messages in consecutive windows and keeps the busiest, without a scan. See journal/design/diagnostics.md. */
 final class RateTracker {
     private static final int HOTTEST_COUNT = 10;
     private static final long WINDOW_MS = 10_000;

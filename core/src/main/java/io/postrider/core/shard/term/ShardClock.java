@@ -7,7 +7,7 @@ import io.postrider.core.state.ShardState;
 /**
  * The monotonic time of a shard, and its watermark: the time before which senders could deliver all that they sent.
  *
- * <p>Timers expire by the watermark, so a delay in the cluster does not make a device look silent. See journal/timers.md.
+ * <p>Timers expire by the watermark, so a delay in the cluster does not make a device look silent. See journal/design/timers.md.
  */
 public final class ShardClock {
     /** A shorter delay counts as ordinary latency. */

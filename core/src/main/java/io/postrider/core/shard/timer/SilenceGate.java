@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a message that ends a silence from overtaking an overdue timer, which it would reset although the silence was real.
  *
- * <p>Only its run shows which timers a message resets, so it waits for all that messages have set. See journal/timers.md.
+ * <p>Only its run shows which timers a message resets, so it waits for all that messages have set. See journal/design/timers.md.
  */
 public final class SilenceGate {
     /** Exceeds the holds and the timeout of a client. After it, accepting messages matters more than their order with a timer. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the nodes that the whole cluster shares: seeds and catalog replicas. A node's timeout follows its latency, so
- * that retries do not keep an overloaded node overloaded. See journal/scale-bottlenecks.md.
+ * that retries do not keep an overloaded node overloaded. See journal/measurements/scale-bottlenecks.md.
  */
 final class AdaptiveCaller {
     private static final int MIN_TIMEOUT_MS = 3000;

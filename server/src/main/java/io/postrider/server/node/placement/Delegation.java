@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides, on a data shard's preferred node, when another machine of its site should lead because other programs fill this one.
  * On a leader at another site, it finds such a machine while the preferred node is down.
- * A follower costs a fraction of a leader. See journal/delegation.md.
+ * A follower costs a fraction of a leader. See journal/design/delegation.md.
  */
 public final class Delegation {
     /** Above this load, batches grow. Delegating earlier would take the headroom that hot mailboxes need. */

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes a replica resign if its commits are delayed, for any cause, and the other voters would be much faster together.
- * See journal/slow-leaders.md.
+ * See journal/design/slow-leaders.md.
  */
 public final class SlowLeaderCheck {
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change of controllers completes only when every such majority includes a node that has saved it. The read thus
  * finds each completed change, and needs only the nodes that the shard needs anyway. A replica that is new, or whose
- * disk may be old, counts toward a majority only after it has verified its node's copy. See journal/controllers.md.
+ * disk may be old, counts toward a majority only after it has verified its node's copy. See journal/design/controllers.md.
  */
 public final class ControllerQuorum {
     private static final int CALL_TIMEOUT_MS = 3000;

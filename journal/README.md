@@ -1,0 +1,332 @@
+# Journal
+
+Each entry describes the code of its own time. One whose mechanism is gone has a line that starts with "Superseded by".
+`bin/index-journal` writes this page.
+
+## Design decisions
+
+- [The cost of applying the log](design/apply-path.md)
+- [Batch once](design/batch-once.md)
+- [Checkpoints](design/checkpoints.md)
+- [Sending handler code once](design/code-references.md)
+- [Commits in flight](design/commits-in-flight.md)
+- [Faulty connections](design/connections.md)
+- [The control script runtime](design/console.md)
+- [Current controllers without the catalog](design/controllers.md)
+- [Batches under CPU pressure](design/cpu-pressure.md)
+- [Deferred commit](design/deferred-commit.md)
+- [Moving work off a busy machine](design/delegation.md)
+- [Destinations by load](design/destinations-by-load.md)
+- [Finding the late and the hottest mailboxes](design/diagnostics.md)
+- [Fan-in at the directory and the seeds](design/directory-relays.md)
+- [Pacing at full load](design/entry-pacing.md)
+- [Failover time](design/failover-time.md)
+- [Dead letters and replacements that do not wait](design/faulty-groups.md)
+- [Format 2](design/format-2.md)
+- [Cluster formation](design/formation.md)
+- [Garbage collection](design/garbage-collection.md)
+- [Isolating faulty handlers](design/handler-isolation.md)
+- [Modules and packages in handlers](design/handler-modules.md)
+- [Handler speed](design/handler-speed.md)
+- [Time slices on saturated cores](design/handler-time-slice.md)
+- [Heap budget](design/heap-budget.md)
+- [Heap expansion near the peak](design/heap-expansion.md)
+- [A hot mailbox on a shared core](design/hot-mailbox.md)
+- [HTTP and Python](design/http-and-python.md)
+- [Idle CPU](design/idle-cpu.md)
+- [Java briefcases that do not change on a reload](design/java-briefcases.md)
+- [Java handlers in worker processes](design/java-worker.md)
+- [The lab's campaign](design/lab-campaign.md)
+- [Moves to a restarted node](design/leadership-return.md)
+- [Load generator](design/load-generator.md)
+- [Log compression](design/log-compression.md)
+- [Lost links](design/lost-links.md)
+- [Where retained messages live](design/message-store.md)
+- [Move between batches](design/move-between-batches.md)
+- [The pause of a move](design/move-pause.md)
+- [Move protocol](design/move-protocol.md)
+- [The node process](design/node-process.md)
+- [Start-up of nodes](design/node-start.md)
+- [JVM options for a whole core](design/one-core-jvm.md)
+- [Open problems](design/open-problems.md)
+- [A full outbox pauses the group that filled it](design/outbox-limit.md)
+- [Owners and device tokens](design/owners-and-tokens.md)
+- [Exact briefcases whose commits cost what changed](design/paged-briefcases.md)
+- [Replica placement and repair](design/placement.md)
+- [Predicted messages](design/predicted-messages.md)
+- [Raft library or a core of our own](design/raft-library.md)
+- [Rebalancing and repair](design/rebalancing.md)
+- [Request routing](design/request-routing.md)
+- [Restart rule](design/restart-rule.md)
+- [Stalls after a restart](design/restart-time.md)
+- [Script engine](design/script-engine.md)
+- [One busy node per core](design/secondary-nodes.md)
+- [Segment store](design/segment-store.md)
+- [Sender batching](design/sender-batching.md)
+- [A sender to many shards](design/sender-fan-out.md)
+- [Shards, the catalog and the directory](design/shards.md)
+- [The deterministic simulator](design/simulator.md)
+- [Slow and flapping leaders](design/slow-leaders.md)
+- [Comparing the replicas' states](design/state-digests.md)
+- [The phase of sweeps](design/sweep-phase.md)
+- [Timers that wait for delayed messages, and cost little](design/timers.md)
+- [Transport](design/transport.md)
+- [Unattended operation](design/unattended-operation.md)
+- [JavaScript on V8 in worker processes](design/v8-engine.md)
+- [Value format](design/value-format.md)
+- [Moves across a WAN](design/wan-moves.md)
+- [Which run a worker's end fails](design/worker-crashes.md)
+
+## Measurements
+
+- [Baseline](measurements/baseline.md)
+- [Faults on one-core machines](measurements/faults-on-small-machines.md)
+- [Independent check](measurements/independent-check.md)
+- [Latency of the campaign with timers on one large machine](measurements/large-machine-latency.md)
+- [The floor of the main job's latency](measurements/latency-floor.md)
+- [The code against its libraries](measurements/library-audit.md)
+- [The tail while a hot mailbox moves](measurements/moving-tail.md)
+- [Peak throughput and overload](measurements/peak-throughput.md)
+- [Why `peer` became slower](measurements/peer-throughput.md)
+- [Performance up to release 0.4.0](measurements/performance-0.4.0.md)
+- [Resident memory under churn](measurements/resident-memory.md)
+- [Bottlenecks of a mass start](measurements/scale-bottlenecks.md)
+- [One-core machines, large clusters and a WAN](measurements/scale-machines.md)
+- [Runs on many machines up to release 0.4.0](measurements/scaling-history.md)
+- [Tail latency of the campaign](measurements/tail-latency.md)
+- [Review of changed checks](measurements/test-review.md)
+- [The time of the test suite](measurements/test-time.md)
+- [Workload shapes](measurements/workload-shapes.md)
+
+## Bugs
+
+- [A Java poll whose `get` timed out lost its page](bugs/abandoned-poll.md)
+- [K22, K44, K45, K47, K48, K71: Holes in access control](bugs/access-limits.md)
+- [N132: A blocked Python `flush` raised a false alarm for another sender](bugs/blocked-python-thread.md)
+- [Outcome of each bug](bugs/bug-outcomes.md)
+- [A cancelled `close` discarded messages without a report](bugs/cancelled-close.md)
+- [Deletes, waits and creates that hid a loss](bugs/checked-deletion.md)
+- [Paging called the overrides of a collection's subclass](bugs/collection-subclasses.md)
+- [N141: Concurrent descriptions of a large mailbox halted a node](bugs/concurrent-descriptions.md)
+- [Concurrent listings of names halted a node](bugs/concurrent-listings.md)
+- [Two waits for timers raised a false alarm in the client's other mailbox](bugs/consecutive-deferrals.md)
+- [Old and copied data directories](bugs/copied-directories.md)
+- [A dead client caused false alarms for the clients that waited for it](bugs/deferred-client.md)
+- [N130: Concurrent HTTP batches of small readings halted a node](bugs/dense-http-batches.md)
+- [N134: Scripts refused params of exactly `maxNestingDepth`](bugs/depth-of-params.md)
+- [An upgrade stopped the catalog for a false divergence](bugs/digest-after-upgrade.md)
+- [An empty `$bigint` gave status 500](bugs/empty-bigint.md)
+- [A client on busy cores hid its silences](bugs/false-stalls.md)
+- [N143: A field's arrow function has no name in handlers](bugs/field-function-name.md)
+- [A new client counted as dead](bugs/first-poll-after-first-message.md)
+- [`send` refused the `$graph` that `tail --bodies` printed](bugs/graph-input.md)
+- [A migration inherited the failures of `onDetach`](bugs/inherited-failure-count.md)
+- [Java collections from method references failed the commit](bugs/java-method-references.md)
+- [A snapshot overwrote a second history](bugs/k1-overwritten-divergence.md)
+- [A client that was blocked for over 30 s got a false alarm](bugs/k10-k62-blocked-client.md)
+- [A backlog hid a silence](bugs/k11-backlog-hides-silence.md)
+- [A relay lost the end of a silence](bugs/k12-relay-loses-silence.md)
+- [A dead client hid the silence of senders that share a timer](bugs/k13-shared-timer.md)
+- [A change of leader shifted timers](bugs/k14-failover-shifts-timers.md)
+- [A device that changed sites under overload got a false alarm](bugs/k15-timers-under-overload.md)
+- [A setting in a closure or a package's variable is lost](bugs/k16-hidden-settings.md)
+- [Changes to a package outlasted their run](bugs/k17-lasting-package-state.md)
+- [K18: Java state outside the briefcase changed at a move](bugs/k18-undetected-java-state.md)
+- [Commit timing decides whether a transient excess fails a JavaScript group](bugs/k19-transient-briefcase-size.md)
+- [A stale copy served until the reconciliation](bugs/k2-stale-copy-as-second-owner.md)
+- [A healthy backlog went to the replacement](bugs/k20-healthy-backlog.md)
+- [Faults that stay: K21, K30, K55 and K56](bugs/k21-k30-k55-k56-open-faults.md)
+- [Late retries were taken for new requests](bugs/k23-late-retries.md)
+- [A forced delete left a handled send as a dead letter](bugs/k24-forced-delete.md)
+- [Names without mailboxes, and mailboxes without names](bugs/k25-k34-unreported-names.md)
+- [K26: A late open without a generation fences its retry](bugs/k26-late-open.md)
+- [planMoves lost its traffic after 56 s](bugs/k28-late-sweep.md)
+- [A leader with a full disk refused sends although its followers had space](bugs/k29-full-leader.md)
+- [K3: `send --resume` skipped lines that were never saved](bugs/k3-resume-under-another-name.md)
+- [`status` omitted shards that never started](bugs/k32-unstarted-shards.md)
+- [K35: a follower cannot refuse its leader's state](bugs/k35-follower-shortage.md)
+- [On a saturated core, a faulty group was suspended only after a minute](bugs/k36-slow-suspension.md)
+- [K37: a healthy group waited for the loops of its code](bugs/k37-lost-probes.md)
+- [K38 and K65: collapse under overload, and stalled outputs](bugs/k38-k65-stalls.md)
+- [K4: A stale counter got status 200 for ignored bodies](bugs/k4-stale-counter.md)
+- [Two copies of a node displaced each other for ever](bugs/k40-displacing-copies.md)
+- [An hour of churn](bugs/k41-hour-of-churn.md)
+- [K41, K59: Sender names in the heap, and runs for unsaved sends](bugs/k41-k59-senders.md)
+- [The node trusted the length of a worker's frame](bugs/k42-worker-frame-length.md)
+- [K43: The shared token could fence an operator's sender](bugs/k43-shared-token.md)
+- [An outbox exceeded its limit, and stopped a cycle](bugs/k49-outbox-limit.md)
+- [K5: A first group missed messages, and its attach succeeded](bugs/k5-first-group.md)
+- [K50: `sendMessage` can fail after a recreation](bugs/k50-send-after-recreation.md)
+- [K51: some small changes are replicated whole](bugs/k51-whole-values.md)
+- [A slow control effect delayed those of other groups](bugs/k52-slow-control-effect.md)
+- [A move to a site failed if its destination failed over](bugs/k57-failover-out-of-site.md)
+- [A node with a shortage still got new mailboxes](bugs/k58-shortage-probe.md)
+- [K59: A run for a send that failed left traces](bugs/k59-run-for-unsaved-send.md)
+- [Two faults that have no fix](bugs/k6-k31-indistinguishable-faults.md)
+- [K60: Half-closed and deeply pipelined HTTP connections were dropped](bugs/k60-half-close.md)
+- [A kill could leave a file in shared memory](bugs/k61-orphaned-request-memory.md)
+- [A short poll returned nothing although messages were saved](bugs/k63-short-poll.md)
+- [Draining a disk without a free byte sometimes stopped](bugs/k64-draining-without-a-free-byte.md)
+- [A bulk delete did not know the targets of onDetach](bugs/k66-detach-order.md)
+- [A move repeated a sweep](bugs/k67-repeated-sweep.md)
+- [K72: a test lost its bound of 200 ms for dead letters](bugs/k72-dead-letter-bound.md)
+- [The benchmark's gate tolerated late timers](bugs/k76-late-timers-in-the-gate.md)
+- [The availability check blamed the cluster for its own clients' start-up](bugs/k77-availability-check.md)
+- [A suspended relay raised a false alarm](bugs/k8-suspended-relay.md)
+- [Timers did not wait for an idle relay](bugs/k9-idle-relay.md)
+- [`safeParse` of zod 4 failed in handlers](bugs/lazy-prototypes.md)
+- [Open limits of deletes, retention and reruns](bugs/lifecycle-limits.md)
+- [`logs` omitted the first lines of a recreated mailbox](bugs/logs-of-recreated-mailbox.md)
+- [Names after a forced recovery](bugs/lost-names.md)
+- [A timer stopped when another group replaced its round](bugs/lost-timer-wake-up.md)
+- [`logs` reported 5e14 missed lines after a restore](bugs/missed-log-lines.md)
+- [Built-in functions differed from the standard in handlers](bugs/missing-built-ins.md)
+- [A `multiprocessing` child did not flush its sender](bugs/multiprocessing-exit.md)
+- [A cancelled detach made the next group read released events](bugs/n1-cancelled-detach.md)
+- [N10: Forked Python workers shared a connection](bugs/n10-forked-connection.md)
+- [`status` missed a moving mailbox](bugs/n100-status-of-moving-mailbox.md)
+- [N101: Open HTTP channels stopped in a cut-off site](bugs/n101-cut-off-http-channel.md)
+- [The archive did not run when unpacked over 0.4.0](bugs/n102-jars-of-earlier-release.md)
+- [N103: A timed-out call applied after its repeat](bugs/n103-late-abandoned-call.md)
+- [Replacement machines took the ids of intact shards](bugs/n104-repeated-shard-ids.md)
+- [`status` was healthy although two followers could not reach each other](bugs/n105-link-between-followers.md)
+- [A failed connection made a live node count as down](bugs/n106-unrelayed-node-calls.md)
+- [A forced delete overtook a detach](bugs/n107-detach-effect.md)
+- [N108: An HTTP poll of a moving mailbox was empty](bugs/n108-empty-page-during-move.md)
+- [N11: An inherited Python sender dropped messages](bugs/n11-inherited-sender.md)
+- [N12: An interrupted Python `poll` skipped a page](bugs/n12-interrupted-poll.md)
+- [Moves kept a message waiting for 112 s](bugs/n128-moves-extend-deferral.md)
+- [N13: Python's `close` dropped concurrent sends](bugs/n13-send-during-close.md)
+- [N14: A later device instance did not fence an operator](bugs/n14-unfenced-operator.md)
+- [N15: `flush` and `close` succeeded after messages were discarded](bugs/n15-unobserved-flush.md)
+- [N16: Python's `get_last_sequence` was stale](bugs/n16-stale-last-sequence.md)
+- [N17: commands exited with 0 when their output could not be written](bugs/n17-output-errors.md)
+- [A failed bulk delete removed later stages](bugs/n18-bulk-delete.md)
+- [A delete made outputs undeliverable](bugs/n19-undeliverable-outputs.md)
+- [A quorum on one machine](bugs/n2-quorum-on-one-machine.md)
+- [A subscription of format 1 kept messages from the first group](bugs/n20-old-subscription.md)
+- [A rollback erased an expiration](bugs/n21-rollback-erases-alarm.md)
+- [The end of a silence raised another device's alarm](bugs/n22-fan-in-false-alarm.md)
+- [A blocked client got a false alarm after two sends](bugs/n23-flush-after-two-sends.md)
+- [A watchdog on a reply path raised a false alarm](bugs/n24-reply-path-false-alarm.md)
+- [The timer of a replay expired at once or never](bugs/n25-replayed-timer.md)
+- [The upgrade dropped queued expirations](bugs/n26-format-1-expirations.md)
+- [Move effects and timers waited for each other](bugs/n27-moves-and-timers-deadlock.md)
+- [Timers in a ring took 45 s](bugs/n28-timers-in-a-ring.md)
+- [Ticks filled the backlog behind a subscription](bugs/n29-ticks-fill-backlog.md)
+- [N3: A failover gave a first HTTP attempt `ignoredCount`](bugs/n3-false-ignored-count.md)
+- [A replacement gave stored instances another class](bugs/n30-stored-classes.md)
+- [N31: a Java group read the params of another mailbox](bugs/n31-params-of-another-group.md)
+- [N32: a preemption in a static initializer broke a correct group](bugs/n32-preempted-initializer.md)
+- [N33: a preemption left a cache partly filled](bugs/n33-partial-cache.md)
+- [Members of a definition lost their shared objects](bugs/n34-member-aliases.md)
+- [`defineGroup` shipped other constants than the script had](bugs/n35-shipped-constants.md)
+- [N36: a changed Java constant came back with other classes](bugs/n36-classes-of-changed-constants.md)
+- [New params split the aliases of a stored param](bugs/n37-aliases-of-changed-params.md)
+- [A commit made the next run time out](bugs/n38-paged-timeouts.md)
+- [A commit encoded objects that the briefcase no longer held](bugs/n39-removed-objects.md)
+- [N4: One subscription delete applied twice](bugs/n4-repeated-subscription-delete.md)
+- [The briefcase limit skipped messages](bugs/n40-limit-skipped-messages.md)
+- [Handlers ignored Unicode and locale arguments](bugs/n41-unicode.md)
+- [A module's local date had two values in one run](bugs/n42-module-time-zone.md)
+- [N43: a Java handler used the locale of its node](bugs/n43-java-locale.md)
+- [A transitive wait ignored the effects of a mailbox on itself](bugs/n44-own-effects.md)
+- [Five calls that did not do what they said](bugs/n45-control-calls.md)
+- [N46: `send --resume` saved a truncated number](bugs/n46-truncated-number.md)
+- [A snapshot restored one controller copy per mailbox](bugs/n47-controller-copies.md)
+- [The outbox limit ignored the params of effects](bugs/n48-effect-params.md)
+- [The results of detachGroup were encoded in one array](bugs/n49-detached-results.md)
+- [A failed detach stayed in effect](bugs/n5-failed-detach.md)
+- [A bulk move of large mailboxes halted the replicas](bugs/n50-bulk-move.md)
+- [setParams had no heap check](bugs/n51-params-in-a-shortage.md)
+- [An HTTP read of a legal briefcase exhausted the heap](bugs/n52-http-briefcase.md)
+- [One large message to many subscribers halted its leader](bugs/n53-fan-out.md)
+- [A damaged record length was allocated](bugs/n54-unverified-record-length.md)
+- [A full destination left a departed mailbox without an owner](bugs/n55-departed-to-a-full-disk.md)
+- [Groups stalled after the upgrade from format 1](bugs/n56-stalled-backlog.md)
+- [A node that could not start workers kept its shards](bugs/n57-node-without-workers.md)
+- [A blocked standard error stopped a node at its next log line](bugs/n58-blocked-log.md)
+- [setParams read its params once per mailbox](bugs/n59-params-read-per-mailbox.md)
+- [Mailbox ids repeated after a forced recovery](bugs/n6-repeated-identifiers.md)
+- [`/healthz` was 200 on an empty disk](bugs/n60-healthz-on-empty-disk.md)
+- [A recovered catalog had lower versions than its nodes](bugs/n61-catalog-versions.md)
+- [N62: Requests without a token blocked all HTTP sends](bugs/n62-bodies-without-token.md)
+- [A token could not be revoked after a restore](bugs/n63-token-after-restore.md)
+- [N64: A poll ignored the owner and a revocation](bugs/n64-unchecked-poll.md)
+- [N65: A closed operator sender locked a device out](bugs/n65-unreleased-sender-name.md)
+- [N66: Python's `poll` failed after the main thread had returned](bugs/n66-poll-in-reader-thread.md)
+- [N67: The retry of a proxy fenced a Python sender](bugs/n67-proxy-retry.md)
+- [N68: One Python body discarded other mailboxes' messages](bugs/n68-unparsable-body.md)
+- [N69: The flush at exit failed on Python 3.12.2](bugs/n69-thread-at-exit.md)
+- [Effects were dropped after a forced recovery](bugs/n7-dropped-effects.md)
+- [N70: Python could not connect to a seed by its short name](bugs/n70-seed-names.md)
+- [N71: `cluster stop` succeeded without stopping anything](bugs/n71-stop-without-pid-files.md)
+- [N72: A failed Python channel took the sequences of its successor](bugs/n72-reopened-channel.md)
+- [N73: New bodies under saved sequences got a plain 200](bugs/n73-missing-ignored-count.md)
+- [N74: Ctrl-C in the console's `poll` skipped a page](bugs/n74-cancelled-console-poll.md)
+- [N75: Ctrl-C in Python's `flush` hid discarded messages](bugs/n75-interrupted-flush.md)
+- [A short stall hid a long silence](bugs/n76-stall-hides-silence.md)
+- [N77: concurrent Java runs overwrote a static buffer](bugs/n77-shared-static-buffer.md)
+- [A queued replacement dropped a failed migration](bugs/n78-dropped-migration.md)
+- [N79 and K54: an interrupt reached the runs of other groups](bugs/n79-interrupt-flag.md)
+- [A source discarded the only copy of a departed mailbox](bugs/n8-lost-reservation.md)
+- [N80: A late open recreated a deleted subscription](bugs/n80-late-subscription-open.md)
+- [A dead letter of a delete could not be replayed](bugs/n81-letter-during-delete.md)
+- [Identifiers repeated after a restore](bugs/n82-restore-ids.md)
+- [A forced recovery overlooked the node with the longest log](bugs/n83-recovery-from-stale-topology.md)
+- [Sender generations repeated after a forced recovery](bugs/n84-repeated-generations.md)
+- [`defineGroup` dropped a function that the script had set in a module](bugs/n85-module-functions.md)
+- [A briefcase lost the content of a package's object](bugs/n86-package-objects.md)
+- [N87: inherited and imported Java constants lost their identity](bugs/n87-inherited-java-constants.md)
+- [N88: a jar's services and resources were invisible](bugs/n88-jar-resources.md)
+- [N89: Java classes were initialized in alphabetical order](bugs/n89-initialization-order.md)
+- [A read error deleted an intact replica](bugs/n9-read-error-deletes-replica.md)
+- [N90: the upgrade suspended Java groups of 0.4.0](bugs/n90-java-groups-of-format-1.md)
+- [The console shipped another variable than the handler used](bugs/n91-console-variables.md)
+- [N92: a damaged scratch file changed an acknowledged message](bugs/n92-scratch-file-checksums.md)
+- [A short stall hid a long silence in Python](bugs/n94-python-stall-hides-silence.md)
+- [Cyclic params of two groups, and the order of a `Set`](bugs/n95-params.md)
+- [A replay repeated sends of 0.4.0](bugs/n97-old-dead-letters.md)
+- [N98: a deposed leader redelivered messages and vetoed with a removed controller](bugs/n98-deposed-leader-answers.md)
+- [`status` was healthy while an outbox fell behind](bugs/n99-lagging-outbox.md)
+- [Five ordinary uses of modules failed](bugs/ordinary-modules.md)
+- [N133: A message within a raised `maxMessageBytes` halted two nodes](bugs/oversized-message.md)
+- [A failover with many distinct params halted each next leader](bugs/params-in-a-batch.md)
+- [N131: Concurrent uploads halted two of three nodes](bugs/partial-frames.md)
+- [N142: A proxy that answers only some unknown keys is copied without its traps](bugs/partial-proxy.md)
+- [A wait threw although it was asked to report](bugs/paused-group-report.md)
+- [Python sends to a distant owner slowed down or never finished](bugs/python-distant-owner.md)
+- [Positions that outlive their state](bugs/reader-positions.md)
+- [The outcome of a refused call](bugs/refusal-outcome.md)
+- [New messages hid repeated sends at a recovered relay](bugs/relay-hides-repeats.md)
+- [Sends stalled for 10 s where a mailbox with timers replies](bugs/reply-cycle-stall.md)
+- [A restore went unnoticed if the clock was behind the backup](bugs/restore-with-a-slow-clock.md)
+- [Timers ignored an HTTP device that used its `clientId` again](bugs/reused-client-id.md)
+- [N144: A commit failed when it reused the id of a page that it had deleted](bugs/reused-page-id.md)
+- [A second delete of 0.4.0 hung the upgrade](bugs/second-delete-of-format-1.md)
+- [`sendMessage` bypassed a new `allowSender` veto](bugs/send-message-veto.md)
+- [The first send to a recovered mailbox became a dead letter](bugs/send-to-recovered-destination.md)
+- [An assignment cannot shadow a property of a frozen prototype](bugs/shadowed-properties.md)
+- [`defineGroup` took exponential time for a constant with shared members](bugs/shared-members.md)
+- [N129: A signal handler's `flush` or `close` stranded a Python message](bugs/signal-handler-in-send.md)
+- [Bugs that the simulator found](bugs/simulator-bugs.md)
+- [Skipping an expiration of 0.4.0 stopped a repeating timer](bugs/skipped-format-1-expiration.md)
+- [`status` sometimes missed a slow disk](bugs/slow-disk-samples.md)
+- [Copies of a large call competed on a slow link](bugs/slow-link.md)
+- [A slowly read `tail` stopped a mailbox's senders](bugs/slow-tail.md)
+- [A leader kept the heap charge of briefcases that had left](bugs/stale-briefcase-charge.md)
+- [N140: `status` reported a shard without a leader during a planned transfer](bugs/status-during-transfer.md)
+- [A node's restart made an idle device's expirations uncertain for days](bugs/stopped-gateway.md)
+- [systemd stopped a node when only a worker was killed](bugs/systemd-oom-policy.md)
+- [`defineGroup` reported a syntax error for a template literal](bugs/template-literals.md)
+- [Timer promises whose text is weaker than in 0.5.0](bugs/timer-promises-since-0.5.0.md)
+- [A timer waited for a message that a forced recovery had lost](bugs/timer-waits-for-lost-message.md)
+- [A move encoded all timers of a mailbox in one array](bugs/timers-in-one-array.md)
+- [Timers used up the reserve of a full disk](bugs/timers-use-the-reserve.md)
+- [Replacing a definition of 0.5.0 by itself broke its stored constants](bugs/tree-definitions.md)
+- [An expiration did not say that the timer had stopped waiting](bugs/uncertain-expirations.md)
+- [`deleteDeadLetters` returned 0 for unlisted letters](bugs/unlisted-dead-letters.md)
+- [Values that a briefcase cannot store](bugs/unstorable-values.md)
+- [Missed alarms of earlier load runs](bugs/untraced-missed-alarms.md)
+- [An opening waited for ever for the shard of another client](bugs/usage-query-timeout.md)
+- [A failed transitive wait omitted mailboxes](bugs/wait-result-lists.md)
