@@ -1,10 +1,14 @@
 package io.postrider.protocol.value;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
@@ -36,18 +40,34 @@ public final class JsonValues {
 
     private static final Set<String> TYPE_KEYS = Set.of(
             "$number", "$bigint", "$bytes", "$date", "$set", "$map", "$error", "$object", "$graph", "$unreadable");
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
+    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    // The callers limit the size of the whole text.
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(Integer.MAX_VALUE)
+                            .maxNameLength(Integer.MAX_VALUE)
+                            .maxNumberLength(Integer.MAX_VALUE)
+                            .build())
+                    // The JDK's parser takes quadratic time.
+                    .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
+                    // Interning keeps the last keys in a static cache.
+                    .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                    // Python's json.dumps writes NaN and Infinity.
+                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                    .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            // Python's json.dumps writes NaN and Infinity.
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
     private JsonValues() {}
 
+    /** Returns a reader for one text of a user. It has a factory of its own, because a factory retains the keys that it has read. */
+    public static ObjectReader createReader() {
+        return MAPPER.reader().with(MAPPER.getFactory().copy());
+    }
+
     /** Throws {@link IllegalArgumentException} unless {@code json} is exactly one JSON value. */
     public static byte[] parseJson(String json) {
         try {
-            return fromJson(MAPPER.readTree(json));
+            return fromJson(createReader().readTree(json));
         } catch (JsonProcessingException exception) {
             throw new IllegalArgumentException(describeSyntaxError(exception.getOriginalMessage()), exception);
         }

@@ -1,12 +1,8 @@
 package io.postrider.server.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
@@ -48,7 +44,6 @@ final class RequestMemory {
     private final Semaphore listingBudget;
     private final ReplyPool smallReplies;
     private final ReplyPool largeReplies;
-    private final ObjectMapper parser;
 
     RequestMemory(Limits limits, long heapBytes) {
         int bodyBudgetBytes = (int) Math.min(heapBytes / 8, 1 << 30);
@@ -63,13 +58,6 @@ final class RequestMemory {
         largeCallBudget = new Semaphore(largeCallBudgetBytes);
         smallCallBudget = new Semaphore(treeBudgetBytes / 4);
         listingBudget = new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_LISTING, 1, Integer.MAX_VALUE), true);
-        StreamReadConstraints constraints =
-                StreamReadConstraints.builder().maxStringLength(maxRequestBytes).build();
-        parser = new ObjectMapper(JsonFactory.builder()
-                        .streamReadConstraints(constraints)
-                        .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-                        .build())
-                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     }
 
     int getMaxRequestBytes() {
@@ -101,7 +89,7 @@ final class RequestMemory {
     /** Passes the parsed body to {@code starter}, and waits for the result. The heap of the started calls is reserved until then. */
     Object serveBody(Slice body, Function<JsonNode, Supplier<?>> starter) {
         if (body.length() == 0) {
-            return starter.apply(parser.missingNode()).get();
+            return starter.apply(MissingNode.getInstance()).get();
         }
         long valueCount = countValues(body);
         Runnable[] release = {() -> {}};
@@ -137,7 +125,7 @@ final class RequestMemory {
         }
         treeBudget.acquireUninterruptibly((int) treeBytes);
         try {
-            return consumer.apply(parser.readTree(body.array(), body.offset(), body.length()));
+            return consumer.apply(JsonValues.createReader().readTree(body.array(), body.offset(), body.length()));
         } catch (IOException exception) {
             throw Parameters.createInvalidArgument(JsonValues.describeSyntaxError(exception.getMessage()));
         } finally {
