@@ -49,6 +49,15 @@ class TransportTest {
     }
 
     @Test
+    void dialsTheNextAddressOfAName() throws InterruptedException {
+        NodeInfo named = new NodeInfo(7, TestResolverProvider.HOST, server.info.port(), 3, "region", "site", "machine");
+
+        addEndpoint(new TestEndpoint(CLUSTER)).sendFrame(named, 0, FrameType.REQUEST, Slice.of(new byte[] {1}));
+
+        assertThat(TestEndpoint.takeNext(server.frames).content()).containsExactly(1);
+    }
+
+    @Test
     void closingReleasesAConnectionThatIsStillDialling() {
         TestEndpoint client = addEndpoint(new TestEndpoint(CLUSTER));
         client.callOnLoop(0, loop -> {
