@@ -116,7 +116,10 @@ final class Recovery {
                     + String.join(", ", listMissingNodes());
         }
         long requiredIndex = Math.max(getRequiredPosition().index(), log.getLostIndex());
-        return (log.getLostIndex() > 0 ? "its data was damaged or deleted: " : "")
+        // A node that was removed from the shard has discarded its log too, but it returns as a learner.
+        boolean isDamaged =
+                log.getLostIndex() > 0 && Memberships.isVoter(log.getCommittedMembership(), context.getNodeId());
+        return (isDamaged ? "its data was damaged or deleted: " : "")
                 + "waiting for a leader to send the log up to index " + requiredIndex;
     }
 

@@ -19,6 +19,23 @@ class RestartRuleTest {
     private final ReplicaNode third = cluster.nodes.get(2);
 
     @Test
+    void replicaThatIsAddedAgainReportsNoDamage() {
+        cluster.commitEntries(0, 20);
+        cluster.waitForConvergence();
+        Replica leader = cluster.waitForLeader(0);
+        cluster.waitUntil("the removal", () -> leader.removeMember(second.info.id()));
+        cluster.waitUntil("the deletion", second.shards::isEmpty);
+
+        cluster.waitUntil("a learner", () -> leader.addLearner(second.info));
+        cluster.waitUntil(
+                "the wait for the log",
+                () -> !second.shards.isEmpty()
+                        && second.getStatus(0).waitReason().contains("waiting for a leader"));
+
+        assertThat(second.getStatus(0).waitReason()).doesNotContain("damaged");
+    }
+
+    @Test
     void rolledBackDiskDoesNotElectLaggingPeer() {
         checkNoElectionAfterRollback(second.disk.copyAfterPowerLoss());
     }
