@@ -16,6 +16,11 @@ public interface PageAllocator {
         return true;
     }
 
+    /** Returns whether the records in files should return to memory, because one page in use retains its whole file. */
+    default boolean hasMemoryForFilePages() {
+        return false;
+    }
+
     void releasePage(ByteBuffer page);
 
     /** Returns the node's budget for the state that cannot go to a file. */

@@ -219,11 +219,21 @@ public final class MessageStore {
         }
     }
 
-    /** Marks old pages that a few long-lived records occupy, and returns whether compaction is worthwhile. */
+    /**
+     * Marks old pages that a few long-lived records occupy, or that no longer need to be in a file, and returns whether
+     * compaction is worthwhile.
+     */
     public boolean markSparsePages() {
+        boolean vacatesFiles = allocator.hasMemoryForFilePages();
         int sparseCount = 0;
         for (Page page : pages) {
-            if (page != null && page != appendPage && page != compactionPage) {
+            if (vacatesFiles && page != null && page.checksumBytes > 0) {
+                appendPage = page == appendPage ? null : appendPage;
+                compactionPage = page == compactionPage ? null : compactionPage;
+                page.sparse = ++page.age > 1;
+                sparseCount += MIN_SPARSE_PAGES;
+                releaseIfUnused(page);
+            } else if (page != null && page != appendPage && page != compactionPage) {
                 page.sparse = ++page.age > 1 && pageLiveBytes[page.index] < page.usedBytes / 3;
                 sparseCount += page.sparse ? 1 : 0;
             }

@@ -1,5 +1,7 @@
 package io.postrider.server.process;
 
+import io.netty.util.internal.CleanableDirectBuffer;
+import io.netty.util.internal.PlatformDependent;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.replication.api.ReplicationSettings;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +31,10 @@ public final class NodePageAllocator implements PageAllocator {
     private final long minFreeBytes;
     private final TreeMap<Integer, SizeClass> sizeClasses = new TreeMap<>();
     private final IdentityHashMap<ByteBuffer, ScratchFile> filesByPage = new IdentityHashMap<>();
+
+    /** The JDK would free a dropped buffer only after a collection, and force a full one at its limit of direct memory. */
+    private final IdentityHashMap<ByteBuffer, CleanableDirectBuffer> allocationsByPage = new IdentityHashMap<>();
+
     private long usedMemoryBytes;
     private long freeMemoryBytes;
     private long usedFileBytes;
@@ -69,7 +76,15 @@ public final class NodePageAllocator implements PageAllocator {
         int pageBytes = byteCount <= PAGE_BYTES ? PAGE_BYTES : Integer.highestOneBit(byteCount - 1) << 1;
         ByteBuffer page = takeOrReservePage(pageBytes);
         // The page faults of new memory can take milliseconds, for which the lock would stop every loop.
-        return (page == null ? ByteBuffer.allocateDirect(pageBytes) : page.clear()).order(ByteOrder.LITTLE_ENDIAN);
+        return (page == null ? allocateMemoryPage(pageBytes) : page.clear()).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    private ByteBuffer allocateMemoryPage(int pageBytes) {
+        CleanableDirectBuffer allocation = PlatformDependent.allocateDirect(pageBytes);
+        synchronized (this) {
+            allocationsByPage.put(allocation.buffer(), allocation);
+        }
+        return allocation.buffer();
     }
 
     /** Returns null if the caller must allocate the page, which is then already counted. */
@@ -135,6 +150,11 @@ public final class NodePageAllocator implements PageAllocator {
     }
 
     @Override
+    public synchronized boolean hasMemoryForFilePages() {
+        return usedMemoryBytes + usedFileBytes < budgetBytes / 2;
+    }
+
+    @Override
     public HeapBudget getHeapBudget() {
         return HeapGuard.BUDGET;
     }
@@ -186,7 +206,9 @@ public final class NodePageAllocator implements PageAllocator {
         for (SizeClass sizeClass : sizeClasses.descendingMap().values()) {
             while (usedMemoryBytes + freeMemoryBytes > budgetBytes
                     && !sizeClass.freePages().isEmpty()) {
-                freeMemoryBytes -= sizeClass.freePages().removeLast().capacity();
+                ByteBuffer page = sizeClass.freePages().removeLast();
+                freeMemoryBytes -= page.capacity();
+                Objects.requireNonNull(allocationsByPage.remove(page)).clean();
             }
         }
     }

@@ -9,6 +9,8 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
 import io.postrider.protocol.model.EventRecord;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -107,5 +109,43 @@ class NodePageAllocatorTest {
         Files.createDirectory(directory.resolve("missing"));
         blocked.join();
         assertThat(allocator.getUsedFileBytes()).isEqualTo(NodePageAllocator.PAGE_BYTES);
+    }
+
+    @Test
+    void freesPagesAboveTheBudgetWithoutACollection() {
+        BufferPoolMXBean direct = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .filter(pool -> pool.getName().equals("direct"))
+                .findFirst()
+                .orElseThrow();
+        NodePageAllocator allocator = new NodePageAllocator(directory, 32 << 20);
+        long initialBytes = direct.getMemoryUsed();
+        List<ByteBuffer> reachablePages = new ArrayList<>();
+
+        for (int index = 0; index < 12; index++) {
+            reachablePages.add(allocator.allocatePage((index % 2 + 1) << 24));
+            allocator.releasePage(reachablePages.getLast());
+        }
+
+        assertThat(direct.getMemoryUsed() - initialBytes).isLessThan(128 << 20);
+    }
+
+    @Test
+    void recordsReturnFromAFileOnceMemoryIsFree() {
+        NodePageAllocator allocator = new NodePageAllocator(directory, 4 << 20);
+        ByteBuffer backlog = allocator.allocatePage(4 << 20);
+        MessageStore store = new MessageStore(allocator);
+        Inbox inbox = new Mailbox(1, "rig", store).inbox;
+        inbox.addMessage(0, 1, new byte[0], new byte[] {7}, 0, 1);
+        assertThat(store.markSparsePages()).isFalse();
+        assertThat(allocator.getUsedFileBytes()).isPositive();
+
+        allocator.releasePage(backlog);
+        for (int sweepCount = 0; sweepCount < 2; sweepCount++) {
+            assertThat(store.markSparsePages()).isTrue();
+            inbox.compact();
+        }
+
+        assertThat(allocator.getUsedFileBytes()).isZero();
+        assertThat(inbox.readRecord(inbox.getFirstOffset())).endsWith(7);
     }
 }
