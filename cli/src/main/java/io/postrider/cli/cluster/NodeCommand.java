@@ -1,6 +1,7 @@
 package io.postrider.cli.cluster;
 
 import io.postrider.protocol.runtime.Role;
+import io.postrider.script.remote.OomKills;
 import io.postrider.server.process.MachineShare;
 import io.postrider.server.process.NodeLauncher;
 import io.postrider.server.process.NodeOptions;
@@ -32,6 +33,9 @@ import picocli.CommandLine.Spec;
 public final class NodeCommand implements Callable<Integer> {
     /** The exit codes of a JVM that has run its shutdown hooks after SIGINT or SIGTERM. */
     private static final List<Integer> SIGNAL_EXIT_CODES = List.of(130, 143);
+
+    private static final int SIGNAL_STATUS_OFFSET = 128;
+    private static final int SIGKILL_STATUS = SIGNAL_STATUS_OFFSET + 9;
 
     /** About the time in which a restarted primary node leads again, if it has its core to itself. */
     private static final int SECONDARY_RESTART_DELAY_SECONDS = 7;
@@ -101,8 +105,12 @@ public final class NodeCommand implements Callable<Integer> {
         ClusterFile cluster = ClusterFile.read(clusterFile).withRole(Role.NODE);
         MachineShare share = MachineShare.divideMachine(Runtime.getRuntime().availableProcessors(), 1);
         List<Process> processes = new CopyOnWriteArrayList<>();
-        Runtime.getRuntime()
-                .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(stopProcesses(processes))));
+        OomKills oomKills = new OomKills();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            int exitCode = stopProcesses(processes);
+            reportKilledNodes(processes, oomKills);
+            Runtime.getRuntime().halt(exitCode);
+        }));
         // At a first start, several secondary nodes per core would delay the seeds, for which all nodes wait.
         boolean delaysSecondaries = Files.exists(dataDirectory.resolve("node-0")) || nodeCount > 3 * share.coreCount();
         for (int index = 0; index < nodeCount; index++) {
@@ -128,6 +136,20 @@ public final class NodeCommand implements Callable<Integer> {
     private static CompletableFuture<Boolean> watchFirstExit(List<Process> processes) {
         return CompletableFuture.anyOf(processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> true);
+    }
+
+    /** A node that a signal ends cannot log the cause itself. */
+    private static void reportKilledNodes(List<Process> processes, OomKills oomKills) {
+        for (int index = 0; index < processes.size(); index++) {
+            int status = processes.get(index).onExit().join().exitValue();
+            if (status > SIGNAL_STATUS_OFFSET && !SIGNAL_EXIT_CODES.contains(status)) {
+                System.err.println(
+                        "postrider: node-" + index + " was ended by signal " + (status - SIGNAL_STATUS_OFFSET)
+                                + (status == SIGKILL_STATUS && oomKills.mayHaveOccurred()
+                                        ? ", possibly by the kernel because the machine or container is out of memory"
+                                        : ""));
+            }
+        }
     }
 
     private NodeOptions createNodeOptions(Path file, ClusterFile cluster, int index) throws IOException {

@@ -6,10 +6,10 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /** Tells whether the kernel's out-of-memory killer, whose signal is an ordinary SIGKILL, may have acted since construction. */
-final class OomKills {
+public final class OomKills {
     private final Optional<String> initialCounter = readCounter();
 
-    boolean mayHaveOccurred() {
+    public boolean mayHaveOccurred() {
         return initialCounter.isEmpty() || !initialCounter.equals(readCounter());
     }
 

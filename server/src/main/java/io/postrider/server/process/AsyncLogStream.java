@@ -9,9 +9,14 @@ import java.util.concurrent.TimeUnit;
 /** Writes on a thread of its own, so that a blocked standard error stops no event loop. It drops what exceeds its buffer. */
 final class AsyncLogStream extends OutputStream {
     private static final int MAX_BUFFERED_BYTES = 1 << 20;
+    private static final int INITIAL_BUFFER_BYTES = 16 << 10;
 
     private final OutputStream output;
-    private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+
+    // The two are exchanged, so that a short line is also written when the heap is exhausted.
+    private ByteArrayOutputStream buffer = new ByteArrayOutputStream(INITIAL_BUFFER_BYTES);
+    private ByteArrayOutputStream taken = new ByteArrayOutputStream(INITIAL_BUFFER_BYTES);
+
     private long droppedBytes;
     private boolean hasUnwrittenData;
 
@@ -64,8 +69,10 @@ final class AsyncLogStream extends OutputStream {
             notifyAll();
             wait();
         }
-        ByteArrayOutputStream taken = buffer;
-        buffer = new ByteArrayOutputStream();
+        ByteArrayOutputStream written = taken;
+        written.reset();
+        taken = buffer;
+        buffer = written;
         if (droppedBytes > 0) {
             taken.writeBytes(
                     ("\npostrider: dropped " + droppedBytes + " bytes of log, because standard error was blocked\n")

@@ -18,6 +18,10 @@ public final class NodeMain {
     private static final long LOG_TIMEOUT_MS = 2000;
     private static final AsyncLogStream LOG_STREAM = new AsyncLogStream(new FileOutputStream(FileDescriptor.err));
 
+    private static final byte[] OUT_OF_MEMORY_LINE =
+            "\npostrider: halting after an OutOfMemoryError: the node's heap is exhausted\n"
+                    .getBytes(StandardCharsets.UTF_8);
+
     private NodeMain() {}
 
     public static void main(String[] arguments) throws InterruptedException {
@@ -26,6 +30,9 @@ public final class NodeMain {
 
     static void runNode(String argument, NodeSettings settings) throws InterruptedException {
         System.setErr(new PrintStream(LOG_STREAM, false, StandardCharsets.UTF_8));
+        // Linking needs heap, so the code that reports an exhausted heap runs once in advance.
+        LOG_STREAM.write(OUT_OF_MEMORY_LINE, 0, 0);
+        LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         NodeProcess node;
         try {
@@ -50,10 +57,18 @@ public final class NodeMain {
     /** The state in memory may be inconsistent, so nothing more may be sent or written. The other replicas take over. */
     private static void haltProcess(Throwable failure) {
         try {
-            LOGGER.error("Halting after an uncaught exception", failure);
+            logFailure(failure);
             LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
         } finally {
             Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private static void logFailure(Throwable failure) {
+        try {
+            LOGGER.error("Halting after an uncaught exception", failure);
+        } catch (OutOfMemoryError _) {
+            LOG_STREAM.write(OUT_OF_MEMORY_LINE, 0, OUT_OF_MEMORY_LINE.length);
         }
     }
 }

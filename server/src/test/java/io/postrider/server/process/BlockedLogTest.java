@@ -33,8 +33,33 @@ class BlockedLogTest {
         }
     }
 
+    /** Exhausts the heap with reachable objects while its node, which cannot start, exits. */
+    static final class ExhaustedNodeMain {
+        private static Object[] retained = {};
+
+        private ExhaustedNodeMain() {}
+
+        public static void main(String[] arguments) throws InterruptedException {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                while (retained != null) {
+                    retained = new Object[] {retained};
+                }
+            }));
+            NodeMain.main(arguments);
+        }
+    }
+
     @Test
-    void loggerDoesNotWaitForStandardError() throws IOException {
+    void exhaustedHeapIsLogged() throws IOException {
+        Process process = startNode(ExhaustedNodeMain.class);
+        try (BufferedReader log = process.errorReader()) {
+            assertThat(log.lines()).anyMatch(line -> line.contains("postrider: halting after an OutOfMemoryError"));
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    private Process startNode(Class<?> mainClass) throws IOException {
         NodeOptions options = new NodeOptions(
                 directory.resolve("missing.json").toString(),
                 directory.toString(),
@@ -46,13 +71,20 @@ class BlockedLogTest {
                 "site",
                 "machine",
                 "");
-        Process process = new ProcessBuilder(
+        return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx48m",
+                        "-XX:+UseSerialGC",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        VerboseNodeMain.class.getName(),
+                        mainClass.getName(),
                         options.formatArgument())
                 .start();
+    }
+
+    @Test
+    void loggerDoesNotWaitForStandardError() throws IOException {
+        Process process = startNode(VerboseNodeMain.class);
         try (BufferedReader log = process.errorReader()) {
             assertThat(CompletableFuture.supplyAsync(
                             () -> process.inputReader().lines().anyMatch("logged"::equals)))
