@@ -30,6 +30,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <output.directory>target</output.directory>
     <bouncycastle.version>1.87</bouncycastle.version>
     <graal.version>25.0.3</graal.version>
     <jackson.version>2.23.0</jackson.version>
@@ -54,6 +55,13 @@
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
       <version>5.14.5</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- bin/verify starts each test class with this launcher. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <version>1.14.5</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -84,7 +92,13 @@
   </dependencies>
 
   <build>
+    <!-- bin/verify runs several builds of the tree at once. -->
+    <directory>${project.basedir}/${output.directory}</directory>
     <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+      </plugin>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <version>3.14.1</version>
@@ -144,7 +158,7 @@
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne ${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.postrider</arg>
+                <arg>-Xplugin:ErrorProne ${errorprone.options} ${errorprone.exclusion} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.postrider</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>
@@ -167,7 +181,7 @@
                     <arg>-Werror</arg>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>-Xplugin:ErrorProne ${errorprone.options} -Xep:NullAway:OFF</arg>
+                    <arg>-Xplugin:ErrorProne ${errorprone.options} ${errorprone.exclusion} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
                 </configuration>
               </execution>
@@ -178,6 +192,7 @@
       <properties>
         <!-- Records carry encoded bytes, codecs write ordinals, and state objects compare by identity. -->
         <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF</errorprone.options>
+        <errorprone.exclusion/>
       </properties>
     </profile>
   </profiles>

@@ -66,7 +66,6 @@
       <!-- bin/postrider turns these jars into lib/. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
           <execution>
             <phase>package</phase>

@@ -66,7 +66,6 @@
       <!-- Worker processes load V8 from this directory. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
           <execution>
             <phase>generate-resources</phase>
