@@ -36,7 +36,7 @@ final class FixtureCluster implements AutoCloseable {
             ports.add(ClusterLayout.findFreePort(ports));
             routes.put(address, "127.0.0.1:" + ports.getLast());
         }
-        ClusterFile secrets = ClusterFile.generate(ADDRESSES, LIMITS, false, FailureDomain.MACHINE);
+        ClusterFile secrets = ClusterFile.generate(ADDRESSES, LIMITS, true, FailureDomain.MACHINE);
         clusterFile = new ClusterFile(
                 "0000000000000001",
                 Role.NODE,
@@ -46,7 +46,7 @@ final class FixtureCluster implements AutoCloseable {
                 secrets.certificate(),
                 secrets.privateKey(),
                 LIMITS,
-                false,
+                true,
                 FailureDomain.MACHINE);
         clusterFile.write(credentialsFile);
         for (int index = 0; index < ADDRESSES.size(); index++) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
+import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
@@ -38,11 +39,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Opens the committed data directories of a cluster that was killed. Part of their content is in a snapshot, and the rest
- * in the log. {@code -DupdateFixtures} writes the archive again, which is wrong once format version 1 is released.
+ * in the log. {@code -DupdateFixtures} writes the archive of the current format, which is wrong once that is released.
  */
 @Timeout(300)
 class FormatVersion1Test {
-    private static final Path ARCHIVE = Path.of("src/test/resources/format-1.zip");
+    /** Every log contains a state digest after this time. */
+    private static final long DIGEST_DELAY_MS = 135_000;
+
+    private static final int FIRST_FORMAT_WITH_JAVA_CONTENT = 3;
     private static final List<String> PREFIXES = List.of("snapshot/", "log/");
     private static final Object VALUE = Map.of(
             "numbers",
@@ -70,25 +74,48 @@ class FormatVersion1Test {
             }
             """, Map.of("paddingLength", 5000));
 
+    private static final String JAVA_SOURCE = """
+            import io.postrider.protocol.handler.*;
+            import java.util.*;
+
+            public final class Joiner implements HandlerGroup<Map<String, Object>> {
+                public Map<String, Object> createBriefcase(Object params) {
+                    return new HashMap<>(Map.of("text", params));
+                }
+
+                public void onMessage(HandlerMessage message, HandlerContext<Map<String, Object>> context) {
+                    context.getBriefcase().compute("text", (key, text) -> text + " " + message.getBody());
+                }
+            }
+            """;
+
     @TempDir
     private Path directory;
 
     @Test
     void opensCommittedDataDirectories() throws Exception {
-        if (Boolean.getBoolean("updateFixtures")) {
-            writeArchive();
-        }
-        checkArchive(ARCHIVE, "pass the current groups or none");
+        checkArchive(1, "pass the current groups or none");
     }
 
-    /** Release 0.5.0 wrote the same content, and then ran for 135 s, so that all logs contain state digests. */
     @Test
     void opensDataDirectoriesOfFormat2() throws Exception {
-        checkArchive(ARCHIVE.resolveSibling("format-2.zip"), "use replaceGroup");
+        checkArchive(2, "use replaceGroup");
     }
 
-    private void checkArchive(Path path, String specConflictRemedy) throws Exception {
-        try (FileSystem archive = FileSystems.newFileSystem(path)) {
+    @Test
+    void opensDataDirectoriesOfFormat3() throws Exception {
+        if (Boolean.getBoolean("updateFixtures")) {
+            writeArchive(getArchivePath(LogEntry.FORMAT_VERSION));
+        }
+        checkArchive(3, "use replaceGroup");
+    }
+
+    private static Path getArchivePath(int formatVersion) {
+        return Path.of("src/test/resources/format-" + formatVersion + ".zip");
+    }
+
+    private void checkArchive(int formatVersion, String specConflictRemedy) throws Exception {
+        try (FileSystem archive = FileSystems.newFileSystem(getArchivePath(formatVersion))) {
             copyFiles(archive.getPath("/"), directory.resolve("data"));
         }
         assertThat(directory).isDirectoryRecursivelyContaining("glob:**/data/**/snapshot-*");
@@ -97,11 +124,38 @@ class FormatVersion1Test {
                 PostriderClient client = cluster.connectClient()) {
             for (String prefix : PREFIXES) {
                 checkContent(client, prefix, specConflictRemedy);
+                if (formatVersion >= FIRST_FORMAT_WITH_JAVA_CONTENT) {
+                    checkJavaContent(client, prefix);
+                }
             }
         }
     }
 
-    private static void createContent(PostriderClient client, String prefix) throws InterruptedException {
+    private void createJavaContent(PostriderClient client, String prefix) throws Exception {
+        String mailbox = prefix + "java";
+        Path source = Files.writeString(directory.resolve("Joiner.java"), JAVA_SOURCE);
+        GroupSpec group = PostriderClient.defineJavaGroup("joiner", source, "Joiner", "created");
+        client.createMailbox(new MailboxSpec(mailbox, Target.ofSite("site-0"), List.of(group), null))
+                .join();
+        client.sendMessage(mailbox, "before").join();
+        waitUntil(() -> readJoinedText(client, mailbox).equals("created before"));
+    }
+
+    private static void checkJavaContent(PostriderClient client, String prefix) throws InterruptedException {
+        String mailbox = prefix + "java";
+        assertThat(readJoinedText(client, mailbox)).isEqualTo("created before");
+        client.moveMailbox(Selector.of(mailbox), Target.ofSite("site-2")).join();
+        client.sendMessage(mailbox, "after").join();
+        waitUntil(() -> !readJoinedText(client, mailbox).equals("created before"));
+        assertThat(readJoinedText(client, mailbox)).isEqualTo("created before after");
+    }
+
+    private static Object readJoinedText(PostriderClient client, String mailbox) {
+        return ((Map<?, ?>) client.getBriefcase(mailbox, "joiner").join().decode()).get("text");
+    }
+
+    private void createContent(PostriderClient client, String prefix) throws Exception {
+        createJavaContent(client, prefix);
         String rig = prefix + "rig";
         client.createMailbox(prefix + "full", Target.ofSite("site-0")).join();
         client.setController(ControllerScope.ofMailbox(prefix + "full"), "{ allowMove: () => 'pinned' }")
@@ -164,7 +218,7 @@ class FormatVersion1Test {
         assertThat(readField(client, rig, "padding")).isEqualTo("x".repeat(5000));
     }
 
-    private void writeArchive() throws Exception {
+    private void writeArchive(Path path) throws Exception {
         try (FixtureCluster cluster = startCluster(SmallLogNodeMain.class, "source");
                 PostriderClient client = cluster.connectClient()) {
             createContent(client, PREFIXES.getFirst());
@@ -181,10 +235,11 @@ class FormatVersion1Test {
             }
             List<Path> snapshots = listSnapshots(shardId);
             createContent(client, PREFIXES.getLast());
+            Thread.sleep(DIGEST_DELAY_MS);
             assertThat(listSnapshots(shardId)).containsAnyElementsOf(snapshots);
         }
-        Files.deleteIfExists(ARCHIVE);
-        try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE, Map.of("create", true))) {
+        Files.deleteIfExists(path);
+        try (FileSystem archive = FileSystems.newFileSystem(path, Map.of("create", true))) {
             copyFiles(directory.resolve("source"), archive.getPath("/"));
         }
     }
