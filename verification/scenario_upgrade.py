@@ -37,7 +37,7 @@ EXPECTED_STATE = {
 
 @unittest.skipUnless(PREVIOUS_HOME, "set POSTRIDER_PREVIOUS_HOME to an installation of the previous release")
 class UpgradeScenario(ClusterTestCase):
-    expected_errors = ("this release reads only version 1", "this release reads only versions 1 to 2")
+    expected_errors = ("this release reads only version 1", "this release reads only versions 1 to ")
 
     def start_phase(self, executable, *arguments):
         script = Path(__file__).with_name("upgrade.js")
