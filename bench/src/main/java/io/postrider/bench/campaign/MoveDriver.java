@@ -4,6 +4,7 @@ import io.postrider.bench.load.BackgroundTask;
 import io.postrider.bench.load.Futures;
 import io.postrider.bench.load.Latencies;
 import io.postrider.bench.load.LoadObserver;
+import io.postrider.bench.load.MoveSample;
 import io.postrider.bench.load.MoveWindows;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.RunClock;
@@ -14,17 +15,24 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.OperationResult;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Makes the moves of one process, and records their durations and refusals. */
 final class MoveDriver {
+    private static final int ORDINARY_SAMPLE_COUNT = 3;
 
     private final MailboxLoad<?> load;
 
@@ -32,8 +40,14 @@ final class MoveDriver {
     private final Int2IntOpenHashMap hopCounts = new Int2IntOpenHashMap();
     private final long[] epochs;
     private final Histogram durations = Latencies.createHistogram();
+    private final Map<Integer, Arrival> lastArrivals = new HashMap<>();
+    /** A sample is complete only when the outputs of its move have arrived. */
+    private final List<Supplier<MoveSample>> pendingSamples = new ArrayList<>();
+
     private long refusedCount;
     private long unreachableCount;
+
+    private record Arrival(long epoch, String machine) {}
 
     MoveDriver(MailboxLoad<?> load) {
         this.load = load;
@@ -82,11 +96,42 @@ final class MoveDriver {
                 Latencies.copyOf(durations),
                 refusedCount,
                 unreachableCount,
-                hopCounts.values().intStream().max().orElse(0));
+                hopCounts.values().intStream().max().orElse(0),
+                takeSamples());
         durations.reset();
         refusedCount = 0;
         unreachableCount = 0;
         return result;
+    }
+
+    private List<MoveSample> takeSamples() {
+        Map<Boolean, List<MoveSample>> samplesByHeat = pendingSamples.stream()
+                .map(Supplier::get)
+                .sorted(Comparator.comparingLong(sample -> -sample.maxLatencyMs()))
+                .collect(Collectors.partitioningBy(MoveSample::isHot));
+        pendingSamples.clear();
+        return Stream.concat(
+                        samplesByHeat.getOrDefault(true, List.of()).stream(),
+                        samplesByHeat.getOrDefault(false, List.of()).stream().limit(ORDINARY_SAMPLE_COUNT))
+                .toList();
+    }
+
+    private synchronized void recordArrival(
+            int mailboxIndex, Arrival arrival, MoveWindows.Window window, long durationMicros, boolean measured) {
+        Arrival previous = lastArrivals.put(mailboxIndex, arrival);
+        String source = previous != null && previous.epoch() + 1 >= arrival.epoch() ? previous.machine() : "";
+        long durationMs = durationMicros / RunClock.MILLISECOND;
+        long startMs = System.currentTimeMillis() - durationMs;
+        if (measured) {
+            pendingSamples.add(() -> new MoveSample(
+                    load.getLayout().getMailbox(mailboxIndex),
+                    window.isHot(),
+                    startMs,
+                    durationMs,
+                    window.getMaxLatencyMicros() / RunClock.MILLISECOND,
+                    source,
+                    arrival.machine()));
+        }
     }
 
     private CompletableFuture<?> moveMailbox(
@@ -103,9 +148,14 @@ final class MoveDriver {
                     boolean measured =
                             nowMicros >= phase.getWindowStartMicros() && nowMicros < phase.getWindowEndMicros();
                     if (error == null) {
-                        long epoch = Objects.requireNonNull(results.get(mailbox))
-                                .location()
-                                .epoch();
+                        OperationResult.Located located = Objects.requireNonNull(results.get(mailbox));
+                        long epoch = located.location().epoch();
+                        recordArrival(
+                                mailboxIndex,
+                                new Arrival(epoch, located.node().machine()),
+                                window,
+                                nowMicros - startMicros,
+                                measured);
                         recordMove(mailboxIndex, epoch, nowMicros - startMicros, measured);
                         observer.onMove(mailboxIndex, epoch);
                     } else {

@@ -25,6 +25,7 @@ import io.postrider.bench.remote.Coordinator;
 import io.postrider.bench.remote.Participant;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.Target;
+import io.postrider.transport.ClusterFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -166,6 +167,7 @@ final class CampaignScenario extends Scenario {
         } else {
             Coordinator coordinator = new Coordinator(cluster.getClient(), fleetName, plan, phase, gate);
             result = coordinator.runCampaign(report, stageMeter::startMeasurement);
+            summaryLines.addAll(coordinator.createTimeBudget(ClusterFile.read(context.clusterFile()), report));
             summaryLines.add(coordinator.formatSlowSites());
         }
         result.addFigures(report);

@@ -87,7 +87,7 @@ public final class DevicesCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         if (fleetName != null) {
-            new Participant(clusterFile, fleetName, sites, Target.ANY, LoadObserver.NONE).serveRuns();
+            new Participant(clusterFile, fleetName, sites, Target.ANY, "", LoadObserver.NONE).serveRuns();
             return ExitCode.OK;
         }
         try (PostriderClient client = PostriderClient.connect(clusterFile)) {

@@ -6,8 +6,10 @@ import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.SampleFile;
 import io.postrider.bench.remote.FleetLayout;
 import io.postrider.bench.remote.Participant;
+import io.postrider.bench.usage.UsageServer;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.transport.Addresses;
 import io.postrider.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,6 +63,10 @@ final class MachineCommand implements Callable<Integer> {
             description = "Sites among which they are divided.")
     int siteCount;
 
+    @Option(names = "--region", paramLabel = "NAME", description = "The region of this machine's site.")
+    @Nullable
+    String region;
+
     @Option(
             names = "--nodes-per-machine",
             paramLabel = "N",
@@ -79,7 +85,7 @@ final class MachineCommand implements Callable<Integer> {
             names = "--bind",
             paramLabel = "HOST[:PORT]",
             required = true,
-            description = "The listening address of the first node.")
+            description = "The listening address of the first node. The port below it serves the machine's counters.")
     String bindAddress;
 
     @Option(
@@ -107,8 +113,7 @@ final class MachineCommand implements Callable<Integer> {
                     "--index %d must be below --machines %d, and --sites %d must not exceed it"
                             .formatted(machineIndex, machineCount, siteCount));
         }
-        // Without this, a missing file would end only the devices' thread.
-        ClusterFile.read(operatorFile);
+        ClusterFile cluster = ClusterFile.read(operatorFile);
         FleetLayout fleet = new FleetLayout(machineCount, siteCount);
         int siteIndex = fleet.getSiteIndex(machineIndex);
         String site = "site-" + siteIndex;
@@ -121,6 +126,7 @@ final class MachineCommand implements Callable<Integer> {
                     Participant.DEFAULT_FLEET_NAME,
                     new SiteRange(siteIndex, siteIndex),
                     Target.ofSite(site),
+                    "machine-" + machineIndex,
                     sampleFile == null ? LoadObserver.NONE : new SampleFile(sampleFile));
             Thread.ofPlatform().name("devices").daemon().start(participant::serveRuns);
         }
@@ -136,6 +142,12 @@ final class MachineCommand implements Callable<Integer> {
         if (advertisedAddress != null) {
             arguments.add("--advertise=" + advertisedAddress);
         }
-        return spec.root().commandLine().execute(arguments.toArray(String[]::new));
+        if (region != null) {
+            arguments.add("--region=" + region);
+        }
+        try (UsageServer _ =
+                new UsageServer(cluster, Addresses.parseAddress(bindAddress, Addresses.DEFAULT_PORT), dataDirectory)) {
+            return spec.root().commandLine().execute(arguments.toArray(String[]::new));
+        }
     }
 }

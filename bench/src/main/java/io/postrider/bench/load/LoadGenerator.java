@@ -80,6 +80,12 @@ public final class LoadGenerator {
             return;
         }
         recorder.recordOutput(intendedMicros, request);
+        MoveWindows.Window move = request == OutputRequest.REGULAR
+                ? null
+                : moveWindows.findWindow(channel.getMailboxIndex(), Long.MIN_VALUE, intendedMicros);
+        if (move != null) {
+            move.recordLatency(RunClock.getMicros() - intendedMicros);
+        }
     }
 
     /** Checks, between phases, that each channel received exactly the outputs that it requested. */

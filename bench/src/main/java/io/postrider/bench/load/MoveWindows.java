@@ -1,5 +1,6 @@
 package io.postrider.bench.load;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class MoveWindows {
         private final boolean hot;
         private volatile long endMicros = Long.MAX_VALUE;
         private volatile @Nullable Window previous;
+        private final AtomicLong maxLatencyMicros = new AtomicLong();
 
         private Window(long startMicros, boolean hot, @Nullable Window previous) {
             this.hot = hot;
@@ -23,7 +25,16 @@ public final class MoveWindows {
             this.previous = previous;
         }
 
-        boolean isHot() {
+        /** Returns the highest latency of the messages that met this move. */
+        public long getMaxLatencyMicros() {
+            return maxLatencyMicros.get();
+        }
+
+        void recordLatency(long latencyMicros) {
+            maxLatencyMicros.accumulateAndGet(latencyMicros, Math::max);
+        }
+
+        public boolean isHot() {
             return hot;
         }
 

@@ -9,10 +9,14 @@ import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.load.RunClock;
+import io.postrider.bench.usage.UsageClient;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.model.Target;
+import io.postrider.transport.ClusterFile;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -49,6 +53,7 @@ public final class Coordinator {
     private final List<SiteRange> joined = new ArrayList<>();
     private final List<SiteRange> ready = new ArrayList<>();
     private final Map<SiteRange, CampaignResult> results = new LinkedHashMap<>();
+    private final RunTimeline timeline = new RunTimeline();
     private long lastLineMicros;
 
     public Coordinator(PostriderClient client, String fleetName, CampaignPlan plan, LoadPhase phase, Gate gate) {
@@ -70,14 +75,18 @@ public final class Coordinator {
         try {
             waitForSites("join", joined, inbox, this::inviteProcesses);
             long startMicros = RunClock.getMicros();
+            long creationStartMs = System.currentTimeMillis();
             plan.createMailboxes(client, List.of());
+            timeline.recordCreation(creationStartMs, System.currentTimeMillis());
             Futures.joinAll(sendToProcesses(new FleetMessage.Parameters(mailbox, plan, phase)));
             waitForSites("open their channels", ready, inbox, () -> {});
             report.addFigure("deviceProcessCount", joined.size())
                     .addFigure("setupMs", RunClock.toMillis(RunClock.getMicros() - startMicros));
             beforeLoad.run();
             long delayMs = START_DELAY_MS + (long) START_DELAY_PER_PROCESS_MS * joined.size();
-            Futures.joinAll(sendToProcesses(new FleetMessage.StartTime(mailbox, System.currentTimeMillis() + delayMs)));
+            long loadStartMs = System.currentTimeMillis() + delayMs;
+            timeline.recordLoadStart(loadStartMs);
+            Futures.joinAll(sendToProcesses(new FleetMessage.StartTime(mailbox, loadStartMs)));
             Progress.printLine("the load starts in %d ms, with %d s of warm-up", delayMs, phase.getWarmUpSeconds());
             // Each poll that returns messages costs a log entry for its acknowledgement.
             waitForSites("finish", results.keySet(), inbox, () -> RunClock.sleepFor(RunClock.SECOND));
@@ -87,6 +96,18 @@ public final class Coordinator {
         }
         report.addFigure("unsustainedProcessCount", listUnsustainedSites().size());
         return CampaignResult.mergeResults(List.copyOf(results.values()), plan, client, gate);
+    }
+
+    /** After a run on {@code bench machine}, adds the tables of where its time went to {@code report}, and returns their lines. */
+    public List<String> createTimeBudget(ClusterFile operatorFile, Report report) {
+        if (!timeline.hasMachines()) {
+            return List.of();
+        }
+        List<NodeInfo> nodes =
+                client.listNodes().join().stream().map(NodeStatus::info).toList();
+        try (UsageClient source = new UsageClient(operatorFile, nodes)) {
+            return timeline.createTables(source, phase, results, report);
+        }
     }
 
     /** Names the sites with the highest p99 in the window, and those that did not sustain their own load. */
@@ -162,8 +183,14 @@ public final class Coordinator {
 
     private void recordMessage(FleetMessage message) {
         switch (message) {
-            case FleetMessage.Joined(SiteRange sites) -> joined.add(sites);
-            case FleetMessage.Ready(SiteRange sites) -> ready.add(sites);
+            case FleetMessage.Joined(SiteRange sites, String machine) -> {
+                joined.add(sites);
+                timeline.recordMachine(sites, machine);
+            }
+            case FleetMessage.Ready(SiteRange sites) -> {
+                ready.add(sites);
+                timeline.recordOpenChannels(sites, System.currentTimeMillis());
+            }
             case FleetMessage.IntervalReport report -> {
                 lastContactMicros.put(report.sites(), RunClock.getMicros());
                 progress.addReport(report);

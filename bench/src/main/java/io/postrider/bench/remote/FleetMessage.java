@@ -14,9 +14,9 @@ public sealed interface FleetMessage {
     @Tag(1)
     record Invitation(String coordinatorMailbox) implements FleetMessage {}
 
-    /** To the coordinator: a process simulates {@code sites}. */
+    /** To the coordinator: a process simulates {@code sites}. {@code machine} is empty unless it runs in {@code bench machine}. */
     @Tag(3)
-    record Joined(SiteRange sites) implements FleetMessage {}
+    record Joined(SiteRange sites, String machine) implements FleetMessage {}
 
     /** To each process: the mailboxes of {@code plan} exist. */
     @Tag(4)

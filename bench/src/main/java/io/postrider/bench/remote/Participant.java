@@ -23,15 +23,22 @@ public final class Participant {
     private final String mailbox;
     private final SiteRange sites;
     private final Target location;
+    private final String machine;
     private final LoadObserver sampleObserver;
 
-    /** {@code location} is where this process's own mailbox is created. */
+    /** {@code location} is where this process's own mailbox is created. See {@link FleetMessage.Joined} for {@code machine}. */
     public Participant(
-            Path clusterFile, String fleetName, SiteRange sites, Target location, LoadObserver sampleObserver) {
+            Path clusterFile,
+            String fleetName,
+            SiteRange sites,
+            Target location,
+            String machine,
+            LoadObserver sampleObserver) {
         this.clusterFile = clusterFile;
         mailbox = RunMailbox.getProcessPrefix(fleetName) + sites;
         this.sites = sites;
         this.location = location;
+        this.machine = machine;
         this.sampleObserver = sampleObserver;
     }
 
@@ -63,7 +70,7 @@ public final class Participant {
             case FleetMessage.Invitation(String coordinator) -> {
                 Progress.printLine("joining the run of %s", coordinator);
                 // This fails if the invitation is of a run that ended while this process was down.
-                var _ = RunMailbox.sendMessage(client, coordinator, new FleetMessage.Joined(sites));
+                var _ = RunMailbox.sendMessage(client, coordinator, new FleetMessage.Joined(sites, machine));
             }
             case FleetMessage.Parameters parameters ->
                 new DeviceRun(clusterFile, client, inbox, sites, parameters, sampleObserver).runCampaign();

@@ -1,0 +1,17 @@
+package io.postrider.bench.load;
+
+/**
+ * One move, for finding the machines behind the slowest ones.
+ *
+ * @param startMs in Unix milliseconds
+ * @param maxLatencyMs the highest latency of the messages that met the move
+ * @param source the machine that the mailbox left, or empty if another process made its previous move or it had none
+ */
+public record MoveSample(
+        String mailbox,
+        boolean isHot,
+        long startMs,
+        long durationMs,
+        long maxLatencyMs,
+        String source,
+        String destination) {}
