@@ -3,6 +3,7 @@ package io.postrider.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.TaskResult;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,42 @@ class CommitTimingTest {
     @ValueSource(strings = {"'x'.repeat(body)", "new Map([[0, { bytes: new Uint8Array(body) }]])"})
     void transientExcessBesideALargeStringFailsWithEverySchedule(String value) {
         assertThat(countFailingSchedules("'x'.repeat(100000)", value)).isEqualTo(2);
+    }
+
+    /** After some runs, compiled code bounds the briefcases that have the usual layout. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "briefcase.name = text",
+                "briefcase.count = text",
+                "briefcase.added = text",
+                "delete briefcase.count; briefcase.added = text",
+                "delete briefcase.toString; briefcase.added = text",
+                "briefcase.range.low = [text]",
+                "briefcase.range.added = text",
+                "briefcase.range = Object.assign(new Map([[0, text]]), briefcase.range)",
+                "briefcase.list[1] = text",
+                "briefcase.list.push({ text })",
+                "briefcase.list.length = text.length",
+                "briefcase.list = new Uint8Array(text.length)",
+                "briefcase.table.set(0, text)",
+                "ctx.briefcase = text"
+            })
+    void transientExcessAfterManyRunsFailsWithoutACommit(String statements) {
+        String source = """
+                { createBriefcase: () =>
+                    ({ count: 0, name: '', toString: 0, range: { low: 0.5 }, list: [1, 2], table: new Map() }),
+                  onMessage({ body }, ctx) {
+                    const { briefcase } = ctx, text = 'x'.repeat(body);
+                    if (body > 0) { %s; }
+                  } }""".formatted(statements);
+        try (TestGroup group = new TestGroup(source)) {
+            group.commit(Collections.nCopies(100, 0).toArray());
+            assertThat(group.handleOne(300_000_000, false))
+                    .isInstanceOfSatisfying(
+                            TaskResult.Failed.class,
+                            failure -> assertThat(failure.message()).contains("maxBriefcaseBytes"));
+        }
     }
 
     @Test

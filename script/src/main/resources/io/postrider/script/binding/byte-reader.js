@@ -72,7 +72,7 @@ export class RangeCache {
   }
 }
 
-const strings = new RangeCache(12, MAX_CACHED_BYTES, (reader, start, length) =>
+export const strings = new RangeCache(12, MAX_CACHED_BYTES, (reader, start, length) =>
   createString(reader.bytes, start, length),
 );
 

@@ -1,4 +1,4 @@
-import { ByteReader, RangeCache } from './byte-reader.js';
+import { ByteReader, RangeCache, strings } from './byte-reader.js';
 import { BINARY_TYPES, defineValue, ERROR_TYPES, MAX_DEPTH, Tag } from './format.js';
 
 const { INT32, FLOAT64, LATIN1, OBJECT, ARRAY, BYTES, HOLE, SMALL_INTEGER } = Tag;
@@ -22,40 +22,51 @@ const shapes = new RangeCache(9, MAX_CACHED_KEY_BLOCK_BYTES, (reader, start, len
 
 /**
  * Prints the statements that read `value<index>`. V8 inlines only the first few calls of readValue, and boxes the others' numbers.
- * @param {boolean} isUsed @param {number} index
+ * @param {boolean} isUsed @param {number} index @param {boolean} isElement
  */
-const printRead = (isUsed, index) => `
+const printRead = (isUsed, index, isElement) => `
   let value${index};
   tag = bytes[position];
   if (tag >= ${SMALL_INTEGER}) { value${index} = tag - ${SMALL_INTEGER}; position += 1; }
   else if (tag === ${INT32}) { value${index} = view.getInt32(position + 1, true); position += 5; }
   else if (tag === ${FLOAT64}) { value${index} = view.getFloat64(position + 1, true); position += 9; }
-  else {
+  else if (tag === ${LATIN1} && (length = bytes[position + 1]) < 128) {
+    value${index} = ${isUsed ? 'strings.get(decoder, position + 2, length)' : '0'};
+    position += 2 + length;
+  } else {
+    ${isElement ? `if (tag === ${HOLE}) return;` : ''}
     decoder.position = position;
     value${index} = decoder.${isUsed ? 'readValue' : 'skipUnreadValue'}(depth);
     position = decoder.position;
   }`;
 
+/** Prints an object literal, or an array literal if `keys` is a length. @param {string[] | number} keys @param {string[]} values */
+export function printLiteral(keys, values) {
+  if (typeof keys === 'number') return `[${values}]`;
+  const names = keys.map((key) => (key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)));
+  return `{${values.map((value, index) => `${names[index]}: ${value}`)}}`;
+}
+
 /**
  * A literal allocates its final layout at once. An unused value becomes 0, which lets V8 store an array of numbers without boxes.
- * @type {(usage: boolean[], printLiteral: (values: string[]) => string) => any}
+ * `prologue` may advance `position`, or return. The reader of an array returns undefined if that has a hole.
+ * @type {(keys: string[] | number, usage: boolean[], prologue?: string) => ValueReader}
  */
-export const compileReader = (usage, printLiteral) =>
+export const compileReader = (keys, usage, prologue = '') =>
   createFunction(
-    'decoder',
-    'depth',
-    `const { bytes, view } = decoder;
-    let { position } = decoder, tag;
-    ${usage.map(printRead).join('')}
-    decoder.position = position;
-    return ${printLiteral(usage.map((isUsed, index) => (isUsed ? `value${index}` : '0')))}`,
-  );
-
-/** @type {(keys: string[], isUsed?: (key: string) => boolean) => ValueReader} */
-export function compileShape(keys, isUsed = () => true) {
-  const names = keys.map((key) => (key === '__proto__' ? '["__proto__"]' : JSON.stringify(key)));
-  return compileReader(keys.map(isUsed), (values) => `{${values.map((value, index) => `${names[index]}: ${value}`)}}`);
-}
+    'strings',
+    `return function readValues(decoder, depth) {
+      const { bytes, view } = decoder;
+      let { position } = decoder, tag, length;
+      ${prologue}
+      ${usage.map((isUsed, index) => printRead(isUsed, index, typeof keys === 'number')).join('')}
+      decoder.position = position;
+      return ${printLiteral(
+        keys,
+        usage.map((isUsed, index) => (isUsed ? `value${index}` : '0')),
+      )};
+    }`,
+  )(strings);
 
 /** Decodes bodies and params. It skips attributes, and throws a TypeError or RangeError for invalid input. */
 export class Decoder extends ByteReader {
@@ -184,7 +195,11 @@ export class Decoder extends ByteReader {
   /** @param {Shape} shape @param {number} start @param {number} depth */
   readObject(shape, start, depth) {
     if (shape.read !== null && this.targets === null) return shape.read(this, depth);
-    if (++shape.useCount === USES_BEFORE_COMPILATION) shape.read = compileShape(shape.keys);
+    if (++shape.useCount === USES_BEFORE_COMPILATION)
+      shape.read = compileReader(
+        shape.keys,
+        shape.keys.map(() => true),
+      );
     return this.readProperties(this.addTarget(start, {}), shape.keys, depth);
   }
 

@@ -1,5 +1,6 @@
 import { BodyReader } from './body-reader.js';
 import { addPackageCheck } from './briefcase-check.js';
+import { BriefcaseLayout } from './briefcase-layout.js';
 import { BUFFER_ACCESS } from './byte-pool.js';
 import { evaluateDeterministically } from './clock.js';
 import { ConstantTable, freezeDeeply, MODULE_OBJECTS } from './constants.js';
@@ -76,6 +77,7 @@ export class Code {
   moduleBuffers = new Set();
   /** @type {import('./field-prefetch.js').FieldPrefetcher | null} */
   fieldPrefetcher = null;
+  layout = new BriefcaseLayout();
   readsSender = true;
   /** Whether a run has made a change to a package that only another evaluation can remove. */
   hasLastingChange = false;
@@ -87,8 +89,7 @@ export class Code {
   packageSnapshot = null;
   /** Whether the changes to packages are those of the current run. */
   isEndingRun = false;
-  /** @type {BodyReader | null} Null if onMessage may read the whole body. */
-  bodyReader = null;
+  bodyReader = new BodyReader(null);
   /** @type {Map<object, boolean> | undefined} */
   moduleObjects = undefined;
   /** @type {{modules: any[], scopes: any[], definition: object} | null} The result of bundle-loader.js. */
@@ -145,7 +146,7 @@ export class Code {
     const onMessage = this.handlers[Handler.MESSAGE];
     const { readsSender, bodyKeys } = onMessage === undefined ? WHOLE_MESSAGE : findProjection(onMessage);
     this.readsSender = readsSender;
-    this.bodyReader = bodyKeys === null ? null : new BodyReader(bodyKeys);
+    this.bodyReader = new BodyReader(bodyKeys);
     this.object = object;
     this.hasLastingChange = false;
   }

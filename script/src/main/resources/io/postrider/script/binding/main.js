@@ -12,7 +12,7 @@ import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
 import { convertBriefcase, discardPackageChanges } from './replacement.js';
-import { runEvent, runExpirations, runMessages } from './runs.js';
+import { discardSharedBodies, runEvent, runExpirations, runMessages } from './runs.js';
 import { resetEncoders, Slot } from './slot.js';
 import { collectTypeFeedback } from './type-feedback.js';
 
@@ -87,6 +87,17 @@ function writeResult(item) {
   output.writeVarInt(words[COMPLETED_COUNT]);
 }
 
+/** Returns the slot of the next task, if that reads the same records. @param {number} taskPosition */
+function findSlotWithSameRecords(taskPosition) {
+  const { view } = batch.input;
+  const position = taskPosition + TASK_BYTES;
+  return position < HEADER_BYTES + TASK_BYTES * batch.taskCount &&
+    view.getUint8(position + 4) === MESSAGE &&
+    view.getInt32(position + 12, true) === view.getInt32(taskPosition + 12, true)
+    ? findSlot(view.getInt32(position, true))
+    : null;
+}
+
 /** @param {Slot} slot @param {number} taskPosition */
 function runTask(slot, taskPosition) {
   const { input } = batch;
@@ -125,7 +136,15 @@ function runTask(slot, taskPosition) {
     const offsetOrTime = view.getFloat64(taskPosition + 16, true);
     const endTick = words[TICK_COUNT] + batch.taskTicks;
     if (handlerIndex === MESSAGE)
-      runMessages(slot, input, batch.recordsPosition + position, runCount, offsetOrTime, endTick);
+      runMessages(
+        slot,
+        findSlotWithSameRecords(taskPosition),
+        input,
+        batch.recordsPosition + position,
+        runCount,
+        offsetOrTime,
+        endTick,
+      );
     else {
       task.nowMs = offsetOrTime;
       if (handlerIndex === TIMER) runExpirations(slot, readTimerNames(position, runCount), endTick);
@@ -254,6 +273,7 @@ function runRemainingTasks() {
     batch.resultsEnd = output.position;
     words[TASK_INDEX] = taskIndex + 1;
   }
+  discardSharedBodies();
   words[Word.OUTPUT_VERSION] = output.version;
   return output.position;
 }

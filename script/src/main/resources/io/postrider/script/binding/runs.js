@@ -25,7 +25,7 @@ const SEQUENCE = 16;
 const RECORD_HEADER_BYTES = 24;
 
 // V8 folds the constants of a module into optimized code, but not its imports.
-const { COMPLETED_COUNT, TICK_COUNT } = Word;
+const { TASK_INDEX, COMPLETED_COUNT, TICK_COUNT } = Word;
 const { DECODE, HANDLER } = Phase;
 const words = controlWords;
 const task = taskState;
@@ -57,7 +57,7 @@ function endRun(endTick) {
   return words[TICK_COUNT] < endTick && task.effectBytes < task.maxEffectBytes;
 }
 
-/** @type {(input: Decoder, start: number, end: number, bodyReader: BodyReader | null) => unknown} */
+/** @type {(input: Decoder, start: number, end: number, bodyReader: BodyReader) => unknown} */
 function decodeBody(input, start, end, bodyReader) {
   try {
     return input.decode(start, end, bodyReader);
@@ -66,18 +66,47 @@ function decodeBody(input, start, end, bodyReader) {
   }
 }
 
-/** @type {(slot: Slot, input: Decoder, position: number, runCount: number, firstOffset: number, endTick: number) => void} */
-export function runMessages(slot, input, position, runCount, firstOffset, endTick) {
+/**
+ * A body that has no object among its values is decoded once for consecutive tasks with the same records. Each task copies it for the
+ * next before its own handler can change it.
+ */
+const sharedBodies = {
+  /** @type {any[]} For each message, the copy or null, and its `BodyCopier`. */
+  bodies: [],
+  taskIndex: -1,
+};
+/** @type {any[]} */
+const NO_BODIES = [];
+
+export function discardSharedBodies() {
+  sharedBodies.bodies = NO_BODIES;
+}
+
+/**
+ * `nextSlot` is that of the next task, if that has the same records.
+ * @type {(slot: Slot, nextSlot: Slot | null, input: Decoder, position: number, runCount: number, firstOffset: number, endTick: number) => void}
+ */
+export function runMessages(slot, nextSlot, input, position, runCount, firstOffset, endTick) {
   const { object, handlers, bodyReader, readsSender } = slot.definition.code;
   const handler = /** @type {Function} */ (handlers[Handler.MESSAGE]);
   const { view } = input;
+  const bodies = sharedBodies.taskIndex === words[TASK_INDEX] ? sharedBodies.bodies : NO_BODIES;
+  const nextBodies = nextSlot !== null && bodyReader.readsKeysOf(nextSlot.definition.code.bodyReader) ? [] : NO_BODIES;
+  sharedBodies.bodies = nextBodies;
+  sharedBodies.taskIndex = words[TASK_INDEX] + 1;
   for (let index = 0; index < runCount; index++) {
     beginStep(DECODE);
     const senderLength = view.getUint16(position + SENDER_LENGTH, true);
     const end = position + view.getInt32(position, true);
     const acceptedAtMs = readLong(view, position + ACCEPTED_AT_MS);
+    const sharedBody = 2 * index < bodies.length ? bodies[2 * index] : null;
+    const body = sharedBody ?? decodeBody(input, position + RECORD_HEADER_BYTES + senderLength, end, bodyReader);
+    if (nextBodies !== NO_BODIES) {
+      const copyBody = sharedBody === null ? bodyReader.layout.copy : bodies[2 * index + 1];
+      nextBodies.push(copyBody(body), copyBody);
+    }
     const message = {
-      body: decodeBody(input, position + RECORD_HEADER_BYTES + senderLength, end, bodyReader),
+      body,
       sender: readsSender ? senders.get(input, position + RECORD_HEADER_BYTES, senderLength) : '',
       sequence: readLong(view, position + SEQUENCE),
       offset: firstOffset + index,

@@ -5,10 +5,10 @@ import { LazyChain } from './page.js';
 /** @import { Chain } from './page.js' */
 /** @import { Slot } from './slot.js' */
 
-/** Each run pays about 60 ns for each value. */
-const MAX_VALUE_COUNT = 16;
+/** A traversal takes about 30 ns for each value. */
+export const MAX_VALUE_COUNT = 16;
 /** Covers the tag, length and attributes of any value, or all of a number or date. */
-const VALUE_BYTES = 32;
+export const VALUE_BYTES = 32;
 const OBJECT_PROTOTYPE = Object.prototype;
 const { hasOwnProperty: hasOwnKey } = OBJECT_PROTOTYPE;
 
@@ -54,10 +54,15 @@ function boundObject(object, slot) {
   return byteCount;
 }
 
+/** Returns infinity if `value`, which is in the briefcase of `slot`, has too many values. @param {unknown} value @param {Slot} slot */
+export function boundValueBytes(value, slot) {
+  remainingCount = MAX_VALUE_COUNT;
+  return boundValue(value, slot);
+}
+
 /** Returns infinity if the open briefcase of `slot` has too many decoded values. Its code must not create getters. @param {Slot} slot */
 export function boundBriefcaseBytes(slot) {
-  remainingCount = MAX_VALUE_COUNT;
-  let byteCount = boundValue(slot.briefcase, slot) + (slot.store?.valueBytes ?? 0);
+  let byteCount = boundValueBytes(slot.briefcase, slot) + (slot.store?.valueBytes ?? 0);
   // Runs can only have changed what is decoded.
   for (const chain of slot.store?.openChains ?? NO_CHAINS) {
     if (!Number.isFinite(byteCount)) break;

@@ -19,6 +19,9 @@ const MAX_UNCOUNTED_BYTES = 256;
 const MAX_DECODED_BYTES = 2 << 20;
 let decodedBytes = 0;
 
+/** A layout takes a constant for an ordinary object. The other half is for the ids that are stored with constants. */
+const MAX_LAYOUT_BYTES = limits.maxBriefcaseBytes >> 1;
+
 const TOO_LARGE = Symbol('too large');
 
 /** Stops as soon as the briefcase proves too large or too deep for one value. */
@@ -98,7 +101,9 @@ export class Slot {
   /** Returns whether the run that has just ended needs `checkBriefcase`. */
   mayExceedSizeLimit() {
     if (!this.hasFewValues) return false;
-    const byteCount = boundBriefcaseBytes(this);
+    const { layout } = this.definition.code;
+    if (this.store === null && layout.boundBytes(this.briefcase, this) <= MAX_LAYOUT_BYTES) return false;
+    const byteCount = layout.boundOtherBriefcase(this);
     this.hasFewValues = Number.isFinite(byteCount);
     return byteCount > limits.maxBriefcaseBytes;
   }
