@@ -406,13 +406,13 @@ interface HandlerContext {
   briefcase: any;
   readonly params: any;
   readonly mailbox: string;
-  /** When the event was accepted. */
+  /** The time of the event. */
   readonly nowMs: number;
   /** In `onTimer`, why the expiration may precede a delayed message. Otherwise, and for a certain expiration, `null`. */
   readonly uncertainty: Uncertainty | null;
   readonly location: Required<Target>;
   send(mailbox: string, body: unknown): void;
-  setTimer(name: string, delayMs: number, options?: { repeat?: boolean }): void;
+  setTimer(name: string, delayMs: number, options?: { repeat?: boolean; from?: 'event' | 'run' }): void;
   cancelTimer(name: string): void;
   log(...values: unknown[]): void;
   moveMailbox(target: Target): void;

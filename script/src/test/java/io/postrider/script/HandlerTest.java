@@ -14,6 +14,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.Values;
 import java.util.ArrayList;
@@ -87,7 +88,7 @@ class HandlerTest {
         GroupCode child = new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[] {'{', '}'}, "", 127);
         List<Effect> expected = List.of(
                 new Effect.Send("alerts", Values.encode(Map.of("count", 1))),
-                new Effect.SetTimer("poll", 2, true),
+                new Effect.SetTimer("poll", 2, true, TimerOrigin.RUN_UNLESS_PENDING, 0),
                 new Effect.CancelTimer("poll"),
                 new Effect.Log("reading 3 {unit: \"V\"}"),
                 new Effect.MoveMailbox("rig/1", Target.ofSite("site-1")),
@@ -123,6 +124,7 @@ class HandlerTest {
             ctx.setTimer('a', NaN)                               | delayMs is NaN
             ctx.setTimer('a', 0, { repeat: true })               | delayMs is 0; expected 1 to
             ctx.setTimer('a', 1, { repeats: true })              | unknown key 'repeats'
+            ctx.setTimer('a', 1, { from: 'now' })                | options.from is 'now'; expected 'event' or 'run'
             ctx.moveMailbox({})                                  | target must have
             ctx.deleteMailbox(undefined)                         | mailbox is undefined
             ctx.attachGroup('a', 'limits')                       | expected a result of defineGroup

@@ -1,9 +1,11 @@
 package io.postrider.core.handler;
 
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.TimerOrigin;
 import java.util.List;
 
 /** An action that a handler run requested. It is released when the run's commit record applies. */
@@ -11,8 +13,22 @@ public sealed interface Effect {
     @Tag(1)
     record Send(String mailbox, byte[] body) implements Effect {}
 
+    /** {@code laterRunCount} identifies the run: that many runs follow it in its task, whether or not they have started. */
     @Tag(2)
-    record SetTimer(String name, long delayMs, boolean repeat) implements Effect {}
+    record SetTimer(
+            String name,
+            long delayMs,
+            boolean repeat,
+            @Field(3) TimerOrigin origin,
+            @Field(4) int laterRunCount) implements Effect {
+        public SetTimer(String name, long delayMs, boolean repeat) {
+            this(name, delayMs, repeat, TimerOrigin.EVENT, 0);
+        }
+
+        public SetTimer withOrigin(TimerOrigin newOrigin, int newLaterRunCount) {
+            return new SetTimer(name, delayMs, repeat, newOrigin, newLaterRunCount);
+        }
+    }
 
     @Tag(3)
     record CancelTimer(String name) implements Effect {}

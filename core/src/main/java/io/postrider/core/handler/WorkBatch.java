@@ -67,7 +67,10 @@ public final class WorkBatch {
         }
     }
 
-    /** Consecutive messages or expirations of one group, or one run of any other handler. */
+    /**
+     * Consecutive messages or expirations of one group, or one run of any other handler. It ends early before a message whose
+     * event time exceeds that of an earlier run plus the delay of a timer which that run has set.
+     */
     public static final class Task {
         public int slot;
         public Handler handler = Handler.MESSAGE;
@@ -81,9 +84,15 @@ public final class WorkBatch {
         public long nowMs;
         /**
          * For each run of a {@code TIMER} task, the first argument. The task ends early after a run that sets or cancels a
-         * timer whose name comes later in this list.
+         * timer whose name comes later in this list, or sets one that is due no later than the next run.
          */
         public List<String> timerNames = List.of();
+
+        /** For each name, the time of its run after {@link #nowMs}, in ascending order. Null stands for zeros. */
+        public long @Nullable [] timerOffsetsMs;
+
+        /** For the scheduler: the event time of the last run, or {@code EventRecord.UNSTAMPED}. */
+        public long lastEventTimeMs;
         /** {@code NONE} unless the handler is {@code TIMER}. */
         public Uncertainty uncertainty = Uncertainty.NONE;
         /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */
@@ -100,6 +109,10 @@ public final class WorkBatch {
 
         /** Set by the worker: the time of the watchdog's ticks that fell into this task. */
         public int sampledTimeMs;
+
+        public long getTimerOffsetMs(int runIndex) {
+            return timerOffsetsMs == null ? 0 : timerOffsetsMs[runIndex];
+        }
     }
 
     /** Appends a task whose fields the caller must set. */

@@ -18,6 +18,10 @@ public record Event(Handler kind, long acceptedAtMs, long sequence, String name)
                 Handler.values()[kindAndNameLength & (EventRecord.REPLAY_FLAG - 1)],
                 LittleEndian.getLong(record, EventRecord.ACCEPTED_AT_MS),
                 LittleEndian.getLong(record, EventRecord.SEQUENCE),
-                new String(record, EventRecord.HEADER_BYTES, kindAndNameLength >>> 16, StandardCharsets.UTF_8));
+                new String(
+                        record,
+                        EventRecord.getSenderPosition(record, 0),
+                        kindAndNameLength >>> 16,
+                        StandardCharsets.UTF_8));
     }
 }

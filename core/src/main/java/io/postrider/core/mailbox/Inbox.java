@@ -90,12 +90,13 @@ public class Inbox {
         return offset < firstOffset ? count : count + Math.max(0, Math.min((int) (endOffset - offset), 2));
     }
 
-    public void addMessage(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
-        addReference(store.addEvent(Handler.MESSAGE, timeMs, sequence, sender, body, bodyOffset, bodyLength));
+    public void addMessage(
+            EventTimes times, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+        addReference(store.addEvent(Handler.MESSAGE, times, sequence, sender, body, bodyOffset, bodyLength));
     }
 
-    void addPrediction(long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
-        long reference = store.addEvent(Handler.MESSAGE, timeMs, sequence, sender, body, bodyOffset, bodyLength);
+    void addPrediction(EventTimes times, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+        long reference = store.addEvent(Handler.MESSAGE, times, sequence, sender, body, bodyOffset, bodyLength);
         putLastReference(reference);
         predictedCount++;
         predictedBytes += store.getLength(reference);
@@ -290,7 +291,7 @@ public class Inbox {
     private long storeEvent(Event event, byte[] body) {
         return store.addEvent(
                 event.kind(),
-                event.acceptedAtMs(),
+                EventTimes.createUnstamped(event.acceptedAtMs()),
                 event.sequence(),
                 event.name().getBytes(StandardCharsets.UTF_8),
                 body,

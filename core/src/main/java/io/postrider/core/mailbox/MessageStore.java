@@ -80,18 +80,24 @@ public final class MessageStore {
     }
 
     long addEvent(
-            Handler kind, long timeMs, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
-        int length = EventRecord.HEADER_BYTES + sender.length + bodyLength;
+            Handler kind, EventTimes times, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+        int extensionLength = times.getExtensionLength();
+        int length = EventRecord.HEADER_BYTES + extensionLength + sender.length + bodyLength;
         Page page = selectPage(length, false);
         int position = page.usedBytes;
         long reference = allocateRecord(page, length);
         ByteBuffer buffer = page.buffer
                 .putInt(position + EventRecord.LENGTH, length)
-                .putInt(position + EventRecord.KIND, kind.ordinal() | (sender.length << 16))
-                .putLong(position + EventRecord.ACCEPTED_AT_MS, timeMs)
+                .putInt(position + EventRecord.KIND, kind.ordinal() | (extensionLength << 8) | (sender.length << 16))
+                .putLong(position + EventRecord.ACCEPTED_AT_MS, times.acceptedAtMs)
                 .putLong(position + EventRecord.SEQUENCE, sequence);
-        putName(buffer, position + EventRecord.HEADER_BYTES, sender);
-        buffer.put(position + EventRecord.HEADER_BYTES + sender.length, body, bodyOffset, bodyLength);
+        if (extensionLength != 0) {
+            buffer.putLong(position + EventRecord.EVENT_TIME_MS, times.eventTimeMs)
+                    .putInt(position + EventRecord.NOW_OFFSET_MS, times.getNowOffsetMs());
+        }
+        int senderPosition = position + EventRecord.HEADER_BYTES + extensionLength;
+        putName(buffer, senderPosition, sender);
+        buffer.put(senderPosition + sender.length, body, bodyOffset, bodyLength);
         writeChecksum(page, reference);
         return kind == Handler.MESSAGE ? reference : reference | NOT_MESSAGE;
     }
@@ -146,7 +152,10 @@ public final class MessageStore {
         verifyChecksum(reference);
         ByteBuffer buffer = getBuffer(reference);
         int position = getPosition(reference);
-        byte[] header = new byte[EventRecord.HEADER_BYTES + buffer.getChar(position + EventRecord.SENDER_LENGTH)];
+        byte[] header = new byte
+                [EventRecord.HEADER_BYTES
+                        + buffer.get(position + EventRecord.EXTENSION_LENGTH)
+                        + buffer.getChar(position + EventRecord.SENDER_LENGTH)];
         buffer.get(position, header);
         return header;
     }

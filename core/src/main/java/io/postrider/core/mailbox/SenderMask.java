@@ -23,8 +23,11 @@ public final class SenderMask {
     public static int hashRecords(byte[] array, int position, int count) {
         int mask = EMPTY;
         for (int index = 0; index < count; index++) {
-            int length = LittleEndian.getInt(array, position + EventRecord.KIND) >>> Short.SIZE;
-            mask |= hashName(array, position + EventRecord.HEADER_BYTES, length);
+
+            mask |= hashName(
+                    array,
+                    EventRecord.getSenderPosition(array, position),
+                    EventRecord.getSenderLength(array, position));
             position += LittleEndian.getInt(array, position + EventRecord.LENGTH);
         }
         return mask;

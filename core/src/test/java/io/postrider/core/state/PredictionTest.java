@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.GroupCode;
@@ -16,7 +17,7 @@ class PredictionTest {
         GroupCode code = new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[1], "", Handler.ALL_MASK);
         Mailbox mailbox = new ShardFixture(10).createMailbox(1, new GroupSpec("check", code, null, null, 0));
         assertThat(mailbox.selectChannel(mailbox.lastChannelId)).isTrue();
-        mailbox.predictMessage(0, new byte[1], 0, 1);
+        mailbox.predictMessage(EventTimes.createUnstamped(0), new byte[1], 0, 1);
         mailbox.groups[0].failedOffset = mailbox.inbox.getNextOffset();
 
         mailbox.inbox.addEvent(new Event(Handler.FAILOVER, 0, 0, ""));

@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Timer;
@@ -23,7 +24,8 @@ class SweepDigestTest {
                 Named.of("message body", (group, value) -> {
                     for (int index = 0; index < 2000; index++) {
                         byte[] body = createBytes(100, index == 1500 ? value : 0);
-                        group.mailbox.inbox.addMessage(1, index, new byte[0], body, 0, body.length);
+                        group.mailbox.inbox.addMessage(
+                                EventTimes.createUnstamped(1), index, new byte[0], body, 0, body.length);
                     }
                 }),
                 Named.of("timer", (group, value) -> {

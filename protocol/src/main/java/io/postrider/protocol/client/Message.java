@@ -12,9 +12,10 @@ public record Message(long offset, String sender, long sequence, long acceptedAt
     public static Message readRecord(long offset, ByteReader reader) {
         byte[] array = reader.getArray();
         int start = reader.skip(EventRecord.HEADER_BYTES);
-        int senderLength = LittleEndian.getInt(array, start + EventRecord.SENDER_LENGTH) & 0xffff;
+        reader.skip(array[start + EventRecord.EXTENSION_LENGTH]);
+        int senderLength = EventRecord.getSenderLength(array, start);
         int bodyLength =
-                LittleEndian.getInt(array, start + EventRecord.LENGTH) - EventRecord.HEADER_BYTES - senderLength;
+                start + LittleEndian.getInt(array, start + EventRecord.LENGTH) - reader.getPosition() - senderLength;
         return new Message(
                 offset,
                 new String(array, reader.skip(senderLength), senderLength, StandardCharsets.UTF_8),

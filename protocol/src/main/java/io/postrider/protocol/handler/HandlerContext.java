@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.value.ObjectView;
 import io.postrider.protocol.value.Values;
@@ -24,7 +25,7 @@ public interface HandlerContext<B> {
 
     String getMailbox();
 
-    /** Returns the time at which the event was accepted, in milliseconds since the Unix epoch. */
+    /** Returns the time of the event, in milliseconds since the Unix epoch. */
     long getNowMs();
 
     /** In {@code onTimer}, returns why the expiration may precede a delayed message. Otherwise returns {@code NONE}. */
@@ -40,7 +41,10 @@ public interface HandlerContext<B> {
     /** Sends an encoded value. The caller must not modify {@code body} afterwards. */
     void sendEncoded(String mailbox, byte[] body);
 
+    /** Counts from the time of the event, or from this run if the timer is not pending and the run also sends. */
     void setTimer(String name, long delayMs, boolean repeat);
+
+    void setTimer(String name, long delayMs, boolean repeat, TimerOrigin origin);
 
     void cancelTimer(String name);
 

@@ -1,18 +1,23 @@
 package io.postrider.protocol.model;
 
+import io.postrider.protocol.codec.LittleEndian;
+
 /**
  * The layout of a stored event, shared by inboxes, handler workers, moves, snapshots and subscriptions.
  *
- * <p>A fixed header is followed by the sender's name in UTF-8 and then the body, which extends to the record's end.
+ * <p>A fixed header is followed by an extension, the sender's name in UTF-8 and then the body, which extends to the record's end.
  * Records are concatenated without padding.
  */
 public final class EventRecord {
     /** Position of the int32 length of the whole record. */
     public static final int LENGTH = 0;
-    /** Position of the uint16 ordinal of the event's {@link Handler}. */
+    /** Position of the uint8 ordinal of the event's {@link Handler}. */
     public static final int KIND = 4;
     /** Marks the kind of a message for one group only. The sequence is the group's id, and the body is the message's record. */
     public static final int REPLAY_FLAG = 0x80;
+
+    /** Position of the uint8 length of the extension, which is 0 or {@link #STAMP_BYTES}. */
+    public static final int EXTENSION_LENGTH = 5;
 
     /** Position of the uint16 length of the sender's name. */
     public static final int SENDER_LENGTH = 6;
@@ -23,5 +28,37 @@ public final class EventRecord {
 
     public static final int HEADER_BYTES = 24;
 
+    /** In a stamped record, the position of the int64 event time on the mailbox's clock. */
+    public static final int EVENT_TIME_MS = 24;
+
+    /** In a stamped record, the position of the int32 difference of {@code ctx.nowMs} from the time of acceptance. */
+    public static final int NOW_OFFSET_MS = 32;
+
+    public static final int STAMP_BYTES = 12;
+
+    /** The event time of a record without a stamp. */
+    public static final long UNSTAMPED = 0;
+
     private EventRecord() {}
+
+    public static int getSenderPosition(byte[] array, int position) {
+        return position + HEADER_BYTES + array[position + EXTENSION_LENGTH];
+    }
+
+    public static int getSenderLength(byte[] array, int position) {
+        return LittleEndian.getInt(array, position + KIND) >>> Short.SIZE;
+    }
+
+    /** Returns the event time, or {@link #UNSTAMPED}. */
+    public static long getEventTimeMs(byte[] array, int position) {
+        return array[position + EXTENSION_LENGTH] == 0
+                ? UNSTAMPED
+                : LittleEndian.getLong(array, position + EVENT_TIME_MS);
+    }
+
+    /** Returns {@code ctx.nowMs}: the event time on the wall clock's scale, or without a stamp the time of acceptance. */
+    public static long getNowMs(byte[] array, int position) {
+        return LittleEndian.getLong(array, position + ACCEPTED_AT_MS)
+                + (array[position + EXTENSION_LENGTH] == 0 ? 0 : LittleEndian.getInt(array, position + NOW_OFFSET_MS));
+    }
 }

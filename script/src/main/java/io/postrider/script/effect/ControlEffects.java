@@ -4,8 +4,10 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.value.ValueType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the calls of the {@code ctx} methods that have options to effects. */
 public final class ControlEffects {
@@ -15,10 +17,13 @@ public final class ControlEffects {
     public static Effect parseCall(String method, Slice values) {
         Argument arguments = new Argument("arguments", values);
         if (method.equals("setTimer")) {
+            Argument options = arguments.getElement(2, "options").checkKeys("repeat", "from");
             return new Effect.SetTimer(
                     arguments.getElement(0, "name").requireString(),
                     arguments.getElement(1, "delayMs").requireDuration(),
-                    readFlag(arguments, 2, "repeat"));
+                    options.getProperty("repeat").readFlag(),
+                    readOrigin(options.getProperty("from").findString()),
+                    (int) arguments.getElement(3, "laterRunCount").requireDuration());
         }
         String mailbox = arguments.getElement(0, "mailbox").requireString();
         return switch (method) {
@@ -39,6 +44,15 @@ public final class ControlEffects {
                 yield new Effect.DetachGroup(mailbox, name.requireString(), readFlag(arguments, 2, "force"));
             }
             default -> throw new IllegalArgumentException("ctx has no method '" + method + "'");
+        };
+    }
+
+    private static TimerOrigin readOrigin(@Nullable String from) {
+        return switch (from) {
+            case null -> TimerOrigin.EVENT;
+            case "event" -> TimerOrigin.EVENT;
+            case "run" -> TimerOrigin.RUN;
+            default -> throw new IllegalArgumentException("options.from is '" + from + "'; expected 'event' or 'run'");
         };
     }
 

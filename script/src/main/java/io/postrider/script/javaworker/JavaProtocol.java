@@ -64,6 +64,9 @@ public final class JavaProtocol {
         if (task.handler == Handler.TIMER) {
             writeStrings(output, task.timerNames);
             output.writeByte(task.uncertainty.ordinal());
+            for (int index = 0; index < task.timerNames.size(); index++) {
+                output.writeVarLong(task.getTimerOffsetMs(index));
+            }
         }
     }
 
@@ -82,6 +85,8 @@ public final class JavaProtocol {
         if (task.handler == Handler.TIMER) {
             task.timerNames = readStrings(input);
             task.uncertainty = Uncertainty.values()[input.readByte()];
+            task.timerOffsetsMs = new long[task.timerNames.size()];
+            Arrays.setAll(task.timerOffsetsMs, _ -> input.readVarLong());
         }
     }
 

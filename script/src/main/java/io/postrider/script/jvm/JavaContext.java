@@ -9,6 +9,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.value.ObjectView;
 import io.postrider.protocol.value.ValueReader;
@@ -93,7 +94,12 @@ final class JavaContext implements HandlerContext<Object> {
 
     @Override
     public void setTimer(String name, long delayMs, boolean repeat) {
-        addEffect(new Effect.SetTimer(name, delayMs, repeat));
+        runContext.getEffects().addEffect(new Effect.SetTimer(name, delayMs, repeat), true);
+    }
+
+    @Override
+    public void setTimer(String name, long delayMs, boolean repeat, TimerOrigin origin) {
+        addEffect(new Effect.SetTimer(name, delayMs, repeat, Objects.requireNonNull(origin, "origin"), 0));
     }
 
     @Override

@@ -140,7 +140,10 @@ final class RequestWriter {
             tasks.writeDouble((double) (hasMessages ? task.firstOffset : task.nowMs));
             if (task.handler == Handler.TIMER) {
                 timerNames.writeString(Objects.requireNonNullElse(task.uncertainty.getScriptName(), ""));
-                task.timerNames.forEach(timerNames::writeString);
+                for (int runIndex = 0; runIndex < task.timerNames.size(); runIndex++) {
+                    timerNames.writeString(task.timerNames.get(runIndex));
+                    names.writeDouble((double) task.getTimerOffsetMs(runIndex));
+                }
             }
         }
         tasks.writeRaw(names.getArray(), 0, names.getSize());

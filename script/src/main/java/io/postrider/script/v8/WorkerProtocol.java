@@ -3,6 +3,7 @@ package io.postrider.script.v8;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.ValueTag;
 import io.postrider.script.effect.ControlEffects;
@@ -20,7 +21,7 @@ import java.util.Arrays;
  *       by a {@link Frame#PROGRESS}, the position of the records, and the position of the commands
  *   <li>for each task: int32 slot or -1 to skip it, int8 handler, int8 mustCommit, uint16 maxEffectBytes in units,
  *       int32 run count, int32 position of its first record or timer name, and float64 first offset or time
- *   <li>the uncertainty and the timer names of each task that has them, message records and {@link Command}s
+ *   <li>the uncertainty and the timer names, each with its float64 offset, of each task that has them, message records and {@link Command}s
  * </ol>
  */
 public final class WorkerProtocol {
@@ -44,6 +45,7 @@ public final class WorkerProtocol {
     public static final String STUCK_LINE = "stuck";
 
     private static final Item[] ITEMS = Item.values();
+    private static final TimerOrigin[] ORIGINS = TimerOrigin.values();
 
     /** Applies before the tasks run. Code and definitions are numbered in their order since they were last forgotten. */
     public enum Command {
@@ -118,7 +120,9 @@ public final class WorkerProtocol {
         String name = readString(input);
         return switch (item) {
             case SEND -> new Effect.Send(name, readSizedValue(input));
-            case SET_TIMER -> new Effect.SetTimer(name, input.readVarLong(), input.readBoolean());
+            case SET_TIMER ->
+                new Effect.SetTimer(
+                        name, input.readVarLong(), input.readBoolean(), ORIGINS[input.readByte()], input.readInt());
             case CANCEL_TIMER -> new Effect.CancelTimer(name);
             case LOG -> new Effect.Log(name);
             default -> ControlEffects.parseCall(name, Slice.of(readSizedValue(input)));

@@ -11,10 +11,8 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -251,6 +249,7 @@ public final class BatchJob implements Job {
         RunContext context = workspace.getContext();
         context.getMonitor().setTimeoutMs(group.getDefinition().timeoutMs());
         context.setUncertainty(task.uncertainty);
+        context.getEffects().timers.beginTask();
         boolean isStorable = true;
         if (task.handler == Handler.MESSAGE) {
             isStorable = runMessages(workspace, task, group);
@@ -260,6 +259,7 @@ public final class BatchJob implements Job {
             if (task.handler == Handler.ATTACH) {
                 group.setCommitted(null);
             }
+            context.getEffects().timers.tryBeginRun(task, 0, 0);
             context.setNowMs(task.nowMs);
             group.runEvent(task.handler, "");
             completedCount = 1;
@@ -286,16 +286,22 @@ public final class BatchJob implements Job {
     private void runExpirations(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
         EffectBuffer effects = workspace.getContext().getEffects();
         Watchdog watchdog = workspace.getWatchdog();
-        Set<String> laterNames = new HashSet<>(task.timerNames);
+        Map<String, Integer> lastIndexes = new HashMap<>();
+        for (int index = 0; index < task.timerNames.size(); index++) {
+            lastIndexes.put(task.timerNames.get(index), index);
+        }
         int startTick = watchdog.getTickCount();
-        workspace.getContext().setNowMs(task.nowMs);
         for (String name : task.timerNames) {
-            laterNames.remove(name);
+            long offsetMs = task.getTimerOffsetMs(completedCount);
+            if (!effects.timers.tryBeginRun(task, completedCount, offsetMs)) {
+                return;
+            }
+            workspace.getContext().setNowMs(task.nowMs + offsetMs);
             group.runEvent(Handler.TIMER, name);
             completedCount++;
             if (watchdog.getTickCount() - startTick >= getTaskTicks()
                     || !group.checkAfterRun()
-                    || effects.hasRunChangedTimer(laterNames)
+                    || effects.hasRunChangedTimer(changed -> lastIndexes.getOrDefault(changed, -1) >= completedCount)
                     || !effects.tryBeginRun(task.maxEffectBytes)) {
                 return;
             }
@@ -312,7 +318,10 @@ public final class BatchJob implements Job {
         int startTick = watchdog.getTickCount();
         while (completedCount < task.runCount) {
             MessageRecord message = new MessageRecord(records, position, task.firstOffset + completedCount);
-            context.setNowMs(message.getAcceptedAtMs());
+            if (!context.getEffects().timers.tryBeginRun(task, completedCount, message.getEventTimeMs())) {
+                break;
+            }
+            context.setNowMs(message.getNowMs());
             group.runMessage(message);
             position += message.getLength();
             completedCount++;

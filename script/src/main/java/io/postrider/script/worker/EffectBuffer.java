@@ -1,6 +1,7 @@
 package io.postrider.script.worker;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.TaskTimers;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
@@ -13,8 +14,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and collects the effects of one task. */
@@ -23,6 +24,8 @@ public final class EffectBuffer {
     private static final int EFFECT_OVERHEAD_BYTES = 64;
 
     private static final long MAX_TIMER_DELAY_MS = TimeUnit.DAYS.toMillis(36_500);
+
+    final TaskTimers timers = new TaskTimers();
 
     private final Limits limits;
     private final RequestValidator validator;
@@ -40,8 +43,12 @@ public final class EffectBuffer {
 
     /** Throws {@link IllegalArgumentException} if a part of {@code effect} is invalid or exceeds a limit. */
     public void addEffect(Effect effect) {
-        boolean isTimerEffect = effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer;
-        if (isTimerEffect && !effects.isEmpty() && effect.equals(effects.getLast())) {
+        addEffect(effect, false);
+    }
+
+    /** {@code hasDefaultOrigin} marks a timer that counts from its event unless its run sends. */
+    public void addEffect(Effect effect, boolean hasDefaultOrigin) {
+        if (effect instanceof Effect.CancelTimer && !effects.isEmpty() && effect.equals(effects.getLast())) {
             return;
         }
         long newByteCount = byteCount + EFFECT_OVERHEAD_BYTES + checkEffect(effect);
@@ -49,20 +56,27 @@ public final class EffectBuffer {
             throw new LimitExceededException("the effects of this run have " + (newByteCount - runStartByteCount)
                     + " bytes; maxOutboxBytes is " + limits.maxOutboxBytes());
         }
+        needsCommit |= TaskTimers.needsCommit(effect);
+        if (effect instanceof Effect.SetTimer timer) {
+            byteCount = timers.addTimer(effects, timer, hasDefaultOrigin) ? newByteCount : byteCount;
+            return;
+        }
         byteCount = newByteCount;
         effects.add(effect);
-        needsCommit |= !isTimerEffect;
+        if (effect instanceof Effect.Send) {
+            timers.recordSend(effects);
+        }
     }
 
     boolean needsCommit() {
         return needsCommit;
     }
 
-    /** Returns whether the current run has set or cancelled a timer with one of {@code names}. */
-    boolean hasRunChangedTimer(Set<String> names) {
+    /** Returns whether the current run has set or cancelled a timer whose name is selected. */
+    boolean hasRunChangedTimer(Predicate<String> isSelected) {
         for (Effect effect : effects.subList(runStartIndex, effects.size())) {
-            if ((effect instanceof Effect.SetTimer set && names.contains(set.name()))
-                    || (effect instanceof Effect.CancelTimer cancel && names.contains(cancel.name()))) {
+            if ((effect instanceof Effect.SetTimer set && isSelected.test(set.name()))
+                    || (effect instanceof Effect.CancelTimer cancel && isSelected.test(cancel.name()))) {
                 return true;
             }
         }

@@ -15,16 +15,24 @@ public record MessageRecord(byte[] array, int position, long offset) {
         return LittleEndian.getLong(array, position + EventRecord.ACCEPTED_AT_MS);
     }
 
+    long getEventTimeMs() {
+        return EventRecord.getEventTimeMs(array, position);
+    }
+
+    long getNowMs() {
+        return EventRecord.getNowMs(array, position);
+    }
+
     public long getSequence() {
         return LittleEndian.getLong(array, position + EventRecord.SEQUENCE);
     }
 
     public int getSenderPosition() {
-        return position + EventRecord.HEADER_BYTES;
+        return EventRecord.getSenderPosition(array, position);
     }
 
     public int getSenderLength() {
-        return readUnsignedShort(EventRecord.SENDER_LENGTH);
+        return EventRecord.getSenderLength(array, position);
     }
 
     public String decodeSender() {
@@ -40,10 +48,6 @@ public record MessageRecord(byte[] array, int position, long offset) {
     }
 
     boolean isMessage() {
-        return readUnsignedShort(EventRecord.KIND) == Handler.MESSAGE.ordinal();
-    }
-
-    private int readUnsignedShort(int field) {
-        return (array[position + field] & 0xff) | ((array[position + field + 1] & 0xff) << 8);
+        return array[position + EventRecord.KIND] == Handler.MESSAGE.ordinal();
     }
 }

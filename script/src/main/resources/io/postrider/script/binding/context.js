@@ -13,7 +13,14 @@ const EFFECT_OVERHEAD_BYTES = 64;
 /** Room for the levels that enclose params in the arguments of a control effect. */
 const ARGUMENT_DEPTH = 5;
 
+// The constants of TimerOrigin.java. TaskTimers.java has the same rules for timers as this file.
+const FROM_EVENT = 0;
+const FROM_RUN = 1;
+const FROM_RUN_UNLESS_PENDING = 2;
+
 const { SEND, SET_TIMER, CANCEL_TIMER } = Item;
+const { COMPLETED_COUNT } = Word;
+const words = controlWords;
 const { maxNameBytes, maxOutboxBytes } = limits;
 const output = sharedOutput;
 const bodyEncoder = new Encoder(limits.maxMessageBytes, limits.maxNestingDepth, output);
@@ -40,8 +47,18 @@ class TaskState {
   /** @type {string | null} The name of the last effect, if that set a timer that does not repeat. */
   lastTimerName = null;
   lastTimerDelayMs = 0.5;
-  /** @type {Set<string> | null} The timers whose expirations follow in the task. */
-  laterTimerNames = null;
+  /** @type {Map<string, number> | null} The last run of each timer that expires in the task. */
+  lastTimerIndexes = null;
+  eventTimeMs = 0.5;
+  /** No timer that the task has set is due earlier, on the scale of eventTimeMs. */
+  firstDueMs = Infinity;
+  /** The last run that has sent. */
+  sendRunIndex = -1;
+  /** The last run that has set timers with the default origin, and the positions of those origins in the output. */
+  timerRunIndex = -1;
+  /** @type {number[]} */
+  originPositions = [];
+  originCount = 0;
   hasChangedLaterTimer = false;
 
   /** @param {Slot} slot @param {number} runCount */
@@ -54,7 +71,10 @@ class TaskState {
     this.needsCommit = false;
     this.isEncoding = false;
     this.lastTimerName = null;
-    this.laterTimerNames = null;
+    this.lastTimerIndexes = null;
+    this.firstDueMs = Infinity;
+    this.sendRunIndex = -1;
+    this.timerRunIndex = -1;
     this.uncertainty = null;
     this.hasChangedLaterTimer = false;
   }
@@ -121,7 +141,46 @@ function endEffect(isKnownValid) {
 
 /** @param {string} name */
 function endTimerEffect(name) {
-  if (task.laterTimerNames?.has(name)) task.hasChangedLaterTimer = true;
+  if (task.lastTimerIndexes !== null && (task.lastTimerIndexes.get(name) ?? -1) > words[COMPLETED_COUNT])
+    task.hasChangedLaterTimer = true;
+}
+
+/** @param {any} options */
+function areTimerOptionsValid(options) {
+  if (!isObject(options) || Object.getPrototypeOf(options) !== Object.prototype) return false;
+  const { repeat, from } = /** @type {any} */ (options);
+  return (
+    (repeat === undefined || typeof repeat === 'boolean') &&
+    (from === undefined || from === 'event' || from === 'run') &&
+    Object.keys(options).every((key) => key === 'repeat' || key === 'from')
+  );
+}
+
+/** @type {(name: string, delayMs: number, isRepeating: boolean, from: string | undefined) => void} */
+function addTimerEffect(name, delayMs, isRepeating, from) {
+  const runIndex = words[COMPLETED_COUNT];
+  const isDeadline = from === undefined && task.sendRunIndex === runIndex;
+  beginEffect(SET_TIMER, 'name', name);
+  output.writeVarInt(Math.ceil(delayMs));
+  output.writeByte(isRepeating ? 1 : 0);
+  output.writeByte(from === 'run' ? FROM_RUN : isDeadline ? FROM_RUN_UNLESS_PENDING : FROM_EVENT);
+  const position = output.reserve(4);
+  output.view.setInt32(position, task.runCount - 1 - runIndex, true);
+  endEffect(isSimpleName(name) && (delayMs > 0 || !isRepeating));
+  if (from === 'run') task.needsCommit = true;
+  if (from !== undefined || isDeadline) return;
+  if (task.timerRunIndex !== runIndex) task.originCount = 0;
+  task.timerRunIndex = runIndex;
+  task.originPositions[task.originCount++] = position - 1;
+  task.lastTimerName = isRepeating ? null : name;
+  task.lastTimerDelayMs = delayMs;
+}
+
+/** A timer of a run that sends may be the deadline of that request. */
+function recordSend() {
+  task.sendRunIndex = words[COMPLETED_COUNT];
+  if (task.timerRunIndex !== task.sendRunIndex) return;
+  while (task.originCount > 0) output.view.setUint8(task.originPositions[--task.originCount], FROM_RUN_UNLESS_PENDING);
 }
 
 /** The node converts the arguments, so that their rules exist once. @param {string} method @param {unknown[]} values */
@@ -129,7 +188,7 @@ function addControlEffect(method, values) {
   beginEffect(Item.CONTROL, 'method', method);
   writeSizedValue(argumentEncoder, 'arguments', values);
   endEffect(false);
-  if (method !== 'setTimer') task.needsCommit = true;
+  if (method !== 'setTimer' || /** @type {any} */ (values[2])?.from === 'run') task.needsCommit = true;
 }
 
 /** @type {Record<string, (...values: any[]) => void>} */
@@ -138,27 +197,27 @@ const methods = {
     beginEffect(SEND, 'mailbox', mailbox);
     writeSizedValue(bodyEncoder, 'body', body);
     endEffect(isSimpleName(mailbox));
+    recordSend();
     task.needsCommit = true;
   },
   setTimer(name, delayMs, options) {
-    const isSimple =
-      options === undefined || (typeof options?.repeat === 'boolean' && Object.keys(options).length === 1);
+    const isSimple = options === undefined || areTimerOptionsValid(options);
+    const laterRunCount = task.runCount - 1 - words[COMPLETED_COUNT];
     if (!isSimple || typeof delayMs !== 'number' || !(delayMs >= 0 && delayMs <= 0xffffffff)) {
-      addControlEffect('setTimer', [name, delayMs, options]);
+      addControlEffect('setTimer', [name, delayMs, options, laterRunCount]);
     } else if (
       name === null ||
       options !== undefined ||
       name !== task.lastTimerName ||
       delayMs !== task.lastTimerDelayMs
     ) {
-      const isRepeating = options?.repeat === true;
-      beginEffect(SET_TIMER, 'name', name);
-      output.writeVarInt(Math.ceil(delayMs));
-      output.writeByte(isRepeating ? 1 : 0);
-      endEffect(isSimpleName(name) && (delayMs > 0 || !isRepeating));
-      task.lastTimerName = isRepeating ? null : name;
-      task.lastTimerDelayMs = delayMs;
+      addTimerEffect(name, delayMs, options?.repeat === true, options?.from);
+    } else {
+      // The reset of a watchdog only replaces the run of the last effect.
+      output.view.setInt32(task.effectsEnd - 4, laterRunCount, true);
     }
+    const dueMs = task.eventTimeMs + delayMs;
+    if (dueMs < task.firstDueMs) task.firstDueMs = dueMs;
     endTimerEffect(name);
   },
   cancelTimer(name) {

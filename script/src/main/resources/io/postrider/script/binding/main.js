@@ -147,7 +147,7 @@ function runTask(slot, taskPosition) {
       );
     else {
       task.nowMs = offsetOrTime;
-      if (handlerIndex === TIMER) runExpirations(slot, readTimerNames(position, runCount), endTick);
+      if (handlerIndex === TIMER) runExpirations(slot, readExpirations(position, runCount), endTick);
       else runEvent(slot, handlerIndex);
     }
     if (slot.loadFields !== null && mayHaveNewGetter(slot.briefcase)) slot.loadFields = null;
@@ -321,12 +321,16 @@ export function resumeBatch(item, message) {
 }
 
 /** Also reads the uncertainty, which precedes the names. @param {number} position @param {number} count */
-function readTimerNames(position, count) {
+function readExpirations(position, count) {
   const { input } = batch;
   input.position = position;
   input.limit = batch.recordsPosition;
   task.uncertainty = input.readString() || null;
-  return Array.from({ length: count }, () => input.readString());
+  return Array.from({ length: count }, () => {
+    const name = input.readString();
+    input.position += 8;
+    return { name, offsetMs: input.view.getFloat64(input.position - 8, true) };
+  });
 }
 
 restrictGlobals();

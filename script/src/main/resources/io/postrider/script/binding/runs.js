@@ -19,10 +19,13 @@ import { decodeUtf8 } from './text-encoding.js';
 /** @import { Slot } from './slot.js' */
 
 // The layout of EventRecord.java.
+const EXTENSION_LENGTH = 5;
 const SENDER_LENGTH = 6;
 const ACCEPTED_AT_MS = 8;
 const SEQUENCE = 16;
 const RECORD_HEADER_BYTES = 24;
+const EVENT_TIME_MS = 24;
+const NOW_OFFSET_MS = 32;
 
 // V8 folds the constants of a module into optimized code, but not its imports.
 const { TASK_INDEX, COMPLETED_COUNT, TICK_COUNT } = Word;
@@ -95,24 +98,29 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
   sharedBodies.bodies = nextBodies;
   sharedBodies.taskIndex = words[TASK_INDEX] + 1;
   for (let index = 0; index < runCount; index++) {
+    const extensionLength = view.getUint8(position + EXTENSION_LENGTH);
+    const eventTimeMs = extensionLength === 0 ? 0 : readLong(view, position + EVENT_TIME_MS);
+    if (eventTimeMs > task.firstDueMs) return;
+    task.eventTimeMs = eventTimeMs;
     beginStep(DECODE);
+    const senderPosition = position + RECORD_HEADER_BYTES + extensionLength;
     const senderLength = view.getUint16(position + SENDER_LENGTH, true);
     const end = position + view.getInt32(position, true);
     const acceptedAtMs = readLong(view, position + ACCEPTED_AT_MS);
     const sharedBody = 2 * index < bodies.length ? bodies[2 * index] : null;
-    const body = sharedBody ?? decodeBody(input, position + RECORD_HEADER_BYTES + senderLength, end, bodyReader);
+    const body = sharedBody ?? decodeBody(input, senderPosition + senderLength, end, bodyReader);
     if (nextBodies !== NO_BODIES) {
       const copyBody = sharedBody === null ? bodyReader.layout.copy : bodies[2 * index + 1];
       nextBodies.push(copyBody(body), copyBody);
     }
     const message = {
       body,
-      sender: readsSender ? senders.get(input, position + RECORD_HEADER_BYTES, senderLength) : '',
+      sender: readsSender ? senders.get(input, senderPosition, senderLength) : '',
       sequence: readLong(view, position + SEQUENCE),
       offset: firstOffset + index,
       acceptedAtMs,
     };
-    task.nowMs = acceptedAtMs;
+    task.nowMs = extensionLength === 0 ? acceptedAtMs : acceptedAtMs + view.getInt32(position + NOW_OFFSET_MS, true);
     beginStep(HANDLER);
     handler.call(object, message, context);
     if (!endRun(endTick)) return;
@@ -120,12 +128,15 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
   }
 }
 
-/** @type {(slot: Slot, names: string[], endTick: number) => void} */
-export function runExpirations(slot, names, endTick) {
+/** @type {(slot: Slot, expirations: {name: string, offsetMs: number}[], endTick: number) => void} */
+export function runExpirations(slot, expirations, endTick) {
   const { object, handlers } = slot.definition.code;
-  task.laterTimerNames = names.length > 1 ? new Set(names) : null;
-  for (const name of names) {
-    task.laterTimerNames?.delete(name);
+  const { nowMs } = task;
+  task.lastTimerIndexes = expirations.length > 1 ? new Map(expirations.map(({ name }, index) => [name, index])) : null;
+  for (const { name, offsetMs } of expirations) {
+    if (offsetMs >= task.firstDueMs) return;
+    task.eventTimeMs = offsetMs;
+    task.nowMs = nowMs + offsetMs;
     beginStep(HANDLER);
     handlers[Handler.TIMER]?.call(object, name, context);
     if (!endRun(endTick) || task.hasChangedLaterTimer) return;

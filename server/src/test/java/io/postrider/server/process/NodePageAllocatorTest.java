@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
@@ -75,7 +76,7 @@ class NodePageAllocatorTest {
         allocator.releasePage(page);
         Inbox inbox = new Mailbox(1, "rig", new MessageStore(allocator)).inbox;
         for (int length : List.of(100, NodePageAllocator.PAGE_BYTES - EventRecord.HEADER_BYTES)) {
-            inbox.addMessage(0, 1, new byte[0], new byte[length], 0, length);
+            inbox.addMessage(EventTimes.createUnstamped(0), 1, new byte[0], new byte[length], 0, length);
             assertThat(inbox.readRecord(inbox.getNextOffset() - 1)).hasSize(EventRecord.HEADER_BYTES + length);
         }
 
@@ -135,7 +136,7 @@ class NodePageAllocatorTest {
         ByteBuffer backlog = allocator.allocatePage(4 << 20);
         MessageStore store = new MessageStore(allocator);
         Inbox inbox = new Mailbox(1, "rig", store).inbox;
-        inbox.addMessage(0, 1, new byte[0], new byte[] {7}, 0, 1);
+        inbox.addMessage(EventTimes.createUnstamped(0), 1, new byte[0], new byte[] {7}, 0, 1);
         assertThat(store.markSparsePages()).isFalse();
         assertThat(allocator.getUsedFileBytes()).isPositive();
 

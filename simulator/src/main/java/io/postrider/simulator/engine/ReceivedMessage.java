@@ -9,23 +9,27 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A message as a handler, subscriber or dead letter sees it. */
-public record ReceivedMessage(long offset, String sender, long sequence, long acceptedAtMs, byte[] body) {
+public record ReceivedMessage(
+        long offset, String sender, long sequence, long acceptedAtMs, long eventTimeMs, long nowMs, byte[] body) {
     /** Reads one record in the {@link EventRecord} layout, and returns null if it is another kind of event. */
     public static @Nullable ReceivedMessage readEvent(ByteReader reader, long offset) {
         byte[] bytes = reader.getArray();
         int start = reader.skip(EventRecord.HEADER_BYTES);
         int end = start + LittleEndian.getInt(bytes, start + EventRecord.LENGTH);
-        int senderStart = reader.skip(end - reader.getPosition());
-        int kindAndSenderLength = LittleEndian.getInt(bytes, start + EventRecord.KIND);
-        if ((kindAndSenderLength & 0xffff) != Handler.MESSAGE.ordinal()) {
+        reader.skip(end - reader.getPosition());
+        int senderStart = EventRecord.getSenderPosition(bytes, start);
+
+        if (bytes[start + EventRecord.KIND] != Handler.MESSAGE.ordinal()) {
             return null;
         }
-        int senderLength = kindAndSenderLength >>> 16;
+        int senderLength = EventRecord.getSenderLength(bytes, start);
         return new ReceivedMessage(
                 offset,
                 new String(bytes, senderStart, senderLength, StandardCharsets.UTF_8),
                 LittleEndian.getLong(bytes, start + EventRecord.SEQUENCE),
                 LittleEndian.getLong(bytes, start + EventRecord.ACCEPTED_AT_MS),
+                EventRecord.getEventTimeMs(bytes, start),
+                EventRecord.getNowMs(bytes, start),
                 Arrays.copyOfRange(bytes, senderStart + senderLength, end));
     }
 

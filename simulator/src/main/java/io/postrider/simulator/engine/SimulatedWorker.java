@@ -4,10 +4,12 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.TaskTimers;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.simulator.environment.Scheduler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -130,10 +132,18 @@ final class SimulatedWorker implements HandlerWorker {
             records.skip(task.recordPosition);
         }
         List<Effect> effects = new ArrayList<>();
+        TaskTimers timers = new TaskTimers();
         long effectBytes = 0;
         int completedCount = 0;
         while (completedCount < task.runCount) {
             Invocation invocation = createInvocation(slot, task, records, completedCount);
+            ReceivedMessage message = invocation.message();
+            if (!timers.tryBeginRun(
+                    task,
+                    completedCount,
+                    message == null ? task.getTimerOffsetMs(completedCount) : message.eventTimeMs())) {
+                break;
+            }
             if (task.handler == Handler.ATTACH || invocation.definition().code().hasHandler(task.handler)) {
                 Run run = executeRun(slot, invocation);
                 if (run == null) {
@@ -143,7 +153,7 @@ final class SimulatedWorker implements HandlerWorker {
                     return new TaskResult.Failed(taskIndex, completedCount, run.error, "at " + run);
                 }
                 slot.applyRun(run);
-                effects.addAll(run.getEffects());
+                run.getEffects().forEach(effect -> addEffect(effects, timers, effect));
                 effectBytes += run.getEffects().stream()
                         .filter(effect -> getTimerName(effect).isEmpty())
                         .mapToLong(OutboxEntry::measureEffect)
@@ -161,13 +171,25 @@ final class SimulatedWorker implements HandlerWorker {
         }
         if (completedCount == task.runCount
                 && !task.mustCommit
-                && effects.stream().noneMatch(effect -> getTimerName(effect).isEmpty())) {
+                && effects.stream().noneMatch(TaskTimers::needsCommit)) {
             return effects.isEmpty() ? null : new TaskResult.Uncommitted(taskIndex, completedCount, effects);
         }
         if (slot.head != null && slot.head.unencodable) {
             return new TaskResult.Failed(taskIndex, task.runCount, "the briefcase cannot be encoded", "");
         }
         return new TaskResult.Committed(taskIndex, completedCount, slot.commitChanges(), effects);
+    }
+
+    /** The origin {@code EVENT} stands for the default. */
+    private static void addEffect(List<Effect> effects, TaskTimers timers, Effect effect) {
+        if (effect instanceof Effect.SetTimer timer) {
+            timers.addTimer(effects, timer, timer.origin() == TimerOrigin.EVENT);
+            return;
+        }
+        effects.add(effect);
+        if (effect instanceof Effect.Send) {
+            timers.recordSend(effects);
+        }
     }
 
     /** Returns "" unless {@code effect} sets or cancels a timer. */
@@ -190,7 +212,7 @@ final class SimulatedWorker implements HandlerWorker {
                 task.handler,
                 message,
                 task.handler == Handler.TIMER ? task.timerNames.get(runIndex) : "",
-                message == null ? task.nowMs : message.acceptedAtMs(),
+                message == null ? task.nowMs + task.getTimerOffsetMs(runIndex) : message.nowMs(),
                 task.uncertainty);
     }
 

@@ -4,6 +4,7 @@ import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.environment.Property;
@@ -95,7 +96,13 @@ final class Subscriber {
         checked.require(
                 Property.P2,
                 message.isAcceptedAs(new ReceivedMessage(
-                        received.offset(), received.sender(), received.sequence(), received.acceptedAtMs(), body)),
+                        received.offset(),
+                        received.sender(),
+                        received.sequence(),
+                        received.acceptedAtMs(),
+                        EventRecord.UNSTAMPED,
+                        received.acceptedAtMs(),
+                        body)),
                 () -> name + " received " + received + ", which is not the record of " + message);
         MailboxHistory accepting = Objects.requireNonNull(message.acceptance).mailbox();
         long offset = message.acceptance.record().offset();

@@ -1,0 +1,64 @@
+package io.postrider.core.handler;
+
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimerOrigin;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+
+/** Applies a worker's rules for timers to the effects of one task. The JavaScript binding has the same rules in context.js. */
+public final class TaskTimers {
+    private long eventTimeMs;
+    private int laterRunCount;
+    private long firstDueMs = Long.MAX_VALUE;
+    private boolean hasRunSent;
+
+    /** The indexes of the current run's timers whose origin depends on whether it sends. */
+    private final IntArrayList defaultIndexes = new IntArrayList();
+
+    public void beginTask() {
+        firstDueMs = Long.MAX_VALUE;
+    }
+
+    /** Returns false if a timer that the task has set must expire before its run {@code runIndex}, which has {@code runTimeMs}. */
+    public boolean tryBeginRun(WorkBatch.Task task, int runIndex, long runTimeMs) {
+        eventTimeMs = runTimeMs;
+        laterRunCount = task.runCount - 1 - runIndex;
+        hasRunSent = false;
+        defaultIndexes.clear();
+        return task.handler == Handler.TIMER ? runTimeMs < firstDueMs : runTimeMs <= firstDueMs;
+    }
+
+    /** Adds {@code timer} to {@code effects}, or merges it with an equal last one. Returns whether the list has grown. */
+    public boolean addTimer(List<Effect> effects, Effect.SetTimer timer, boolean hasDefaultOrigin) {
+        firstDueMs = Math.min(firstDueMs, eventTimeMs + timer.delayMs());
+        if (!effects.isEmpty()
+                && effects.getLast() instanceof Effect.SetTimer last
+                && timer.withOrigin(timer.origin(), last.laterRunCount()).equals(last)) {
+            effects.set(effects.size() - 1, timer.withOrigin(timer.origin(), laterRunCount));
+            return false;
+        }
+        if (hasDefaultOrigin && !hasRunSent) {
+            defaultIndexes.add(effects.size());
+        }
+        effects.add(timer.withOrigin(
+                hasDefaultOrigin && hasRunSent ? TimerOrigin.RUN_UNLESS_PENDING : timer.origin(), laterRunCount));
+        return true;
+    }
+
+    public void recordSend(List<Effect> effects) {
+        hasRunSent = true;
+        while (!defaultIndexes.isEmpty()) {
+            int index = defaultIndexes.popInt();
+            effects.set(
+                    index,
+                    ((Effect.SetTimer) effects.get(index)).withOrigin(TimerOrigin.RUN_UNLESS_PENDING, laterRunCount));
+        }
+    }
+
+    /** A repeated run would give such a timer another due time. */
+    public static boolean needsCommit(Effect effect) {
+        return effect instanceof Effect.SetTimer timer
+                ? timer.origin() != TimerOrigin.EVENT
+                : !(effect instanceof Effect.CancelTimer);
+    }
+}
