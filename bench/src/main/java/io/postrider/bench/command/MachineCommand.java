@@ -145,8 +145,11 @@ final class MachineCommand implements Callable<Integer> {
         if (region != null) {
             arguments.add("--region=" + region);
         }
-        try (UsageServer _ =
-                new UsageServer(cluster, Addresses.parseAddress(bindAddress, Addresses.DEFAULT_PORT), dataDirectory)) {
+        String advertisedHost = Addresses.parseAddress(
+                        Objects.requireNonNullElse(advertisedAddress, bindAddress), Addresses.DEFAULT_PORT)
+                .getHostString();
+        try (UsageServer _ = new UsageServer(
+                cluster, Addresses.parseAddress(bindAddress, Addresses.DEFAULT_PORT), advertisedHost, dataDirectory)) {
             return spec.root().commandLine().execute(arguments.toArray(String[]::new));
         }
     }

@@ -1,13 +1,15 @@
 package io.postrider.bench.usage;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the machine's counters from Linux; see proc(5) and the kernel's Documentation/block/stat.rst. */
 final class SystemCounters {
@@ -16,8 +18,12 @@ final class SystemCounters {
     private static final int FLUSH_FIELD = 15;
 
     private final Path diskStatFile;
+    private final @Nullable Path packetFile;
 
-    SystemCounters(Path dataDirectory) throws IOException {
+    /** Counts the packets of the interface that has {@code address}, because a tunnel would count them twice. */
+    SystemCounters(Path dataDirectory, InetAddress address) throws IOException {
+        NetworkInterface network = NetworkInterface.getByInetAddress(address);
+        packetFile = network == null ? null : Path.of("/sys/class/net", network.getName(), "statistics/tx_packets");
         long device = (Long) Files.getAttribute(dataDirectory, "unix:dev");
         long major = (device >> 8) & 0xfff;
         long minor = (device & 0xff) | ((device >> 12) & 0xfff00);
@@ -38,11 +44,9 @@ final class SystemCounters {
                 counters.put(Usage.CONTEXT_SWITCHES, parseNumbers(line.substring(5))[0]);
             }
         }
-        List<List<String>> tcp = Files.readAllLines(Path.of("/proc/net/snmp")).stream()
-                .filter(line -> line.startsWith("Tcp: "))
-                .map(line -> List.of(SPACES.split(line, -1)))
-                .toList();
-        counters.put(Usage.PACKETS, Long.parseLong(tcp.get(1).get(tcp.get(0).indexOf("OutSegs"))));
+        if (packetFile != null) {
+            counters.put(Usage.PACKETS, parseNumbers(Files.readString(packetFile))[0]);
+        }
         // A file system in memory has no block device.
         if (Files.exists(diskStatFile)) {
             long[] fields = Arrays.copyOf(parseNumbers(Files.readString(diskStatFile)), FLUSH_FIELD + 1);

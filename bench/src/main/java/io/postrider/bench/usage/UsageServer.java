@@ -6,6 +6,7 @@ import io.postrider.bench.load.Progress;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.transport.ClusterFile;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,9 +29,13 @@ public final class UsageServer implements AutoCloseable {
             Thread.ofPlatform().name("usage").daemon().factory());
     private final HttpServer server;
 
-    public UsageServer(ClusterFile operatorFile, InetSocketAddress firstNodeAddress, Path dataDirectory)
+    public UsageServer(
+            ClusterFile operatorFile, InetSocketAddress firstNodeAddress, String advertisedHost, Path dataDirectory)
             throws IOException {
-        systemCounters = new SystemCounters(Files.createDirectories(dataDirectory));
+        InetAddress address = InetAddress.getByName(advertisedHost);
+        systemCounters = new SystemCounters(
+                Files.createDirectories(dataDirectory),
+                address.isAnyLocalAddress() ? InetAddress.getLocalHost() : address);
         server = HttpServer.create(
                 new InetSocketAddress(
                         firstNodeAddress.getHostString(), UsageProtocol.getPort(firstNodeAddress.getPort())),

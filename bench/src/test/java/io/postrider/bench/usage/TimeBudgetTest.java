@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.bench.load.MoveSample;
 import io.postrider.bench.load.Report;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +83,7 @@ class TimeBudgetTest {
 
     @Test
     void readsTheCountersOfThisMachine(@TempDir Path directory) throws IOException {
-        assertThat(new SystemCounters(directory).readCounters())
+        assertThat(new SystemCounters(directory, InetAddress.getLoopbackAddress()).readCounters())
                 .containsKeys(Usage.USER, Usage.STEAL, Usage.PACKETS, Usage.CONTEXT_SWITCHES);
         assertThat(new ThreadCounters().readCounters()).containsKey("cpu devices java");
     }
