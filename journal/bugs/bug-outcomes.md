@@ -2,7 +2,7 @@
 
 Models found these bugs. N rows are from this release's tests, nearly all on real processes; K rows come from earlier records.
 A regression or variant is in the file of the bug whose fix it concerns. The README's
-[known issues](../../README.md#known-issues) describe what remains. "Fixed in part" includes a fix that has a new limit.
+[known issues](../../docs/known-issues.md) describe what remains. "Fixed in part" includes a fix that has a new limit.
 
 | Id | Outcome | Record |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Open problems
 
 [Performance](../../docs/performance.md) and [scaling](../../docs/scaling.md) state each speed target as met or missed. The README has the
-[known bugs](../../README.md#known-issues). This page has the other limits, as measured on 0.5.0.
+[known bugs](../../docs/known-issues.md). This page has the other limits, as measured on 0.5.0.
 
 ## Speed
 
