@@ -12,6 +12,7 @@ from commands import POSTRIDER, run_command
 PREVIOUS_HOME = os.environ.get("POSTRIDER_PREVIOUS_HOME")
 PREVIOUS_POSTRIDER = f"{PREVIOUS_HOME}/bin/postrider"
 SOURCES = [f"source/{index}" for index in range(24)]
+RELEASES_WITHOUT_BODY_HASHES = ("0.4.0", "0.5.0")
 KILL_SEQUENCE = 300
 FINAL_SEQUENCE = 2000
 EXPECTED_STATE = {
@@ -52,10 +53,10 @@ class UpgradeScenario(ClusterTestCase):
         self.assertEqual(process.returncode, 0, arguments)
         return json.loads(output)
 
-    def post_json(self, path, body):
+    def post_json(self, path, body, expected_status=200):
         device = self.read_credentials("device")
         status, text = self.send_request(f"http://{device['seeds'][0]}", f"POST {path}", device["token"], body)
-        self.assertEqual(status, 200, text)
+        self.assertEqual(status, expected_status, text)
         return json.loads(text)
 
     def kill_under_load(self):
@@ -81,7 +82,11 @@ class UpgradeScenario(ClusterTestCase):
 
         self.assertEqual(self.cluster.start_nodes().wait(), 0)
         self.run_phase(POSTRIDER, "createApplication")
-        self.post_json("/v1/messages", {"channel": channel, "firstSequence": 1, "bodies": ["repeated", "after"]})
+        repeat = {"channel": channel, "firstSequence": 1, "bodies": ["repeated", "after"]}
+        if release not in RELEASES_WITHOUT_BODY_HASHES:
+            self.assertEqual(self.post_json("/v1/messages", repeat, 409)["error"]["code"], "SEQUENCE_CONFLICT")
+            repeat["bodies"][0] = "before"
+        self.post_json("/v1/messages", repeat)
         # The logs now hold both formats.
         self.cluster.stop_machines(self.cluster.machines, is_reboot=True)
         self.assertEqual(self.cluster.start_nodes(PREVIOUS_POSTRIDER).wait(), 1, "a downgrade must be refused")

@@ -14,6 +14,7 @@ import sys
 import time
 from contextlib import closing
 from dataclasses import replace
+from itertools import islice, takewhile
 
 from . import plan, scheduler
 from .job import ROOT, supports_namespaces
@@ -60,7 +61,10 @@ def print_failure(result):
     lines = [line[:400] for line in lines if not FRAMEWORK_FRAME_PATTERN.match(line)]
     # JUnit lists its failures after the output of all tests.
     first_index = next((index for index, line in enumerate(lines) if line.startswith("Failures (")), None)
-    excerpt = lines[-MAX_FAILURE_LINE_COUNT:] if first_index is None else lines[first_index:][:MAX_FAILURE_LINE_COUNT]
+    excerpt = lines[-MAX_FAILURE_LINE_COUNT:]
+    if first_index is not None:
+        failure_lines = takewhile(lambda line: not line.startswith("Test run finished"), lines[first_index:])
+        excerpt = islice(failure_lines, MAX_FAILURE_LINE_COUNT)
     print(f"\n== FAILED with status {result.exit_code}: {result.job.name} ({result.log_file})", *excerpt, sep="\n")
 
 
@@ -126,7 +130,7 @@ def main():
 
 if __name__ == "__main__":
     sys.stdout.reconfigure(line_buffering=True)
-    # Jobs have their own sessions, so only this process can stop them.
+    # Jobs have their own process groups, so only this process can stop them.
     for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
     sys.exit(main())

@@ -17,6 +17,7 @@ SIMULATED_MODULE = "simulator"
 CLUSTER_CORE_COUNT = 4
 REAL_TIME_CORE_COUNT = 2
 PARALLEL_STREAM_CORE_COUNT = 4
+TEST_ANNOTATION_PATTERN = re.compile(r"^ +@(\w*Test|TestFactory|Property)\b", re.MULTILINE)
 PARALLEL_STREAM_PATTERN = re.compile(r"\.parallel(Stream)?\(\)")
 
 
@@ -52,6 +53,13 @@ def includes_server(module):
     return module == "server" or any(map(includes_server, modules))
 
 
+def is_test_class(source_file):
+    """A class with tests runs even if its name does not follow the convention."""
+    source = source_file.read_text()
+    is_abstract = f"abstract class {source_file.stem} " in source
+    return not is_abstract and (source_file.stem.endswith("Test") or TEST_ANNOTATION_PATTERN.search(source))
+
+
 def choose_core_count(module, source_file):
     if module == SIMULATED_MODULE:
         return PARALLEL_STREAM_CORE_COUNT if PARALLEL_STREAM_PATTERN.search(source_file.read_text()) else 1
@@ -65,7 +73,7 @@ def list_test_jobs(module, compile_job):
     # The file of dependencies exists only after `compile_job`, so the shell reads it.
     script = 'exec "$1" -cp "$0/test-classes:$0/classes:$(<"$0/test-classpath.txt")" "${@:2}"'
     command = ["bash", "-c", script, output_directory, Path(os.environ["JAVA_HOME"], "bin/java"), *options]
-    for source_file in sorted(source_directory.rglob("*Test.java")):
+    for source_file in filter(is_test_class, sorted(source_directory.rglob("*.java"))):
         class_name = ".".join(source_file.relative_to(source_directory).with_suffix("").parts)
         yield Job(
             f"{module}/{class_name.removeprefix('io.postrider.').removeprefix(module + '.')}",

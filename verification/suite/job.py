@@ -14,7 +14,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "postrider"
-TIMEOUT_SECONDS = 1200
+TIMEOUT_SECONDS = 900
+BACKGROUND_TIMEOUT_SECONDS = 3600
 # The PID namespace ends every node of a job with it.
 UNSHARE_COMMAND = ["unshare", "--map-root-user", "--mount", "--net", "--pid", "--mount-proc", "--kill-child"]
 JUNIT_COUNT_PATTERN = re.compile(r"^\[ +(\d+) tests (successful|failed|skipped|aborted) +\]$", re.MULTILINE)
@@ -23,7 +24,10 @@ UNITTEST_COUNT_PATTERN = re.compile(r"^Ran (\d+) tests? in ", re.MULTILINE)
 
 @dataclass(eq=False)
 class Job:
-    """`name` is STAGE/ITEM. A variable with the value None in `environment` is removed."""
+    """`name` is STAGE/ITEM. A variable with the value None in `environment` is removed.
+
+    The result of a job that `is_real_time` depends on the CPU time that it gets. One that `is_isolated` has no network.
+    """
 
     name: str
     command: list
@@ -83,14 +87,17 @@ def wrap_in_namespaces(command, temporary_directory):
 
 
 class RunningJob:
-    def __init__(self, job, cores, log_file, has_namespaces):
+    def __init__(self, job, cores, log_file, has_namespaces, is_background):
         self.job, self.log_file = job, log_file
         self.temporary_directory = Path(tempfile.mkdtemp(prefix="postrider-verify-"))
         command = job.command
         if job.is_isolated and has_namespaces:
             command = wrap_in_namespaces(command, self.temporary_directory)
         command = ["taskset", "-c", ",".join(map(str, cores)), *command]
-        command = ["timeout", "--verbose", "--kill-after=10", str(TIMEOUT_SECONDS), *command]
+        if is_background:
+            command = ["chrt", "--idle", "0", *command]
+        timeout_seconds = BACKGROUND_TIMEOUT_SECONDS if is_background else TIMEOUT_SECONDS
+        command = ["timeout", "--verbose", "--kill-after=10", str(timeout_seconds), *command]
         variables = {**os.environ, **job.environment}
         self.start_time = time.monotonic()
         log_file.parent.mkdir(parents=True, exist_ok=True)
@@ -102,7 +109,8 @@ class RunningJob:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                start_new_session=True,
+                # A new session would be a scheduling group of its own, in which priorities have no effect.
+                process_group=0,
             )
 
     def finish(self, wait_status, usage):
