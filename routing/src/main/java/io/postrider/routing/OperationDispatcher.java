@@ -69,7 +69,7 @@ public final class OperationDispatcher {
     Batcher<?, ?>.Entry enqueueCall(OperationCall call) {
         Operation operation = call.getOperation();
         // The leader holds a response while any of its items waits, so each long poll gets a request of its own.
-        boolean longPoll = operation instanceof Operation.Poll || operation instanceof Operation.Locate;
+        boolean longPoll = operation instanceof Operation.Locate;
         Object kind = longPoll ? call : operation.getClass();
         return batcher.addItem(new LaneKey(call.getShardId(), kind, call.isResumed()), call);
     }

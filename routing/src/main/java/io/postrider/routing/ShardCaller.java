@@ -36,7 +36,10 @@ public final class ShardCaller {
         network.addDisconnectListener(peer -> List.copyOf(routes.values()).forEach(route -> route.onDisconnect(peer)));
     }
 
-    /** Retries until a leader responds or the call is cancelled. A request without code is encoded before this returns. */
+    /**
+     * Retries until a leader responds or the call is cancelled. A request without code is encoded before this returns. After a
+     * partial response, the call ends with {@code Done} where it would otherwise be retried.
+     */
     public ShardCall callShard(int shardId, Request request, Consumer<Response> callback) {
         return CodeMapper.mayHaveCode(request)
                 ? uploader.callShard(shardId, request, callback)

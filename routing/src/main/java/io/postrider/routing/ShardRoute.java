@@ -2,6 +2,7 @@ package io.postrider.routing;
 
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.CoalescedTask;
@@ -63,7 +64,7 @@ final class ShardRoute implements LeaderTracker.Listener {
         unsentCalls.add(call);
         transmitUnsentCalls();
         check.request();
-        if (call.longHoldMs > 0 && request instanceof DataRequest.Execute) {
+        if (call.longHoldMs > 0 && request instanceof DataRequest.Fetch) {
             tracker.watchLeader();
         }
         return call;
@@ -207,7 +208,6 @@ final class ShardRoute implements LeaderTracker.Listener {
 
     private final class Call implements ShardCall {
         private final long startedAtNs = loop.getNanoTime();
-        private final int longHoldMs;
         private final boolean isPoll;
         private final RpcCaller.Exchange exchange;
         private final Consumer<Response> callback;
@@ -218,12 +218,14 @@ final class ShardRoute implements LeaderTracker.Listener {
         private long retransmitAtNs;
         private int transmitCount;
         private int timeoutCount;
+        private int longHoldMs;
+        private boolean hasPartialResponse;
 
         Call(Request request, Consumer<Response> callback) {
             this.callback = callback;
             isPoll = request instanceof DataRequest.PollQueries;
             longHoldMs = switch (request) {
-                case DataRequest.Execute execute -> execute.getLongHoldMs();
+                case DataRequest.Fetch fetch when fetch.holdMs() > DataRequest.Fetch.HOLD_MS -> fetch.holdMs();
                 // A gateway's poll times out soon after its hold, so an unconfirmed leader must be checked earlier.
                 case DataRequest.PollQueries _
                 when tracker.getConfirmedLeader(MAX_SILENCE_TIMEOUT_MS) != null -> DataRequest.PollQueries.HOLD_MS;
@@ -238,20 +240,42 @@ final class ShardRoute implements LeaderTracker.Listener {
         }
 
         void transmitTo(Peer peer) {
+            restartTimeout();
+            receiver = peer;
+            transmitCount++;
+            if (hasPartialResponse) {
+                loop.execute(this::interruptStream);
+            } else {
+                exchange.sendTo(peer);
+            }
+        }
+
+        /** A copy of the request would repeat the stream from its start, so the caller must send a new one. */
+        private void interruptStream() {
+            if (calls.contains(this)) {
+                cancel();
+                callback.accept(Response.DONE);
+            }
+        }
+
+        private void restartTimeout() {
             long timeoutMs =
                     (RETRANSMIT_TIMEOUT_MS + exchange.getFrameBytes() / RETRANSMIT_BYTES_PER_MS) * (timeoutCount + 1L)
                             + longHoldMs;
             retransmitAtNs =
                     loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, MAX_RETRANSMIT_TIMEOUT_MS));
-            receiver = peer;
-            transmitCount++;
-            exchange.sendTo(peer);
         }
 
         private void onResponse(Response response, long nodeId) {
             boolean isFromReceiver = receiver != null && receiver.getNodeId() == nodeId;
 
-            if (!(response instanceof Response.NotLeader notLeader)) {
+            if (DataResponse.Page.isPartialPage(response)) {
+                hasPartialResponse = true;
+                longHoldMs = 0;
+                restartTimeout();
+                tracker.recordResponse(nodeId);
+                callback.accept(response);
+            } else if (!(response instanceof Response.NotLeader notLeader)) {
                 long responseTimeMs = getAgeMs();
                 updateSilenceTimeout(responseTimeMs);
                 tracker.recordResponseTime(responseTimeMs);

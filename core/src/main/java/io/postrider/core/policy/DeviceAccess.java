@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 public final class DeviceAccess {
     private DeviceAccess() {}
 
-    /** Returns {@code operation} with its owner set. Only an operator may act for another owner. */
+    /** Returns the name for which {@code principal} acts. Only an operator or a node may act for another {@code owner}. */
+    public static String resolveOwner(String owner, Principal principal) {
+        return owner.isEmpty() || principal.role() == Role.DEVICE ? principal.getName() : owner;
+    }
+
+    /** Returns {@code operation} with its owner resolved. */
     public static Operation bindOwner(Operation operation, Principal principal) {
-        UnaryOperator<String> resolve =
-                owner -> owner.isEmpty() || principal.role() == Role.DEVICE ? principal.getName() : owner;
+        UnaryOperator<String> resolve = owner -> resolveOwner(owner, principal);
         return switch (operation) {
             case Operation.OpenChannel open ->
                 new Operation.OpenChannel(
@@ -39,8 +43,6 @@ public final class DeviceAccess {
                         resolve.apply(open.owner()),
                         open.reader(),
                         open.startsAtOldest());
-            case Operation.Poll(String name, long fromOffset, int maxBytes, int longHoldMs, String owner) ->
-                new Operation.Poll(name, fromOffset, maxBytes, longHoldMs, resolve.apply(owner));
             case Operation.Acknowledge(String name, long offset, String owner) ->
                 new Operation.Acknowledge(name, offset, resolve.apply(owner));
             case Operation.DeleteSubscription(String name, String owner) ->

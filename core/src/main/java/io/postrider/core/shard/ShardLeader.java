@@ -15,6 +15,7 @@ import io.postrider.core.shard.report.GainScan;
 import io.postrider.core.shard.report.ShardReporter;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.scheduling.MessagePredictor;
+import io.postrider.core.shard.subscription.SubscriptionServer;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.state.ChannelClosure;
@@ -50,6 +51,7 @@ final class ShardLeader implements ShardListener {
     private final SweepDriver sweeps;
     private final AppendServer appends;
     private final OperationServer operations;
+    private final SubscriptionServer subscriptions;
     private final ShardReporter reporter;
 
     /** Null once {@code TakeOwnership} has applied. */
@@ -76,6 +78,7 @@ final class ShardLeader implements ShardListener {
         sweeps = new SweepDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, outboxes, cleanup);
         arrivals = new ArrivalServer(leadership, moves);
+        subscriptions = new SubscriptionServer(leadership);
         reporter = new ShardReporter(leadership, moves, scheduler);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
@@ -133,8 +136,11 @@ final class ShardLeader implements ShardListener {
 
     void onRequest(DataRequest request, Principal principal, Consumer<Response> responder) {
         Role requiredRole = switch (request) {
-            case DataRequest.Append _, DataRequest.Execute _, DataRequest.PollQueries _, DataRequest.CloseClient _ ->
-                Role.DEVICE;
+            case DataRequest.Append _,
+                    DataRequest.Execute _,
+                    DataRequest.Fetch _,
+                    DataRequest.PollQueries _,
+                    DataRequest.CloseClient _ -> Role.DEVICE;
             case DataRequest.GetReport _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
@@ -150,6 +156,7 @@ final class ShardLeader implements ShardListener {
                 appends.onAppend(append, principal, responder);
             }
             case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
+            case DataRequest.Fetch fetch -> runAsOwner(() -> subscriptions.onFetch(fetch, principal, responder));
             case DataRequest.PollQueries poll -> timers.clients.onPoll(poll, responder);
             case DataRequest.CloseClient close -> timers.clients.onClose(close, responder);
             case DataRequest.QueryClient query -> timers.clients.onQuery(query, responder);
@@ -176,6 +183,9 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onMessagesAccepted(Mailbox mailbox, int messageCount) {
         reporter.countMessages(mailbox, messageCount);
+        if (!mailbox.subscriptions.isEmpty()) {
+            subscriptions.wakeStreams(mailbox.id);
+        }
         if (predictor.isSuspended(mailbox)) {
             scheduler.schedule(mailbox);
         }
@@ -219,6 +229,7 @@ final class ShardLeader implements ShardListener {
         reporter.onMailboxChanged(mailbox);
         timers.announcer.onMailboxChanged(mailbox);
         moves.onMailboxChanged(mailbox);
+        subscriptions.wakeStreams(mailbox.id);
         if (mailbox.watched) {
             operations.wakeItems(mailbox.id);
         }
@@ -245,6 +256,7 @@ final class ShardLeader implements ShardListener {
         moves.onMailboxRemoved(mailbox);
         leadership.growth.onMailboxRemoved(mailbox);
         reporter.onMailboxRemoved(mailbox);
+        subscriptions.wakeStreams(mailbox.id);
         operations.wakeItems(mailbox.id);
     }
 

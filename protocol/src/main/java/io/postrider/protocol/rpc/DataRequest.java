@@ -85,13 +85,29 @@ public sealed interface DataRequest extends Request {
      * while an item waits, and then reports that item as {@code Pending}.
      */
     @Tag(2)
-    record Execute(List<OperationGroup> groups) implements DataRequest {
-        /** Returns the hold that a poll asks for, or 0. */
-        public int getLongHoldMs() {
-            return groups.size() == 1 && groups.getFirst().operation() instanceof Operation.Poll poll
-                    ? Math.clamp(poll.longHoldMs(), 0, Operation.Poll.MAX_LONG_HOLD_MS)
-                    : 0;
-        }
+    record Execute(List<OperationGroup> groups) implements DataRequest {}
+
+    /**
+     * Asks for a subscription's messages from {@code fromOffset}, or from its cursor if that is higher. It is answered with a stream of
+     * {@code Page} responses, which a failure or {@code NotHere} can end.
+     *
+     * @param owner the reader on whose behalf a node asks, or empty
+     * @param creditBytes the size of the records after which the stream ends. Its last message may exceed it.
+     * @param holdMs how long the leader waits for the first message. It waits {@link #HOLD_MS} for each later one.
+     * @param durationMs the time after which the next page ends the stream; 0 asks for a single page
+     */
+    @Tag(170)
+    record Fetch(
+            long mailboxId,
+            String subscription,
+            String owner,
+            long fromOffset,
+            int creditBytes,
+            int holdMs,
+            int durationMs)
+            implements DataRequest {
+        public static final int HOLD_MS = 250;
+        public static final int LONG_HOLD_MS = 2000;
     }
 
     /** Answered with {@code Reported}. */

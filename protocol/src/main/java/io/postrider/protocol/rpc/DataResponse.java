@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.ShardReport;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MoveGain;
@@ -31,6 +32,37 @@ public sealed interface DataResponse extends Response {
     /** One result for each item, in the order of the request. */
     @Tag(12)
     record Executed(List<OperationResult> results) implements DataResponse {}
+
+    /**
+     * One response to a {@code Fetch}.
+     *
+     * @param fromOffset that of the request, or the {@code nextOffset} of the previous page
+     * @param records for each message, its int64 offset and then its {@code EventRecord}. Offsets increase, with gaps.
+     */
+    @Tag(170)
+    record Page(long fromOffset, long nextOffset, Slice records, Status status) implements DataResponse {
+        /** Whether a page ends its stream. */
+        public enum Status {
+            PARTIAL,
+            /** Further messages may be waiting. */
+            LAST,
+            /** The last page, without records. The mailbox had no further message at some time after the request. */
+            EMPTY
+        }
+
+        /** Returns whether further responses to the same request follow {@code response}. */
+        public static boolean isPartialPage(Response response) {
+            return response instanceof Page page && page.isPartial();
+        }
+
+        public boolean isPartial() {
+            return status == Status.PARTIAL;
+        }
+    }
+
+    /** Ends a {@code Fetch} whose mailbox this shard does not host. */
+    @Tag(171)
+    record NotHere(@Nullable MailboxLocation hint) implements DataResponse {}
 
     @Tag(13)
     record Reported(ShardReport report) implements DataResponse {}

@@ -224,27 +224,9 @@ public sealed interface Operation {
         }
     }
 
-    /**
-     * Returns {@code Messages} from {@code fromOffset}, or from the cursor if that is higher. It is {@code Pending}
-     * while there is none. One message may exceed {@code maxBytes}.
-     *
-     * @param longHoldMs how long the leader may hold an empty answer, 0 for as long as any other, or {@link #NO_HOLD}
-     */
+    /** Unused. The schemas of the released formats list it. */
     @Tag(16)
-    record Poll(String name, long fromOffset, int maxBytes, int longHoldMs, String owner) implements Read {
-        public static final int MAX_LONG_HOLD_MS = 2000;
-
-        /** Asks for empty {@code Messages} in place of {@code Pending}. */
-        public static final int NO_HOLD = -1;
-
-        public Poll(String name, long fromOffset, int maxBytes) {
-            this(name, fromOffset, maxBytes, 0);
-        }
-
-        public Poll(String name, long fromOffset, int maxBytes, int longHoldMs) {
-            this(name, fromOffset, maxBytes, longHoldMs, "");
-        }
-    }
+    record Poll(String name, long fromOffset, int maxBytes, int longHoldMs, String owner) implements Read {}
 
     /** Cumulative and inclusive. */
     @Tag(17)

@@ -121,7 +121,7 @@ public sealed interface OperationResult
     record DeadLetterSummary(
             MailboxDescription.Group group, int count, boolean isEffect, String subject, HandlerError error) {}
 
-    /** For each message, its int64 offset and then its {@code EventRecord}. Offsets increase, with gaps. */
+    /** The cursor of an opened subscription. {@code records} is empty. */
     @Tag(10)
     record Messages(long nextOffset, Slice records) implements OperationResult {}
 

@@ -503,7 +503,7 @@ public class ClusterClient {
                 new BulkRun<>(router, sessions, call, selected, results -> call.complete(results.get(mailbox)));
         run.startItems(item -> item.executeOperation(
                 opening,
-                result -> item.succeed(new PollingSubscription(
+                result -> item.succeed(new StreamingSubscription(
                         router,
                         runner,
                         options,

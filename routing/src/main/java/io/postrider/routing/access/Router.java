@@ -28,6 +28,7 @@ import io.postrider.routing.DirectoryRelay;
 import io.postrider.routing.FenceDispatcher;
 import io.postrider.routing.Locator;
 import io.postrider.routing.OperationDispatcher;
+import io.postrider.routing.PageFetcher;
 import io.postrider.routing.RemoteTopologySource;
 import io.postrider.routing.RpcCaller;
 import io.postrider.routing.ShardCaller;
@@ -54,6 +55,7 @@ public final class Router implements ClusterAccess {
     private final DirectoryRelay relay;
     private final Locator locator;
     private final OperationDispatcher operations;
+    private final PageFetcher pages;
     private final CreationDispatcher creations;
     private final FenceDispatcher fences;
     private final TargetResolver targets;
@@ -76,6 +78,7 @@ public final class Router implements ClusterAccess {
         relay = new DirectoryRelay(loop, shards);
         locator = new Locator(loop, directory, self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
         operations = new OperationDispatcher(loop, shards, locator);
+        pages = new PageFetcher(shards, locator);
         creations = new CreationDispatcher(loop, shards, operations);
         fences = new FenceDispatcher(loop, shards);
         targets = new TargetResolver(loop, caller, shards, topology);
@@ -110,6 +113,10 @@ public final class Router implements ClusterAccess {
 
     public OperationDispatcher getOperations() {
         return operations;
+    }
+
+    public PageFetcher getPages() {
+        return pages;
     }
 
     public TargetResolver getTargets() {

@@ -1,18 +1,18 @@
 package io.postrider.server.http;
 
 import io.postrider.protocol.calls.Call;
-import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.rpc.Operation;
-import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
+import io.postrider.routing.PageFetcher;
 import io.postrider.routing.access.Router;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Fetches one page for an HTTP reader. It drops a page for which the node has no memory, and fetches it again later. */
-final class PollCall {
+final class PollCall implements PageFetcher.Listener {
     private static final long MIN_WAIT_MS = 20;
     /** The page, the JSON of its bodies as bytes and as text, and the reply. */
     private static final long COPY_COUNT = 5;
@@ -20,26 +20,27 @@ final class PollCall {
     private final Router router;
     private final Call<?> call;
     private final String mailbox;
-    private final long mailboxId;
+    private final DataRequest.Fetch request;
     private final ReplyLease lease;
-    private final Consumer<OperationResult.Messages> onPage;
+    private final Consumer<DataResponse.Page> onPage;
     private Cancellable fetch = Cancellable.NONE;
     private final CancellableSlot expiry = new CancellableSlot();
-    private Operation.Poll poll;
+    private long mailboxId;
+    private long locatedId;
+    private int holdMs = DataRequest.Fetch.HOLD_MS;
 
     PollCall(
             Router router,
             Call<?> call,
             String mailbox,
-            long mailboxId,
-            Operation.Poll poll,
+            DataRequest.Fetch request,
             ReplyLease lease,
-            Consumer<OperationResult.Messages> onPage) {
+            Consumer<DataResponse.Page> onPage) {
         this.router = router;
         this.call = call;
         this.mailbox = mailbox;
-        this.mailboxId = mailboxId;
-        this.poll = poll;
+        this.request = request;
+        mailboxId = request.mailboxId();
         this.lease = lease;
         this.onPage = onPage;
     }
@@ -55,16 +56,39 @@ final class PollCall {
     }
 
     private void fetchPage() {
-        fetch = router.execute(mailbox, mailboxId, RequestId.NONE, poll, (_, result) -> {
-            if (!(result instanceof OperationResult.Messages page)) {
-                call.finish((Failure) result);
-            } else if (page.records().length() == 0
-                    || lease.tryReserve(COPY_COUNT * page.records().length())) {
-                onPage.accept(page);
-            } else {
-                awaitMemory(COPY_COUNT * page.records().length());
-            }
-        });
+        fetch = router.getPages().fetchByName(mailbox, mailboxId, this);
+    }
+
+    @Override
+    public DataRequest.Fetch createRequest(long newLocatedId) {
+        locatedId = newLocatedId;
+        return new DataRequest.Fetch(
+                locatedId,
+                request.subscription(),
+                request.owner(),
+                request.fromOffset(),
+                request.creditBytes(),
+                holdMs,
+                0);
+    }
+
+    @Override
+    public void onPage(DataResponse.Page page) {
+        long byteCount = COPY_COUNT * page.records().length();
+        if (byteCount == 0 && (holdMs > 0 || page.status() != DataResponse.Page.Status.EMPTY)) {
+            // The name may soon belong to another mailbox, whose offsets differ.
+            mailboxId = locatedId;
+            fetchPage();
+        } else if (byteCount == 0 || lease.tryReserve(byteCount)) {
+            onPage.accept(page);
+        } else {
+            awaitMemory(byteCount);
+        }
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        call.finish(failure);
     }
 
     private void awaitMemory(long byteCount) {
@@ -78,8 +102,7 @@ final class PollCall {
 
     /** Only the mailbox may report an empty page, so that an unreachable or moving one does not look idle. */
     private void stopWaiting() {
-        poll = new Operation.Poll(
-                poll.name(), poll.fromOffset(), poll.maxBytes(), Operation.Poll.NO_HOLD, poll.owner());
+        holdMs = 0;
         fetch.cancel();
         fetchPage();
     }

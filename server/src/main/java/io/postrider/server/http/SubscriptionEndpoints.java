@@ -10,6 +10,8 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Principal;
@@ -51,7 +53,7 @@ final class SubscriptionEndpoints {
 
     private record Key(String mailbox, long mailboxId, String name, String location) {}
 
-    private record Polled(OperationResult.Messages page, String locationUpdate) {}
+    private record Polled(DataResponse.Page page, String locationUpdate) {}
 
     SubscriptionEndpoints(Gateway gateway, TokenSigner signer) {
         this.gateway = gateway;
@@ -87,11 +89,11 @@ final class SubscriptionEndpoints {
     private void startPoll(
             Call<Polled> call, Key key, Principal principal, ReplyLease lease, long fromOffset, long waitMs) {
         locations.adoptLocation(key.mailbox(), key.mailboxId(), key.location());
-        Consumer<OperationResult.Messages> complete = page ->
+        Consumer<DataResponse.Page> complete = page ->
                 call.complete(new Polled(page, locations.formatUpdate(key.mailbox(), key.mailboxId(), key.location())));
-        Operation.Poll poll = new Operation.Poll(key.name(), fromOffset, PAGE_BYTES, 0, principal.getName());
-        new PollCall(gateway.getRouter(), call, key.mailbox(), key.mailboxId(), poll, lease, complete)
-                .startPoll(waitMs);
+        var request =
+                new DataRequest.Fetch(key.mailboxId(), key.name(), principal.getName(), fromOffset, PAGE_BYTES, 0, 0);
+        new PollCall(gateway.getRouter(), call, key.mailbox(), request, lease, complete).startPoll(waitMs);
     }
 
     private CompletableFuture<Object> runOperation(Parameters parameters, Function<String, Operation> factory) {
@@ -124,7 +126,7 @@ final class SubscriptionEndpoints {
     }
 
     private static Page convertPage(Polled polled, RequestMemory memory) {
-        OperationResult.Messages page = polled.page();
+        DataResponse.Page page = polled.page();
         List<JsonMessage> messages = new ArrayList<>();
         long jsonBytes = 0;
         for (ByteReader reader = new ByteReader(page.records()); reader.hasRemaining(); ) {

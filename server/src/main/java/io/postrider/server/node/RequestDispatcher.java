@@ -8,7 +8,6 @@ import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -192,16 +191,10 @@ final class RequestDispatcher implements Network.Receiver {
         supervisor.getShard().onRequest(request, principal, new CheckedResponder(this, principal, responder));
     }
 
-    /** Refuses a poll whose token was revoked while it waited. */
+    /** Refuses a fetch whose token was revoked after its start. */
     private Response withholdMessages(Response response, Principal principal) {
-        Failure revocation = agent.getControllers().checkRevocation(principal);
-        return revocation != null && response instanceof DataResponse.Executed executed
-                ? new DataResponse.Executed(executed.results().stream()
-                        .map(result -> result instanceof OperationResult.Messages page
-                                        && page.records().length() > 0
-                                ? revocation
-                                : result)
-                        .toList())
+        return response instanceof DataResponse.Page
+                ? Objects.requireNonNullElse(agent.getControllers().checkRevocation(principal), response)
                 : response;
     }
 

@@ -11,7 +11,6 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Network;
@@ -171,9 +170,7 @@ class UnreachableDirectoryTest {
     }
 
     private boolean isDropped(RequestFrame frame) {
-        boolean isWaitingPoll = frame.request() instanceof DataRequest.Execute execute
-                && execute.groups().getFirst().operation() instanceof Operation.Poll poll
-                && poll.longHoldMs() == 0;
+        boolean isWaitingPoll = frame.request() instanceof DataRequest.Fetch fetch && fetch.holdMs() > 0;
         return (frame.shardId() > ShardIds.CATALOG && frame.shardId() < ShardIds.FIRST_DATA_SHARD)
                 || (dropsWaitingPolls && isWaitingPoll);
     }

@@ -1,6 +1,7 @@
 package io.postrider.simulator.workload;
 
 import io.postrider.core.context.ShardSettings;
+import io.postrider.core.context.SubscriptionSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.server.node.config.NodeSettings;
@@ -56,7 +57,11 @@ public final class RandomSpecs {
                 scheduler.drawElement(List.of(64, 256, 1024, 1024, 16 << 10)),
                 scheduler.drawElement(List.of(1600, 8000, 60_000, 60_000, 60_000)),
                 scheduler.drawElement(List.of(0, 20, 10_000)),
-                scheduler.drawChance(0.5) ? ShardSettings.DEFAULT.checkpointBytes() : CHECKPOINT_BYTES);
+                scheduler.drawChance(0.5) ? ShardSettings.DEFAULT.checkpointBytes() : CHECKPOINT_BYTES,
+                scheduler.drawChance(0.5)
+                        ? SubscriptionSettings.DEFAULT
+                        : new SubscriptionSettings(
+                                (int) scheduler.drawLogUniform(1, 1 << 20), (int) scheduler.drawLogUniform(1, 8000)));
     }
 
     private static ReplicationSettings drawReplicationSettings(Scheduler scheduler) {

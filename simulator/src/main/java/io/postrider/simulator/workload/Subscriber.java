@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one durable subscription, one call at a time, and checks P1 and P2 for what it receives. */
 final class Subscriber {
+    /** After this time, a short poll returns an empty page without the leader's confirmation. */
+    private static final long CONFIRMATION_TIMEOUT_MS = 1000;
+
     private final CheckedCluster checked;
     private final CallTracker calls;
     private final ClusterClient client;
@@ -63,7 +66,17 @@ final class Subscriber {
             possibleCursor = Math.max(possibleCursor, offset + 1);
             startCall("acknowledge", subscription.acknowledge(readerOffset), _ -> confirmedCursor = offset + 1);
         } else {
-            startCall("poll", subscription.poll(100), messages -> messages.forEach(this::checkMessage));
+            long startMs = scheduler.getNowMs();
+            int eventCount = source == null ? 0 : source.events.size();
+            startCall("poll", subscription.poll(100), messages -> {
+                messages.forEach(this::checkMessage);
+                // The client's clock may run faster than the simulation's.
+                if (messages.isEmpty()
+                        && lastReceivedOffset >= 0
+                        && scheduler.getNowMs() - startMs < CONFIRMATION_TIMEOUT_MS / 2) {
+                    checkNoneSkipped(Objects.requireNonNull(source), eventCount, "a confirmed empty page");
+                }
+            });
         }
     }
 
@@ -117,12 +130,16 @@ final class Subscriber {
                 Property.P2,
                 offset >= minimumOffset,
                 () -> name + " received " + message + ", expected an offset from " + minimumOffset);
-        for (long skippedOffset = requiredOffset; skippedOffset < offset; skippedOffset++) {
-            SentMessage skipped = accepting.events.get((int) skippedOffset).message();
-            checked.require(Property.P1, skipped == null, () -> name + " received " + message + " and not " + skipped);
-        }
+        checkNoneSkipped(accepting, offset, message);
         lastReceivedOffset = offset;
         minimumOffset = offset + 1;
         requiredOffset = offset + 1;
+    }
+
+    private void checkNoneSkipped(MailboxHistory accepting, long endOffset, Object received) {
+        for (long skippedOffset = requiredOffset; skippedOffset < endOffset; skippedOffset++) {
+            SentMessage skipped = accepting.events.get((int) skippedOffset).message();
+            checked.require(Property.P1, skipped == null, () -> name + " received " + received + " and not " + skipped);
+        }
     }
 }

@@ -58,7 +58,7 @@ class StaleLeaderTest {
         ObservedReplica stale = cluster.findLeader(mailbox.shardId);
         stale.getNode().pause();
         cluster.await(subscription.acknowledge(offset));
-        Request poll = createRequest(mailbox, new Operation.Poll("reader", 0, 1000));
+        Request poll = new DataRequest.Fetch(mailbox.id, "reader", "", 0, 1000, DataRequest.Fetch.HOLD_MS, 1000);
         assertThat(callIsolatedLeader(stale, poll)).isInstanceOf(Response.NotLeader.class);
     }
 

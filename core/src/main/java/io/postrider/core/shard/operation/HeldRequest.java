@@ -4,9 +4,6 @@ import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.protocol.cluster.StageLatency.Stage;
-import io.postrider.protocol.codec.LittleEndian;
-import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -18,7 +15,6 @@ import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,14 +101,6 @@ final class HeldRequest {
             finished = true;
             finishedCount++;
             chargeResult(measureResult(finalResult));
-            if (finalResult instanceof OperationResult.Messages page
-                    && page.records().length() > 0) {
-                long acceptedAtMs = LittleEndian.getLong(
-                        page.records().array(), page.records().offset() + Long.BYTES + EventRecord.ACCEPTED_AT_MS);
-                leadership.counters.stages.addSample(
-                        Stage.SUBSCRIPTION,
-                        TimeUnit.MILLISECONDS.toNanos(leadership.context.loop().getWallClockMs() - acceptedAtMs));
-            }
             if (holding) {
                 limitHold(getHoldAfterResultMs());
             }
@@ -126,8 +114,7 @@ final class HeldRequest {
 
         /** Messages wait for these results, so they are not held for the sake of other items. */
         private long getHoldAfterResultMs() {
-            return operation instanceof Operation.Poll
-                            || operation instanceof Operation.Locate
+            return operation instanceof Operation.Locate
                             || operation instanceof Operation.OpenChannel
                             || operation instanceof Operation.ClaimSequences
                             || result instanceof OperationResult.NotHere
@@ -152,13 +139,13 @@ final class HeldRequest {
     }
 
     /** Starts the countdown to the answer, after every item has been evaluated once. */
-    void hold(int longHoldMs) {
+    void hold() {
         holding = true;
         limitHold(items.stream()
                 .filter(item -> item.finished)
                 .mapToLong(Item::getHoldAfterResultMs)
                 .min()
-                .orElse(Math.max(MAX_HOLD_MS, longHoldMs)));
+                .orElse(MAX_HOLD_MS));
     }
 
     /** The transport continues the count when it has the response. */
@@ -198,7 +185,6 @@ final class HeldRequest {
             case OperationResult.BriefcaseValue value -> Briefcase.measureChange(value.briefcase());
             case OperationResult.Detached detached ->
                 detached.briefcase() == null ? 0 : Briefcase.measureChange(detached.briefcase());
-            case OperationResult.Messages messages -> messages.records().length();
             case OperationResult.Described(MailboxDescription description) ->
                 measureParams(description.details()) + description.measureSubscriptions();
             case OperationResult.DeadLetters letters ->

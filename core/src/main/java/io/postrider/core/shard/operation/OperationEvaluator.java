@@ -4,9 +4,7 @@ import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.DetachPreview;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.operation.HeldRequest.Item;
@@ -14,14 +12,10 @@ import io.postrider.core.shard.outbox.DetachWait;
 import io.postrider.core.shard.report.Descriptions;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.state.Command;
 import io.postrider.core.state.DeletionRules;
 import io.postrider.core.state.Failures;
 import io.postrider.core.state.Ownership;
-import io.postrider.core.state.RestartGuard;
 import io.postrider.core.state.ShardState;
-import io.postrider.core.state.SubscriptionApplier;
-import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
@@ -68,11 +62,6 @@ public final class OperationEvaluator {
         }
         if (item.requiredBytes > 0) {
             item.result = requestRetry(item, leadership.context.loop().getNanoTime());
-            if (item.operation instanceof Operation.Poll && item.resumeToken == 0) {
-                // A reader with a short wait must learn at once that the mailbox is not empty.
-                item.finish(
-                        new OperationResult.Pending(1, leadership.context.loop().getNanoTime()));
-            }
         } else if (mailbox != null) {
             item.result = requestRetry(item, measureProgress(item, mailbox));
         }
@@ -83,10 +72,6 @@ public final class OperationEvaluator {
     }
 
     private long measureProgress(Item item, Mailbox mailbox) {
-        if (item.operation instanceof Operation.Poll) {
-            // Readers take progress to mean that a page awaits space.
-            return 0;
-        }
         if (item.operation instanceof Operation.Move) {
             OutgoingMove move = moves.findMove(mailbox);
             return mailbox.moveId + (move == null ? 0 : move.getLastProgressMs());
@@ -160,7 +145,6 @@ public final class OperationEvaluator {
                 Failure obstacle = DeletionRules.findObstacle(mailbox, check.endOffset());
                 yield obstacle == null ? OperationResult.COMPLETED : obstacle;
             }
-            case Operation.Poll poll -> pollMessages(item, mailbox, poll);
             case Operation.ListDeadLetters list -> listDeadLetters(mailbox.getDeadLetters(), list.afterId());
             case Operation.ListSuspensions list ->
                 listDeadLetters(
@@ -294,42 +278,6 @@ public final class OperationEvaluator {
                 ? channel.getSavedDigest()
                 : new OperationResult.ChannelState(
                         channel.isExpired() ? 0 : channel.id, current.generation(), channel.getLastSequence());
-    }
-
-    private @Nullable OperationResult pollMessages(Item item, Mailbox mailbox, Operation.Poll poll) {
-        Subscription subscription = mailbox.findSubscription(poll.name());
-        if (subscription == null) {
-            return Failures.describeMissingSubscription(mailbox, poll.name());
-        }
-        OperationResult refusal = SubscriptionApplier.checkReader(subscription, poll.owner());
-        refusal = refusal == null ? RestartGuard.checkOffset(mailbox, subscription, poll.fromOffset()) : refusal;
-        if (refusal != null) {
-            return refusal;
-        }
-        Inbox inbox = mailbox.inbox;
-        int maxBytes = leadership.growth.budget.limitPageBytes(Math.clamp(poll.maxBytes(), 1, MAX_PAGE_BYTES));
-        ByteWriter records = new ByteWriter();
-        long offset = inbox.findMessage(
-                Math.max(mailbox.readerOffsets.toInboxOffset(poll.fromOffset()), subscription.cursor()));
-        // The messages from before a restart need no commit, which a full disk could not store.
-        long endOffset = subscription.isUnverified() ? subscription.offsetLimit() - 1 : inbox.getNextOffset();
-        if (offset >= endOffset && offset < inbox.getNextOffset()) {
-            // The next leader must accept the offsets that this one delivers.
-            leadership.propose(new Command.VerifyReader(mailbox.id, poll.name()));
-            return null;
-        }
-        for (; offset < endOffset && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
-            if (!item.checkSpace(
-                    (long) records.getSize() + Long.BYTES + state.store.getLength(inbox.getReference(offset)))) {
-                break;
-            }
-            records.writeLong(mailbox.readerOffsets.toReaderOffset(offset));
-            state.store.copyRecord(inbox.getReference(offset), records);
-        }
-        return records.getSize() == 0 && (poll.longHoldMs() != Operation.Poll.NO_HOLD || offset < inbox.getNextOffset())
-                ? null
-                : new OperationResult.Messages(
-                        mailbox.readerOffsets.toReaderOffset(Math.min(offset, endOffset)), records.toSlice());
     }
 
     private static OperationResult listDeadLetters(List<DeadLetter> letters, long afterId) {

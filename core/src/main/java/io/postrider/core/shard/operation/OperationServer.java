@@ -46,7 +46,7 @@ public final class OperationServer {
         Runnable onStepDone = () -> {
             if (--remainingStepCount[0] == 0 && !leadership.hasEnded()) {
                 call.items.forEach(this::evaluateItem);
-                call.hold(request.getLongHoldMs());
+                call.hold();
             }
         };
         boolean needsBarrier = false;

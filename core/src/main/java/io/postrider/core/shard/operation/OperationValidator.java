@@ -95,7 +95,6 @@ final class OperationValidator {
                     Operation.GetChannel _,
                     Operation.Locate _,
                     Operation.OpenSubscription _,
-                    Operation.Poll _,
                     Operation.Acknowledge _,
                     Operation.DeleteSubscription _ -> Role.DEVICE;
             case Operation.Refuse _,

@@ -51,7 +51,9 @@ public final class HostedShard implements StateMachine {
 
     public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         // The empty polls of an isolated leader would hide its successor from a caller with many subscriptions.
-        if (!isLeader || (request instanceof DataRequest.Execute && replica.getIsolationMs() > MAX_ISOLATION_MS)) {
+        if (!isLeader
+                || ((request instanceof DataRequest.Execute || request instanceof DataRequest.Fetch)
+                        && replica.getIsolationMs() > MAX_ISOLATION_MS)) {
             responder.accept(createRedirect());
             return;
         }
@@ -76,6 +78,10 @@ public final class HostedShard implements StateMachine {
             // Each copy would become another query to a client that is already slow.
             return;
         }
+        if (isRetransmission && request instanceof DataRequest.Fetch) {
+            // The pages of two streams would have one call id.
+            return;
+        }
         if (isRetransmission && opensChannels(request) && replica.isDiskFull()) {
             // An open has no effect on messages, so a send that waits for it is definitely not applied.
             responder.accept(createDiskFullFailure(false));
@@ -83,7 +89,9 @@ public final class HostedShard implements StateMachine {
         }
         service.onRequest(request, principal, response -> {
             if (termResponders == openResponders) {
-                termResponders.remove(responder);
+                if (!DataResponse.Page.isPartialPage(response)) {
+                    termResponders.remove(responder);
+                }
                 responder.accept(
                         response instanceof DataResponse.Appended appended
                                 ? recentResponses.recordResponse(responder, appended)

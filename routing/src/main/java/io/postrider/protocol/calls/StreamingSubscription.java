@@ -8,14 +8,15 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
-import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.routing.ClusterAccess;
-import io.postrider.routing.OperationCall;
+import io.postrider.routing.PageFetcher;
 import io.postrider.routing.access.Router;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,12 +28,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a subscription with one outstanding poll, ahead of its caller. */
-final class PollingSubscription extends Subscription {
-    private static final int FETCH_BYTES = 1 << 20;
+/** Reads a subscription ahead of its caller, from one stream of pages at a time. */
+final class StreamingSubscription extends Subscription {
+    private static final int CREDIT_BYTES = 1 << 20;
     private static final int TAIL_ACKNOWLEDGE_DELAY_MS = 200;
 
-    /** About five seconds. Polls then wait longer, which saves packets but delays the discovery of a frozen leader. */
+    /** About five seconds. Streams then wait longer, which saves packets but delays the discovery of a frozen leader. */
     private static final int IDLE_RESPONSE_COUNT = 20;
 
     /** How long a poll with a shorter timeout may wait for the leader to confirm that there is no message. */
@@ -47,6 +48,7 @@ final class PollingSubscription extends Subscription {
     private final String name;
     private final boolean temporary;
     private final long startOffset;
+    private final long openedAtMs;
     private final Function<MailboxLocation, CompletableFuture<Void>> deleter;
     private final Acknowledger acknowledger;
     private final ArrayDeque<Call<List<Message>>> polls = new ArrayDeque<>();
@@ -56,13 +58,12 @@ final class PollingSubscription extends Subscription {
     private long nextOffset;
     private long lastResponseAtNs;
     private int emptyResponseCount;
-    private long pendingCount;
-    private @Nullable OperationCall fetch;
+    private PageFetcher.@Nullable Fetch fetch;
     private @Nullable Cancellable tailTimer;
     private @Nullable Failure failure;
     private volatile @Nullable CompletableFuture<List<Message>> lastPoll;
 
-    PollingSubscription(
+    StreamingSubscription(
             Router router,
             CallRunner runner,
             CallOptions options,
@@ -76,12 +77,12 @@ final class PollingSubscription extends Subscription {
         this.nextOffset = nextOffset;
         this.deleter = deleter;
         startOffset = nextOffset;
+        openedAtMs = router.getLoop().getMonotonicMs();
         mailbox = source.name();
         location = source.location();
         name = opening.name();
         temporary = opening.temporary();
-        acknowledger = new Acknowledger(
-                (offset, callback) -> executeOperation(new Operation.Acknowledge(opening.name(), offset), callback));
+        acknowledger = new Acknowledger(this::sendAcknowledgement);
     }
 
     @Override
@@ -109,11 +110,10 @@ final class PollingSubscription extends Subscription {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             polls.add(call);
-            long initialPendingCount = pendingCount;
             CancellableSlot timer = new CancellableSlot();
             timer.setStep(router.getLoop()
                     .schedule(Math.min(timeoutMs, MAX_POLL_TIMEOUT_MS), TimeUnit.MILLISECONDS, () -> {
-                        if (timeoutMs < CONFIRMATION_TIMEOUT_MS && pendingCount == initialPendingCount) {
+                        if (timeoutMs < CONFIRMATION_TIMEOUT_MS) {
                             timer.setStep(confirmEmpty(call, CONFIRMATION_TIMEOUT_MS - timeoutMs));
                         } else {
                             expirePoll(call);
@@ -160,13 +160,22 @@ final class PollingSubscription extends Subscription {
     /** Messages and failures are left to the outstanding fetch, which gets them too. */
     private Cancellable confirmEmpty(Call<List<Message>> call, long timeoutMs) {
         Cancellable timer = router.getLoop().schedule(timeoutMs, TimeUnit.MILLISECONDS, () -> expirePoll(call));
-        Cancellable query =
-                executeOperation(new Operation.Poll(name, nextOffset, 1, Operation.Poll.NO_HOLD), (_, result) -> {
-                    if (result instanceof OperationResult.Messages page
-                            && page.records().length() == 0) {
-                        call.complete(List.of());
-                    }
-                });
+        Cancellable query = router.getPages().fetchAt(mailbox, location, new PageFetcher.Listener() {
+            @Override
+            public DataRequest.Fetch createRequest(long mailboxId) {
+                return new DataRequest.Fetch(mailboxId, name, "", nextOffset, 1, 0, 0);
+            }
+
+            @Override
+            public void onPage(DataResponse.Page page) {
+                if (page.status() == DataResponse.Page.Status.EMPTY) {
+                    call.complete(List.of());
+                }
+            }
+
+            @Override
+            public void onFailure(Failure ignored) {}
+        });
         return () -> {
             timer.cancel();
             query.cancel();
@@ -194,15 +203,13 @@ final class PollingSubscription extends Subscription {
                 bufferedBytes = 0;
             }
         }
-        if (fetch == null && failure == null && bufferedBytes < FETCH_BYTES) {
+        if (fetch == null && failure == null && bufferedBytes < CREDIT_BYTES) {
             lastResponseAtNs = router.getLoop().getNanoTime();
-            int longHoldMs = emptyResponseCount < IDLE_RESPONSE_COUNT ? 0 : Operation.Poll.MAX_LONG_HOLD_MS;
-            fetch = executeOperation(
-                    new Operation.Poll(name, nextOffset, FETCH_BYTES, longHoldMs), new FetchCallback());
+            fetch = router.getPages().fetchAt(mailbox, location, new StreamListener());
         }
     }
 
-    private void bufferMessages(OperationResult.Messages page) {
+    private void bufferMessages(DataResponse.Page page) {
         ByteReader reader = new ByteReader(page.records());
         while (reader.hasRemaining()) {
             messages.add(Message.readRecord(reader.readLong(), reader));
@@ -217,34 +224,44 @@ final class PollingSubscription extends Subscription {
         }
     }
 
-    private OperationCall executeOperation(Operation operation, ClusterAccess.OperationCallback callback) {
-        return router.getOperations().executeAt(mailbox, location, RequestId.NONE, operation, callback);
+    private void sendAcknowledgement(long offset, ClusterAccess.OperationCallback callback) {
+        router.getOperations()
+                .executeAt(mailbox, location, RequestId.NONE, new Operation.Acknowledge(name, offset), callback);
     }
 
-    private final class FetchCallback implements ClusterAccess.OperationCallback {
+    private final class StreamListener implements PageFetcher.Listener {
         @Override
-        public void onResult(long mailboxId, OperationResult result) {
+        public DataRequest.Fetch createRequest(long mailboxId) {
+            int holdMs = emptyResponseCount < IDLE_RESPONSE_COUNT
+                    ? DataRequest.Fetch.HOLD_MS
+                    : DataRequest.Fetch.LONG_HOLD_MS;
+            // A stream continues after its reader has closed, so a short-lived reader gets short streams.
+            int durationMs = Math.clamp(router.getLoop().getMonotonicMs() - openedAtMs, 0, Integer.MAX_VALUE);
+            return new DataRequest.Fetch(mailboxId, name, "", nextOffset, CREDIT_BYTES, holdMs, durationMs);
+        }
+
+        @Override
+        public void onPage(DataResponse.Page page) {
             location = Objects.requireNonNull(fetch).getLocation();
-            fetch = null;
-            emptyResponseCount = 0;
-            if (result instanceof OperationResult.Messages page) {
+            lastResponseAtNs = router.getLoop().getNanoTime();
+            if (!page.isPartial()) {
+                fetch = null;
+            }
+            if (page.records().length() > 0) {
+                emptyResponseCount = 0;
                 bufferMessages(page);
-            } else {
-                failure = (Failure) result;
+            } else if (emptyResponseCount < IDLE_RESPONSE_COUNT) {
+                emptyResponseCount++;
             }
             deliverMessages();
         }
 
         @Override
-        public void onPending(boolean advanced) {
-            lastResponseAtNs = router.getLoop().getNanoTime();
-            pendingCount += advanced ? 0 : 1;
-            if (++emptyResponseCount == IDLE_RESPONSE_COUNT) {
-                location = Objects.requireNonNull(fetch).getLocation();
-                fetch.cancel();
-                fetch = null;
-                deliverMessages();
-            }
+        public void onFailure(Failure refusal) {
+            location = Objects.requireNonNull(fetch).getLocation();
+            fetch = null;
+            failure = refusal;
+            deliverMessages();
         }
     }
 }
