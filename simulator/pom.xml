@@ -39,7 +39,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- bin/verify runs these tests beside the clusters of the other modules. -->
+          <!-- bin/verify runs one of these JVMs on each core. -->
           <argLine>${argLine} -XX:+UseSerialGC -Xms512m -Xmx1g</argLine>
           <systemPropertyVariables>
             <slf4j.provider>io.postrider.simulator.environment.TraceLoggerProvider</slf4j.provider>

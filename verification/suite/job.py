@@ -122,7 +122,9 @@ class RunningJob:
         return Result(self.job, self.start_time, end_time, cpu_seconds, self.process.returncode, self.log_file)
 
     def stop(self):
+        """SIGTERM lets a script stop its detached cluster. `timeout` passes it on, and kills the script 10 s later."""
+        self.process.terminate()
+        self.process.wait()
         with suppress(ProcessLookupError):
             os.killpg(self.process.pid, signal.SIGKILL)
-        self.process.wait()
         shutil.rmtree(self.temporary_directory, ignore_errors=True)
