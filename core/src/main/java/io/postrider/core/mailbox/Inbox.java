@@ -214,6 +214,25 @@ public class Inbox {
         return records.toSlice();
     }
 
+    /**
+     * Copies the messages from {@code fromOffset} until another event, {@code maxCount} or {@code maxBytes} is reached, and returns
+     * their number.
+     */
+    public int copyConsecutiveMessages(long fromOffset, int maxCount, int maxBytes, ByteWriter records) {
+        int count = 0;
+        for (int length = 0; count < maxCount && length < maxBytes; count++) {
+            long reference = getReference(fromOffset + count);
+            if (!store.isMessage(reference)) {
+                break;
+            }
+            length += store.getLength(reference);
+        }
+        int index = getIndex(fromOffset);
+        store.copyRecords(ring, index, Math.min(index + count, ring.length), records);
+        store.copyRecords(ring, 0, index + count - ring.length, records);
+        return count;
+    }
+
     public byte[] readRecord(long offset) {
         return copyRecord(getReference(offset));
     }
@@ -264,9 +283,8 @@ public class Inbox {
             int index = getIndex(offset);
             int count = (int) Math.min(endOffset - offset, Math.min(Prefetcher.BATCH_SIZE, ring.length - index));
             store.prefetchRecords(ring, index, index + count);
-            for (long end = offset + count; offset < end; offset++) {
-                store.copyRecord(getReference(offset), records);
-            }
+            store.copyRecords(ring, index, index + count, records);
+            offset += count;
         }
         return new MailboxPart.Events(fromOffset, endOffset, records.toSlice());
     }

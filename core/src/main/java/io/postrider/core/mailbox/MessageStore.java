@@ -32,6 +32,7 @@ public final class MessageStore {
     private final int pageBytes;
     private final List<@Nullable Page> pages = new ArrayList<>();
     private final IntArrayList freeIndexes = new IntArrayList();
+    private final PageWriteBuffer writes = new PageWriteBuffer();
     private @Nullable Page appendPage;
     private @Nullable Page compactionPage;
     private long liveBytes;
@@ -86,39 +87,27 @@ public final class MessageStore {
         Page page = selectPage(length, false);
         int position = page.usedBytes;
         long reference = allocateRecord(page, length);
-        ByteBuffer buffer = page.buffer
-                .putInt(position + EventRecord.LENGTH, length)
-                .putInt(position + EventRecord.KIND, kind.ordinal() | (extensionLength << 8) | (sender.length << 16))
-                .putLong(position + EventRecord.ACCEPTED_AT_MS, times.acceptedAtMs)
-                .putLong(position + EventRecord.SEQUENCE, sequence);
+        int index = writes.reserve(page.buffer, position, length - bodyLength);
+        byte[] header = writes.getArray();
+        LittleEndian.putInt(header, index + EventRecord.LENGTH, length);
+        LittleEndian.putInt(
+                header, index + EventRecord.KIND, kind.ordinal() | (extensionLength << 8) | (sender.length << 16));
+        LittleEndian.putLong(header, index + EventRecord.ACCEPTED_AT_MS, times.acceptedAtMs);
+        LittleEndian.putLong(header, index + EventRecord.SEQUENCE, sequence);
         if (extensionLength != 0) {
-            buffer.putLong(position + EventRecord.EVENT_TIME_MS, times.eventTimeMs)
-                    .putInt(position + EventRecord.NOW_OFFSET_MS, times.getNowOffsetMs());
+            LittleEndian.putLong(header, index + EventRecord.EVENT_TIME_MS, times.eventTimeMs);
+            LittleEndian.putInt(header, index + EventRecord.NOW_OFFSET_MS, times.getNowOffsetMs());
         }
-        int senderPosition = position + EventRecord.HEADER_BYTES + extensionLength;
-        putName(buffer, senderPosition, sender);
-        buffer.put(senderPosition + sender.length, body, bodyOffset, bodyLength);
+        System.arraycopy(sender, 0, header, index + EventRecord.HEADER_BYTES + extensionLength, sender.length);
+        writes.write(page.buffer, position + length - bodyLength, body, bodyOffset, bodyLength);
         writeChecksum(page, reference);
         return kind == Handler.MESSAGE ? reference : reference | NOT_MESSAGE;
-    }
-
-    /** A bulk copy's call costs more than the few words of a name. */
-    private static void putName(ByteBuffer buffer, int position, byte[] name) {
-        int lastIndex = name.length - Long.BYTES;
-        if (lastIndex < 0) {
-            buffer.put(position, name);
-            return;
-        }
-        for (int index = 0; index < lastIndex; index += Long.BYTES) {
-            buffer.putLong(position + index, LittleEndian.getLong(name, index));
-        }
-        buffer.putLong(position + lastIndex, LittleEndian.getLong(name, lastIndex));
     }
 
     long addRecord(byte[] source, int offset, int length) {
         Page page = selectPage(length, false);
         long reference = allocateRecord(page, length);
-        getBuffer(reference).put(getPosition(reference), source, offset, length);
+        writes.write(page.buffer, getPosition(reference), source, offset, length);
         writeChecksum(page, reference);
         return source[offset + EventRecord.KIND] == Handler.MESSAGE.ordinal() ? reference : reference | NOT_MESSAGE;
     }
@@ -161,10 +150,28 @@ public final class MessageStore {
     }
 
     public void copyRecord(long reference, ByteWriter destination) {
-        int length = getLength(reference);
+        copyRange(reference, getLength(reference), destination);
+    }
+
+    /** Copies the records that are adjacent in a page together. */
+    void copyRecords(long[] references, int fromIndex, int toIndex, ByteWriter destination) {
+        for (int index = fromIndex; index < toIndex; ) {
+            long first = references[index++];
+            int length = getLength(first);
+            while (index < toIndex
+                    && getPosition(references[index]) == getPosition(first) + length
+                    && getPageIndex(references[index]) == getPageIndex(first)) {
+                length += getLength(references[index++]);
+            }
+            copyRange(first, length, destination);
+        }
+    }
+
+    /** Checksums separate the records of a file, so only the first of a range can have one. */
+    private void copyRange(long firstReference, int length, ByteWriter destination) {
         int position = destination.reserve(length);
-        getBuffer(reference).get(getPosition(reference), destination.getArray(), position, length);
-        verifyChecksum(reference);
+        getBuffer(firstReference).get(getPosition(firstReference), destination.getArray(), position, length);
+        verifyChecksum(firstReference);
     }
 
     private void writeChecksum(Page page, long reference) {
@@ -272,6 +279,7 @@ public final class MessageStore {
     }
 
     public void clear() {
+        writes.flush();
         for (Page page : pages) {
             if (page != null) {
                 allocator.releasePage(page.buffer);
@@ -355,11 +363,13 @@ public final class MessageStore {
             pageBuffers[page.index] = null;
             freeIndexes.add(page.index);
             chargeRecords();
+            writes.flush();
             allocator.releasePage(page.buffer);
         }
     }
 
     private ByteBuffer getBuffer(long reference) {
+        writes.flush();
         return Objects.requireNonNull(pageBuffers[getPageIndex(reference)]);
     }
 

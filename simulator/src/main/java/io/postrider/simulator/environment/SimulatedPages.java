@@ -50,6 +50,12 @@ public final class SimulatedPages implements PageAllocator {
         return page;
     }
 
+    /** The store treats the two kinds of pages differently, so both occur. */
+    @Override
+    public boolean isFileBacked(ByteBuffer page) {
+        return allocatedPages.size() % 2 == 0;
+    }
+
     @Override
     @SuppressWarnings("ByteBufferBackingArray") // Every page wraps a whole array.
     public void releasePage(ByteBuffer page) {

@@ -228,15 +228,7 @@ final class TaskPlanner {
         copiedMailbox = mailbox;
         copiedFirstOffset = firstOffset;
         copiedPosition = records.getSize();
-        for (copiedCount = 0;
-                copiedCount < maxCount && records.getSize() - copiedPosition < MAX_TASK_BYTES;
-                copiedCount++) {
-            long reference = mailbox.inbox.getReference(firstOffset + copiedCount);
-            if (!store.isMessage(reference)) {
-                break;
-            }
-            store.copyRecord(reference, records);
-        }
+        copiedCount = mailbox.inbox.copyConsecutiveMessages(firstOffset, maxCount, MAX_TASK_BYTES, records);
     }
 
     private WorkBatch.Task addLifecycleTask(Group group) {
