@@ -1,9 +1,11 @@
 package io.postrider.script;
 
+import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.WarmUpTask;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
@@ -27,10 +29,18 @@ import org.jspecify.annotations.Nullable;
 /** Runs the user code of one node in worker processes. */
 public final class ScriptRuntime implements AutoCloseable {
     private final Limits limits;
+    private final boolean sharesIsolate;
     private final JavaScriptEngines javaScript;
     private final JavaEngines java;
+    private final RecentCache<String, Boolean> warmCodeHashes = new RecentCache<>(256);
 
     public ScriptRuntime(Limits limits) {
+        // On one core, an isolate per shard adds no parallelism.
+        this(limits, Runtime.getRuntime().availableProcessors() == 1);
+    }
+
+    ScriptRuntime(Limits limits, boolean sharesIsolate) {
+        this.sharesIsolate = sharesIsolate;
         this.limits = limits;
         javaScript = new JavaScriptEngines(limits);
         java = new JavaEngines(limits);
@@ -40,8 +50,6 @@ public final class ScriptRuntime implements AutoCloseable {
     public HandlerEngine createHandlerEngine(TransportLoop loop, NodeInfo node) {
         CodePreparer preparer = javaScript.createPreparer(loop, node);
         JavaEngines.Preparer javaPreparer = java.createPreparer(loop, node);
-        // On one core, an isolate per shard adds no parallelism.
-        boolean sharesIsolate = Runtime.getRuntime().availableProcessors() == 1;
         Function<IntPredicate, HandlerWorker> sharedWorkers = javaScript.createSharedWorkerFactory(loop, node);
         RecentCache<String, Boolean> loadedCodeHashes = new RecentCache<>(256);
         return new HandlerEngine() {
@@ -69,11 +77,35 @@ public final class ScriptRuntime implements AutoCloseable {
                 return openWorker(WorkerMode.QUARANTINE);
             }
 
+            // With more cores, each lane has its own isolate, whose compiler threads do not delay the handlers.
             @Override
-            public void prepareAccepted(
-                    GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
+            public boolean isCold(GroupDefinition definition) {
+                return (sharesIsolate || MixedWorker.isJava(definition))
+                        && warmCodeHashes.find(definition.codeHash()) == null;
+            }
+
+            @Override
+            public void warmUpCode(List<WarmUpTask> tasks, Runnable onDone) {
+                List<WarmUpTask> coldTasks =
+                        tasks.stream().filter(task -> isCold(task.definition())).toList();
+                if (coldTasks.isEmpty()) {
+                    loop.execute(onDone);
+                    return;
+                }
+                List<GroupDefinition> definitions = coldTasks.stream()
+                        .map(WarmUpTask::definition)
+                        .distinct()
+                        .toList();
+                definitions.forEach(definition -> warmCodeHashes.put(definition.codeHash(), true));
+                // The preparer's connection keeps a Java process and its compiled classes alive.
+                CodePreparation.prepareAcceptedGroups(
+                        this, definitions, _ -> SampleRunner.start(loop, openWorker(true), coldTasks, onDone));
+            }
+
+            @Override
+            public void prepareAccepted(GroupDefinition definition, Consumer<@Nullable Failure> callback) {
                 if (MixedWorker.isJava(definition)) {
-                    javaPreparer.prepareCode(definition, sampleRecords, true, callback);
+                    javaPreparer.prepareCode(definition, true, callback);
                 } else if (!sharesIsolate) {
                     preparer.prepareCode(definition, true, callback);
                 } else if (loadedCodeHashes.find(definition.codeHash()) != null) {
@@ -87,12 +119,12 @@ public final class ScriptRuntime implements AutoCloseable {
             }
 
             @Override
-            public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
+            public void prepare(GroupDefinition definition, Consumer<@Nullable Failure> callback) {
                 String paramsRefusal = checkParams(definition);
                 if (paramsRefusal != null) {
                     loop.execute(() -> callback.accept(new Failure(ErrorCode.INVALID_ARGUMENT, paramsRefusal)));
                 } else if (MixedWorker.isJava(definition)) {
-                    javaPreparer.prepareCode(definition, sampleRecords, false, callback);
+                    javaPreparer.prepareCode(definition, false, callback);
                 } else {
                     preparer.prepareCode(definition, false, callback);
                 }

@@ -6,7 +6,6 @@ import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteWriter;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
@@ -82,9 +81,9 @@ public final class Fixtures {
     }
 
     /** Returns the refusal, or null. */
-    public static String prepare(GroupDefinition definition, Slice sampleRecords) {
+    public static String prepare(GroupDefinition definition) {
         CompletableFuture<Failure> refusal = new CompletableFuture<>();
-        LOOP.execute(() -> ENGINE.prepare(definition, sampleRecords, refusal::complete));
+        LOOP.execute(() -> ENGINE.prepare(definition, refusal::complete));
         return getMessage(refusal.orTimeout(2, TimeUnit.MINUTES).join());
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.handler.HandlerContext;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.handler.HandlerMessage;
@@ -131,14 +130,11 @@ public class JavaHandlerTest {
 
     @Test
     void prepareRefusesInvalidClasses() {
-        assertThat(Fixtures.prepare(defineSource("class Check {\n int }", 1000), Slice.EMPTY))
+        assertThat(Fixtures.prepare(defineSource("class Check {\n int }", 1000)))
                 .startsWith("Check.java:2: ");
-        assertThat(Fixtures.prepare(defineSource("class Check {}", 1000), Slice.EMPTY))
-                .contains("does not implement");
-        assertThat(Fixtures.prepare(defineSource("class Other {}", 1000), Slice.EMPTY))
-                .contains("is not in the group's code");
-        assertThat(Fixtures.prepare(
-                        defineSource(SOURCE.replace("public void", "int count; public void"), 1000), Slice.EMPTY))
+        assertThat(Fixtures.prepare(defineSource("class Check {}", 1000))).contains("does not implement");
+        assertThat(Fixtures.prepare(defineSource("class Other {}", 1000))).contains("is not in the group's code");
+        assertThat(Fixtures.prepare(defineSource(SOURCE.replace("public void", "int count; public void"), 1000)))
                 .contains("non-final field 'count'");
     }
 

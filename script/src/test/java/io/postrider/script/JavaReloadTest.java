@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.value.Values;
 import java.util.Collections;
@@ -324,11 +323,10 @@ class JavaReloadTest {
     void initializerThatReadsTheClockIsRefusedUnlessItsCodeIsAttached(String member, String path) {
         GroupDefinition definition = defineGroup(member, "");
         CompletableFuture<Failure> refusalOfMove = new CompletableFuture<>();
-        Fixtures.LOOP.execute(() -> Fixtures.ENGINE.prepareAccepted(definition, Slice.EMPTY, refusalOfMove::complete));
+        Fixtures.LOOP.execute(() -> Fixtures.ENGINE.prepareAccepted(definition, refusalOfMove::complete));
         assertThat(refusalOfMove.join()).isNull();
-        assertThat(Fixtures.prepare(definition, Slice.EMPTY)).contains(path + " has another value");
-        assertThat(Fixtures.prepare(defineGroup("transient " + member, ""), Slice.EMPTY))
-                .isNull();
+        assertThat(Fixtures.prepare(definition)).contains(path + " has another value");
+        assertThat(Fixtures.prepare(defineGroup("transient " + member, ""))).isNull();
     }
 
     @Test

@@ -227,8 +227,7 @@ class JavaScriptReloadTest {
     void constantDoesNotDependOnItsWorker(String expression) {
         String source = "{ constant: %s, onMessage(message, ctx) { ctx.briefcase = JSON.stringify(this.constant); } }"
                 .formatted(expression);
-        assertThat(Fixtures.prepare(defineGroup(source), Slice.EMPTY))
-                .contains("line 1", "a constant cannot depend on");
+        assertThat(Fixtures.prepare(defineGroup(source))).contains("line 1", "a constant cannot depend on");
         ReloadComparison.compareSchedules(defineGroup(DefinitionChecker.BUNDLE_PREFIX + source), List.of(0));
         ReloadComparison.compareSchedules(defineGroup(source).withConstantsTime(1000), List.of(0));
     }
@@ -248,10 +247,9 @@ class JavaScriptReloadTest {
     @ValueSource(strings = {"{ timeMs: Date.now() }", "{ scale: ((factor) => (value) => factor * value)(2) }"})
     void attachedCodeMayArriveButIsRefusedAsNewCode(String source) {
         CompletableFuture<Failure> refusal = new CompletableFuture<>();
-        Fixtures.LOOP.execute(
-                () -> Fixtures.ENGINE.prepareAccepted(defineGroup(source), Slice.EMPTY, refusal::complete));
+        Fixtures.LOOP.execute(() -> Fixtures.ENGINE.prepareAccepted(defineGroup(source), refusal::complete));
         assertThat(refusal.join()).isNull();
-        assertThat(Fixtures.prepare(defineGroup(source), Slice.EMPTY)).isNotNull();
+        assertThat(Fixtures.prepare(defineGroup(source))).isNotNull();
     }
 
     @ParameterizedTest

@@ -6,7 +6,6 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Handler;
 import java.util.Collections;
 import java.util.List;
@@ -67,7 +66,7 @@ class RunLimitTest {
     void preemptiveWorkerStopsALongRunAndDefersTheRest() {
         HandlerWorker worker = Fixtures.ENGINE.openWorker(true);
         GroupDefinition definition = Fixtures.defineGroup("{ onAttach() { for (;;); } }", Map.of(), Integer.MAX_VALUE);
-        assertThat(Fixtures.prepare(definition, Slice.EMPTY)).isNull();
+        assertThat(Fixtures.prepare(definition)).isNull();
         WorkBatch batch = new WorkBatch();
         for (int slot = 0; slot < 10; slot++) {
             batch.loads.add(new WorkBatch.Load(slot, "rig/" + slot, definition, null));

@@ -3,9 +3,6 @@ package io.postrider.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.TaskResult;
-import io.postrider.protocol.codec.ByteWriter;
-import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.value.Values;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -161,18 +158,13 @@ class SandboxTest {
             }); ({                                             | must be one object expression
             """)
     void prepareRefusesInvalidDefinitions(String member, String expected) {
-        assertThat(Fixtures.prepare(Fixtures.defineGroup("{\n" + member + "\n}"), Slice.EMPTY))
+        assertThat(Fixtures.prepare(Fixtures.defineGroup("{\n" + member + "\n}")))
                 .contains(expected);
     }
 
     @Test
-    void prepareIgnoresFailingSamples() {
-        ByteWriter records = new ByteWriter();
-        Fixtures.appendRecord(records, "probe", 1, Values.encode(1));
-        assertThat(Fixtures.prepare(Fixtures.defineGroup("{ onMessage() { for (;;); } }"), records.toSlice()))
-                .isNull();
-        assertThat(Fixtures.prepare(
-                        Fixtures.defineGroup("\uFEFF({\r\n onMessage() { throw 1; } });\r\n"), records.toSlice()))
+    void prepareAcceptsAByteOrderMarkAndCrlf() {
+        assertThat(Fixtures.prepare(Fixtures.defineGroup("\uFEFF({\r\n onMessage() { throw 1; } });\r\n")))
                 .isNull();
     }
 }

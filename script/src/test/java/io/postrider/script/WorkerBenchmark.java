@@ -7,7 +7,6 @@ import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
@@ -131,7 +130,7 @@ public final class WorkerBenchmark {
         GroupCode code = new GroupCode(
                 isJava ? GroupCode.Language.JAVA_SOURCE : GroupCode.Language.JAVASCRIPT, source, "Group", -1);
         GroupDefinition definition = Fixtures.defineGroup(code, Map.of("maxCelsius", 99), 1000);
-        String refusal = Fixtures.prepare(definition, Slice.EMPTY);
+        String refusal = Fixtures.prepare(definition);
         if (refusal != null) {
             throw new IllegalStateException(refusal);
         }

@@ -8,7 +8,6 @@ import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
@@ -67,7 +66,7 @@ class WorkerCrashTest {
 
         Failure refusal = killWorkerDuring(() -> {
             CompletableFuture<Failure> result = new CompletableFuture<>();
-            Fixtures.LOOP.execute(() -> engine.prepare(definition, Slice.EMPTY, result::complete));
+            Fixtures.LOOP.execute(() -> engine.prepare(definition, result::complete));
             return result;
         });
 
@@ -81,8 +80,7 @@ class WorkerCrashTest {
         // A closed runtime kills each process that it starts.
         runtime.close();
         CompletableFuture<Failure> check = new CompletableFuture<>();
-        Fixtures.LOOP.execute(
-                () -> engine.prepare(Fixtures.defineGroup("{ unchecked: 1 }"), Slice.EMPTY, check::complete));
+        Fixtures.LOOP.execute(() -> engine.prepare(Fixtures.defineGroup("{ unchecked: 1 }"), check::complete));
         List<CompletableFuture<List<String>>> hooks =
                 List.of(evaluateHooks(checkedSource, "allowMove"), evaluateHooks("{}", "allowMove"));
 

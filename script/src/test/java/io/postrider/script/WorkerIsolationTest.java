@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
-import io.postrider.core.handler.StandbyEngine;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.shard.warmup.StandbyEngine;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
@@ -121,14 +121,12 @@ class WorkerIsolationTest {
     void standbyWorkerOfJavaGroupsStartsNoJavaScriptProcess() {
         List<ProcessHandle> earlierChildren = ProcessHandle.current().children().toList();
         GroupDefinition definition = defineJavaGroup("");
-        WorkBatch sample = createBatch(Values.encode(0));
-        sample.loads.add(new WorkBatch.Load(0, "rig", definition, null));
         try (ScriptRuntime runtime = new ScriptRuntime(Limits.DEFAULT)) {
             StandbyEngine engine =
                     new StandbyEngine(runtime.createHandlerEngine(Fixtures.LOOP, Fixtures.NODE), Fixtures.LOOP);
             CompletableFuture<Void> ready = new CompletableFuture<>();
 
-            Fixtures.LOOP.execute(() -> engine.startStandby(List.of(definition), sample, () -> ready.complete(null)));
+            Fixtures.LOOP.execute(() -> engine.startStandby(List.of(definition), () -> ready.complete(null)));
 
             assertThat(ready).succeedsWithin(Duration.ofMinutes(1));
             assertThat(ProcessHandle.current().children().filter(child -> !earlierChildren.contains(child)))

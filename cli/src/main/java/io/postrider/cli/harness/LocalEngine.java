@@ -6,7 +6,6 @@ import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.topology.FailureDomain;
@@ -42,7 +41,6 @@ final class LocalEngine implements AutoCloseable {
         Optional<String> refusal = callOnLoop(callback -> getEngine(node)
                 .prepare(
                         definition,
-                        Slice.EMPTY,
                         reason -> callback.accept(Optional.ofNullable(reason).map(Failure::message))));
         if (refusal.isPresent()) {
             throw new IllegalArgumentException("group '" + definition.name() + "' cannot run: " + refusal.get());

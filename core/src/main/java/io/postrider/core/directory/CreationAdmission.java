@@ -7,7 +7,6 @@ import io.postrider.core.mailbox.Interner;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.DirectoryRequest.Create;
@@ -60,7 +59,7 @@ final class CreationAdmission {
         List<GroupDefinition> definitions = request.groups().stream()
                 .map(group -> interner.define(group, null, context.getLimits()))
                 .toList();
-        CodePreparation.prepareGroups(context.engine(), definitions, Slice.EMPTY, failure -> {
+        CodePreparation.prepareGroups(context.engine(), definitions, failure -> {
             if (failure == null) {
                 checkMailboxes(request, callback);
             } else {

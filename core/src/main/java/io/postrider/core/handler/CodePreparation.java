@@ -1,6 +1,5 @@
 package io.postrider.core.handler;
 
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import java.util.List;
@@ -14,20 +13,14 @@ public final class CodePreparation {
 
     /** Reports null, or the first group that cannot run on this node. Without groups it reports inside the call. */
     public static void prepareGroups(
-            HandlerEngine engine,
-            List<GroupDefinition> groups,
-            Slice sampleRecords,
-            Consumer<@Nullable Failure> callback) {
-        prepareEach(groups, (group, onDone) -> engine.prepare(group, sampleRecords, onDone), callback);
+            HandlerEngine engine, List<GroupDefinition> groups, Consumer<@Nullable Failure> callback) {
+        prepareEach(groups, (group, onDone) -> engine.prepare(group, onDone), callback);
     }
 
     /** Like {@link #prepareGroups}, for groups that are attached already. */
     public static void prepareAcceptedGroups(
-            HandlerEngine engine,
-            List<GroupDefinition> groups,
-            Slice sampleRecords,
-            Consumer<@Nullable Failure> callback) {
-        prepareEach(groups, (group, onDone) -> engine.prepareAccepted(group, sampleRecords, onDone), callback);
+            HandlerEngine engine, List<GroupDefinition> groups, Consumer<@Nullable Failure> callback) {
+        prepareEach(groups, (group, onDone) -> engine.prepareAccepted(group, onDone), callback);
     }
 
     private static void prepareEach(

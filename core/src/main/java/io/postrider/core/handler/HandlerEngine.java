@@ -1,8 +1,8 @@
 package io.postrider.core.handler;
 
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +26,19 @@ public interface HandlerEngine {
 
     /**
      * Compiles {@code definition} before this node needs it, then reports null, {@code INVALID_ARGUMENT} or {@link #WORKER_UNAVAILABLE}.
-     * If the code is cold and {@code sampleRecords} holds message records, they are run for a bounded time and the
-     * results are discarded.
      */
-    void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback);
+    void prepare(GroupDefinition definition, Consumer<@Nullable Failure> callback);
 
     /** Like {@link #prepare}, for a group that is attached already, so its code needs no static check. */
-    default void prepareAccepted(
-            GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
-        prepare(definition, sampleRecords, callback);
+    default void prepareAccepted(GroupDefinition definition, Consumer<@Nullable Failure> callback) {
+        prepare(definition, callback);
     }
+
+    /** Returns whether {@link #warmUpCode} would run the code of {@code definition}. */
+    boolean isCold(GroupDefinition definition);
+
+    /** Runs the tasks of cold code for a bounded time, so that it is optimized before it is needed, and discards their results. */
+    void warmUpCode(List<WarmUpTask> tasks, Runnable onDone);
 
     /** Returns why this node cannot start workers, or null. Call it periodically, because a call may start a new attempt. */
     default @Nullable String checkWorkerStart() {

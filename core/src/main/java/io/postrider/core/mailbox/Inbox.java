@@ -203,17 +203,6 @@ public class Inbox {
         return sum;
     }
 
-    /** Copies the oldest messages until {@code maxBytes} or the end is reached. */
-    Slice copyMessages(int maxBytes) {
-        ByteWriter records = new ByteWriter();
-        for (long offset = findMessage(firstOffset);
-                offset < nextOffset && records.getSize() < maxBytes;
-                offset = findMessage(offset + 1)) {
-            store.copyRecord(getReference(offset), records);
-        }
-        return records.toSlice();
-    }
-
     /**
      * Copies the messages from {@code fromOffset} until another event, {@code maxCount} or {@code maxBytes} is reached, and returns
      * their number.

@@ -1,6 +1,5 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
@@ -16,7 +15,6 @@ public final class Mailbox extends MailboxLeaderFields {
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
 
     private static final int RECOVERY_CHANNEL_ID_GAP = 1 << 22;
-    private static final int WARM_UP_SAMPLE_BYTES = 16 << 10;
 
     public final String name;
     public final RequestLog requests = new RequestLog();
@@ -291,11 +289,6 @@ public final class Mailbox extends MailboxLeaderFields {
                         Math.max(subscription.cursor(), messageOffset), subscription.idleMinutes()))
                 .toList();
         releaseConsumedEvents();
-    }
-
-    /** Returns messages with which another node can warm the groups' code, if the mailbox is busy enough to need it. */
-    public Slice copyWarmUpSample(int minMessageCount) {
-        return countRecentMessages() < minMessageCount ? Slice.EMPTY : inbox.copyMessages(WARM_UP_SAMPLE_BYTES);
     }
 
     public long countRecentMessages() {

@@ -124,7 +124,7 @@ public sealed interface DataRequest extends Request {
     /**
      * Nodes only. Step 2 of a move, answered with {@code Reserved} or a refusal.
      *
-     * @param sampleRecords messages that warm the groups' code; empty unless the mailbox is busy
+     * @param samples runs that warm the groups' code; empty unless the mailbox is busy
      * @param destinations some of the mailboxes to which the groups send
      */
     @Tag(5)
@@ -136,20 +136,12 @@ public sealed interface DataRequest extends Request {
             NodeInfo sourceNode,
             List<GroupSpec> groups,
             @Nullable String controller,
-            Slice sampleRecords,
+            List<RunSample> samples,
             List<String> destinations)
             implements DataRequest {
         Reserve withGroups(List<GroupSpec> newGroups) {
             return new Reserve(
-                    mailboxId,
-                    moveId,
-                    name,
-                    sourceShardId,
-                    sourceNode,
-                    newGroups,
-                    controller,
-                    sampleRecords,
-                    destinations);
+                    mailboxId, moveId, name, sourceShardId, sourceNode, newGroups, controller, samples, destinations);
         }
     }
 

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * A changed briefcase is followed by its total size.
  */
 public final class JavaProtocol {
-    /** A load into this slot checks the code and runs the records as samples. */
+    /** A load into this slot checks the code. */
     public static final int SCRATCH_SLOT = 0;
 
     public static final Codec<GroupDefinition> DEFINITION_CODEC = Codec.of(GroupDefinition.class);

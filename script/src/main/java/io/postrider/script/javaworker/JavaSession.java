@@ -91,7 +91,7 @@ final class JavaSession {
             if (announcesTasks) {
                 sendProgress(Frame.PROGRESS, 0, 0, "");
             }
-            executor.submit(new PrepareJob(batch, location, completions::release));
+            executor.submit(new PrepareJob(batch, completions::release));
             waitForJob(() -> 0, () -> 0);
         } else {
             BatchJob job = new BatchJob(

@@ -3,7 +3,6 @@ package io.postrider.script.remote;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.TaskResult;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.script.definition.DefinitionChecker;
@@ -78,7 +77,7 @@ public final class CodePreparer {
     }
 
     private void evaluateCode(Request request, GroupDefinition definition) {
-        worker.evaluateCode(definition, Slice.EMPTY, false, result -> {
+        worker.evaluateCode(definition, false, result -> {
             if (result == null || (request.isAttached() && result instanceof TaskResult.Failed)) {
                 isAcceptedByCodeHash.put(definition.codeHash(), !request.isAttached());
                 reportOutcome(request, null);

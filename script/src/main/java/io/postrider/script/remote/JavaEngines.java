@@ -5,7 +5,6 @@ import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
@@ -19,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class JavaEngines implements AutoCloseable {
     private final ProcessPool pool;
 
-    /** False for code that has been loaded, but has run no samples. */
-    private final RecentCache<String, Boolean> isWarmByCodeHash = new RecentCache<>(256);
+    private final RecentCache<String, Boolean> loadedCodeHashes = new RecentCache<>(256);
 
     /** The code whose initializers gave the same values twice. */
     private final RecentCache<String, Boolean> checkedCodeHashes = new RecentCache<>(256);
@@ -47,7 +45,7 @@ public final class JavaEngines implements AutoCloseable {
         pool.close();
     }
 
-    /** Checks and warms up code for one event loop. Its connection stays open, so that the process keeps the compiled code. */
+    /** Checks code for one event loop. Its connection stays open, so that the process keeps the compiled code. */
     public final class Preparer {
         private final TransportLoop loop;
         private final RemoteWorker worker;
@@ -58,21 +56,15 @@ public final class JavaEngines implements AutoCloseable {
         }
 
         /** See {@link HandlerEngine#prepare}. Code that {@code isAttached} is only loaded, as in {@link CodePreparer}. */
-        public void prepareCode(
-                GroupDefinition definition,
-                Slice sampleRecords,
-                boolean isAttached,
-                Consumer<@Nullable Failure> callback) {
+        public void prepareCode(GroupDefinition definition, boolean isAttached, Consumer<@Nullable Failure> callback) {
             boolean checksInitializers = !isAttached && checkedCodeHashes.find(definition.codeHash()) == null;
-            Boolean isWarm = checksInitializers ? null : isWarmByCodeHash.find(definition.codeHash());
-            if (isWarm != null && (isWarm || sampleRecords.length() == 0)) {
+            if (!checksInitializers && loadedCodeHashes.find(definition.codeHash()) != null) {
                 loop.execute(() -> callback.accept(null));
                 return;
             }
-            worker.evaluateCode(definition, sampleRecords, checksInitializers, result -> {
-                // Code that has been checked can only have failed on the samples, which met a new briefcase.
-                if (result == null || isWarm != null) {
-                    isWarmByCodeHash.put(definition.codeHash(), sampleRecords.length() > 0);
+            worker.evaluateCode(definition, checksInitializers, result -> {
+                if (result == null) {
+                    loadedCodeHashes.put(definition.codeHash(), true);
                     if (checksInitializers) {
                         checkedCodeHashes.put(definition.codeHash(), true);
                     }

@@ -8,7 +8,6 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Handler;
 import io.postrider.script.v8.RequestMemory;
 import io.postrider.script.v8.WorkerProtocol.Frame;
@@ -77,26 +76,20 @@ final class RemoteWorker implements HandlerWorker {
     }
 
     /**
-     * Evaluates {@code definition}, again if the isolate is lost. {@code callback} gets null after a success. Only Java code runs
-     * on {@code sampleRecords}, and has its initializers compared if {@code checksInitializers}.
+     * Evaluates {@code definition}, again if the isolate is lost. {@code callback} gets null after a success. Java code has
+     * its initializers compared if {@code checksInitializers}.
      */
-    void evaluateCode(
-            GroupDefinition definition,
-            Slice sampleRecords,
-            boolean checksInitializers,
-            Consumer<@Nullable TaskResult> callback) {
-        evaluateCode(definition, sampleRecords, checksInitializers, 1, callback);
+    void evaluateCode(GroupDefinition definition, boolean checksInitializers, Consumer<@Nullable TaskResult> callback) {
+        evaluateCode(definition, checksInitializers, 1, callback);
     }
 
     private void evaluateCode(
             GroupDefinition definition,
-            Slice sampleRecords,
             boolean checksInitializers,
             int attemptNumber,
             Consumer<@Nullable TaskResult> callback) {
         WorkBatch batch = createEvaluation(definition);
         batch.getTask(0).handler = checksInitializers ? Handler.ATTACH : Handler.MESSAGE;
-        batch.records.writeRaw(sampleRecords.array(), sampleRecords.offset(), sampleRecords.length());
         submit(batch, () -> {
             TaskResult result = batch.results.isEmpty() ? null : batch.results.getFirst();
             if (result == null
@@ -104,8 +97,7 @@ final class RemoteWorker implements HandlerWorker {
                     || attemptNumber == CodePreparer.MAX_ATTEMPT_COUNT) {
                 callback.accept(result);
             } else {
-                // The samples may have ended the process.
-                evaluateCode(definition, Slice.EMPTY, checksInitializers, attemptNumber + 1, callback);
+                evaluateCode(definition, checksInitializers, attemptNumber + 1, callback);
             }
         });
     }

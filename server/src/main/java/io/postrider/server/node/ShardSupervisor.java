@@ -320,9 +320,6 @@ final class ShardSupervisor {
         heldPings.releasePings();
         releaseWatches();
         postponedOfferCount = 0;
-        if (shard.isLeader() && ShardIds.isDataShard(replica.getShardId())) {
-            loop.warmUpNode(() -> {});
-        }
         if (reconciler != null) {
             reconciler.stop();
         }

@@ -1,5 +1,6 @@
 package io.postrider.server.process;
 
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -35,6 +36,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ final class NodeProcess implements NodeMonitor {
     private final NodePageAllocator pages;
     private final Transport transport;
     private final NodeRuntime runtime;
+    private final NodeWarmUp warmUp;
     private final CpuLoad cpuLoad = new CpuLoad(Path.of("/proc"), System::nanoTime, ProcessTreeTime::readCpuTimeNs);
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
@@ -77,7 +80,6 @@ final class NodeProcess implements NodeMonitor {
                 options.machine(),
                 Boolean.getBoolean(MachineShare.SECONDARY_PROPERTY));
         DuplicateNodeCheck.requireOriginalStopped(cluster, directory.getPath(), self);
-        boolean isRestart = DataDirectory.hasLog(directory.getPath());
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
         transport = Transport.openNode(cluster, self, failureHandler);
         transport.setResponseListener(HeapGuard.BUDGET::addResponseBytes);
@@ -91,8 +93,11 @@ final class NodeProcess implements NodeMonitor {
                         / directory.getIdentity().loopCount()),
                 cpuLoad::getLoad);
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
-        NodeWarmUp warmUp = new NodeWarmUp(transport.getLoop(self.loopCount() - 1), self);
-        runtime = new NodeRuntime(config, createEnvironments(self, scripts, warmUp), ServiceFactory.DEFAULT);
+        List<HandlerEngine> engines = IntStream.range(0, self.loopCount())
+                .mapToObj(index -> scripts.createHandlerEngine(transport.getLoop(index), self))
+                .toList();
+        warmUp = new NodeWarmUp(transport.getLoop(self.loopCount() - 1), engines.getLast(), self);
+        runtime = new NodeRuntime(config, createEnvironments(self, scripts, engines), ServiceFactory.DEFAULT);
         // A copy that cannot bind the port of its original must exit before its replicas fence that process.
         InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
         transport.listen(
@@ -104,10 +109,6 @@ final class NodeProcess implements NodeMonitor {
             failureHandler.accept(failure);
         });
         started.complete(true);
-        // On one core the warm-up would delay the replicas, which a quorum may be waiting for. Leadership starts it.
-        if (!isRestart || coreCount > 1) {
-            warmUp.warmUpNode(() -> {});
-        }
         LOGGER.info(
                 "{} on {} is at {}, with {} loops and data in {}",
                 self.getName(),
@@ -166,6 +167,10 @@ final class NodeProcess implements NodeMonitor {
                 LOGGER.info("{}", reason.isEmpty() ? "Serving" : "Waiting: " + reason);
                 loggedReason = reason;
             }
+            // An earlier warm-up would delay the replicas, which a quorum may be waiting for.
+            if (reason.isEmpty()) {
+                warmUp.warmUpNode(() -> {});
+            }
             String rejection = lastRejection.getAndSet(null);
             if (rejection != null) {
                 LOGGER.warn("{}", rejection);
@@ -176,7 +181,7 @@ final class NodeProcess implements NodeMonitor {
         }
     }
 
-    private List<LoopEnvironment> createEnvironments(NodeInfo self, ScriptRuntime scripts, NodeWarmUp warmUp)
+    private List<LoopEnvironment> createEnvironments(NodeInfo self, ScriptRuntime scripts, List<HandlerEngine> engines)
             throws IOException {
         List<LoopEnvironment> environments = new ArrayList<>();
         for (int index = 0; index < self.loopCount(); index++) {
@@ -188,7 +193,7 @@ final class NodeProcess implements NodeMonitor {
                     new FileDisk(directory.getLoopDirectory(index)),
                     createExecutor("log-" + index),
                     createExecutor("bulk-" + index),
-                    scripts.createHandlerEngine(loop, self),
+                    engines.get(index),
                     scripts.createControllerEvaluator(loop, self),
                     pages,
                     onDone -> warmUp.warmUpNode(() -> loop.execute(onDone))));

@@ -1,41 +1,84 @@
 package io.postrider.server.warmup;
 
+import io.postrider.core.handler.HandlerEngine;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a node's {@link MoveWarmUp}, which covers the code of a data shard's leader, at most once. Thread-safe. */
+/**
+ * Runs a {@link SyntheticLoad} once, so that a node that has never led a mailbox has a worker process, and compiled code for
+ * messages and moves. Thread-safe. See journal/design/warm-nodes.md.
+ */
 public final class NodeWarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
 
+    /** These link the code, which must precede a leadership. The other hops only let the compilers finish. */
+    private static final int LINKING_HOP_COUNT = 2;
+
+    private static final int HOP_COUNT = 8;
+
+    /** Ends a warm-up whose worker cannot start. */
+    private static final int TIMEOUT_SECONDS = 30;
+
     private final EventLoop loop;
+    private final HandlerEngine engine;
     private final NodeInfo node;
     private final AtomicBoolean isStarted = new AtomicBoolean();
+    private final CompletableFuture<Boolean> linking = new CompletableFuture<>();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
-    public NodeWarmUp(EventLoop loop, NodeInfo node) {
+    /** {@code engine} must belong to {@code loop}. */
+    public NodeWarmUp(EventLoop loop, HandlerEngine engine, NodeInfo node) {
         this.loop = loop;
+        this.engine = engine;
         this.node = node;
     }
 
-    /** Starts the warm-up unless it has started. {@code onDone} runs on any thread once it has ended. */
-    public void warmUpNode(Runnable onDone) {
+    /** Starts the warm-up unless it has started. {@code onLinked} runs on any thread. */
+    public void warmUpNode(Runnable onLinked) {
         // A secondary node rarely gets a mailbox, and its warm-up would take the core from a primary one.
         if (node.isSecondary()) {
-            completion.complete(true);
+            linking.complete(true);
         } else if (!isStarted.getAndSet(true)) {
-            // Two hops link the code. A node with spare cores makes enough of them to compile the message path too.
-            MoveWarmUp.start(loop, node, node.loopCount() < 4 ? 2 : 32, result -> {
-                if (result instanceof Failure failure) {
-                    LOGGER.warn("The move warm-up failed: {}", failure.message());
+            loop.execute(this::startLoad);
+        }
+        var _ = linking.thenRun(onLinked);
+    }
+
+    private void startLoad() {
+        // This worker is never closed, because a process without workers exits.
+        engine.openWorker(true).loadCode(List.of(SyntheticLoad.createDefinition()), () -> {});
+        SyntheticLoad load = new SyntheticLoad(loop, engine, node);
+        loop.schedule(TIMEOUT_SECONDS, TimeUnit.SECONDS, () -> completion.complete(false));
+        var _ = completion.thenRun(() -> {
+            load.close();
+            linking.complete(true);
+        });
+        load.start(() -> runHops(load, 0));
+    }
+
+    private void runHops(SyntheticLoad load, int completedCount) {
+        if (completedCount == LINKING_HOP_COUNT) {
+            linking.complete(true);
+        }
+        if (completedCount == HOP_COUNT) {
+            LOGGER.debug("The warm-up has ended");
+            completion.complete(true);
+        } else if (!completion.isDone()) {
+            var _ = load.runHop().whenComplete((result, exception) -> {
+                if (exception != null || result instanceof Failure) {
+                    LOGGER.warn("The warm-up failed: {}", exception != null ? exception : result);
+                    completion.complete(false);
+                } else {
+                    runHops(load, completedCount + 1);
                 }
-                completion.complete(true);
             });
         }
-        var _ = completion.thenRun(onDone);
     }
 }

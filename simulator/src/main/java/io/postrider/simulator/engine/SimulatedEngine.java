@@ -4,16 +4,18 @@ import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.WarmUpTask;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
     final NodeInfo node;
 
     private final EventLoop loop;
+    private final Set<String> warmCodeHashes = new HashSet<>();
     private @Nullable String workerStartFailure;
     private final List<SimulatedWorker> openWorkers = new ArrayList<>();
 
@@ -63,15 +66,38 @@ public final class SimulatedEngine implements HandlerEngine, ControllerEvaluator
     }
 
     @Override
-    public void prepare(GroupDefinition definition, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
+    public void prepare(GroupDefinition definition, Consumer<@Nullable Failure> callback) {
         scheduleAfterDelay(0, () -> {
-            for (ByteReader reader = new ByteReader(sampleRecords); reader.hasRemaining(); ) {
-                ReceivedMessage.readMessage(reader, -1);
-            }
             String error = runtime.behavior.findCompileError(node, definition);
             Failure refusal = error == null ? null : new Failure(ErrorCode.INVALID_ARGUMENT, error);
             callback.accept(runtime.areChecksUnavailable ? WORKER_UNAVAILABLE : refusal);
         });
+    }
+
+    @Override
+    public boolean isCold(GroupDefinition definition) {
+        return !warmCodeHashes.contains(definition.codeHash());
+    }
+
+    /** Runs no handler, but asserts that each sample has the records that it declares. */
+    @Override
+    public void warmUpCode(List<WarmUpTask> tasks, Runnable onDone) {
+        for (WarmUpTask task : tasks) {
+            warmCodeHashes.add(task.definition().codeHash());
+            int recordCount = 0;
+            for (ByteReader reader = new ByteReader(task.sample().records()); reader.hasRemaining(); recordCount++) {
+                ReceivedMessage.readMessage(reader, -1);
+            }
+            if (recordCount != task.sample().runCount()) {
+                throw new AssertionError("a sample has " + recordCount + " records, but runCount is "
+                        + task.sample().runCount());
+            }
+        }
+        scheduleAfterDelay(0, onDone);
+    }
+
+    public int getWarmCodeCount() {
+        return warmCodeHashes.size();
     }
 
     /** A simulated controller refuses the hooks that its source text names. */

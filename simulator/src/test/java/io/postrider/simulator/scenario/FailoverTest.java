@@ -12,7 +12,6 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.harness.ClusterSpec;
-import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -148,6 +147,17 @@ class FailoverTest {
     }
 
     @Test
+    void followersWarmTheCodeOfABusyShard() {
+        scenario.startTraffic(scenario.openStream("rig"), 1000);
+        scenario.scheduler.runFor(5000);
+
+        for (int index = 1; index < 3; index++) {
+            assertThat(scenario.getMachine(index).getNodes().getFirst().getEngines())
+                    .anyMatch(engine -> engine.getWarmCodeCount() == 1);
+        }
+    }
+
+    @Test
     void returningLeaderRepeatsFewRuns() {
         for (int index = 0; index < 30; index++) {
             scenario.createMailbox("busy/" + index, machine, "check");
@@ -161,12 +171,7 @@ class FailoverTest {
         List<String> repeatedMessages = new ArrayList<>();
         scenario.cluster.getHandlers().addRunListener(run -> {
             Invocation invocation = run.getInvocation();
-            ObservedReplica leader = scenario.cluster.findLeader(shardId);
-            // A follower's warm-up delays no output.
-            boolean isWarmUp = leader != null
-                    && leader.getNode().getInfo().id() != invocation.node().id();
             if (invocation.message() != null
-                    && !isWarmUp
                     && !handledMessages.add(
                             invocation.mailbox() + "@" + invocation.message().offset())) {
                 repeatedMessages.add(invocation.mailbox());
@@ -215,7 +220,7 @@ class FailoverTest {
     }
 
     @Test
-    void returningLeaderRunsHandlersAndHasItsConnectionsBeforeItLeads() {
+    void returningLeaderWarmsItsCodeAndHasItsConnectionsBeforeItLeads() {
         scenario.createMailbox("collector", scenario.getMachine(1));
         scenario.cluster.getHandlers().setBehavior(run -> {
             if (run.getInvocation().message() != null
@@ -228,11 +233,6 @@ class FailoverTest {
         scenario.scheduler.runFor(500);
         long nodeId = machine.getNodes().getFirst().getInfo().id();
         Set<String> steps = new HashSet<>();
-        scenario.cluster.getHandlers().addRunListener(run -> {
-            if (run.getInvocation().node().id() == nodeId) {
-                steps.add("handler run");
-            }
-        });
         scenario.cluster.getNetwork().addFilter((source, destination, type, frame, _) -> {
             if (type == FrameType.REQUEST) {
                 RequestFrame request = RequestFrame.CODEC.decode(frame);
@@ -254,6 +254,7 @@ class FailoverTest {
         scenario.cluster.waitUntil(
                 "the transfer starts", () -> scenario.cluster.findLeader(shardId) == null || getTerm() != term);
 
-        assertThat(steps).containsExactlyInAnyOrder("handler run", "request of the sender", "request to the collector");
+        assertThat(machine.getNodes().getFirst().getEngines()).anyMatch(engine -> engine.getWarmCodeCount() == 1);
+        assertThat(steps).containsExactlyInAnyOrder("request of the sender", "request to the collector");
     }
 }

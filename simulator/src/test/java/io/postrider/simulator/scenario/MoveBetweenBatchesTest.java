@@ -71,7 +71,7 @@ class MoveBetweenBatchesTest {
         assertThat(urgentBatchCount).isLessThanOrEqualTo(moveCount);
         assertThat(reservations)
                 .hasSize(moveCount)
-                .allMatch(reserve -> reserve.sampleRecords().length() > 0);
+                .allMatch(reserve -> !reserve.samples().isEmpty());
     }
 
     @Test

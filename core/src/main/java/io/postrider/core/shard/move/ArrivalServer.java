@@ -1,10 +1,13 @@
 package io.postrider.core.shard.move;
 
 import io.postrider.core.handler.CodePreparation;
+import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.handler.WarmUpTask;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.warmup.WarmUp;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Reservation;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The destination's side of a move: grants reservations, logs chunks, and asks sources about old reservations. */
 public final class ArrivalServer {
+    /** The most mailboxes to which the destination connects before a reservation. */
+    static final int MAX_DESTINATIONS = 16;
+
     private static final long AUDIT_INTERVAL_MS = 3000;
 
     /** Replicas poll their free space, so a move that starts just after space was freed waits for their next reports. */
@@ -77,10 +83,7 @@ public final class ArrivalServer {
                         "a controller refused the move of '" + request.name() + "': " + refusal.message()));
             } else {
                 CodePreparation.prepareAcceptedGroups(
-                        leadership.context.engine(),
-                        leadership.defineGroups(request.groups()),
-                        request.sampleRecords(),
-                        failure -> {
+                        leadership.context.engine(), leadership.defineGroups(request.groups()), failure -> {
                             if (!leadership.hasEnded()) {
                                 onPrepared(request, failure, responder);
                             }
@@ -117,8 +120,28 @@ public final class ArrivalServer {
         } else if (failure != null) {
             responder.accept(failure);
         } else {
-            ArrivalWarmUp.start(leadership, moves.scheduler, request, () -> reserve(request, responder));
+            warmUp(request, () -> reserve(request, responder));
         }
+    }
+
+    private void warmUp(DataRequest.Reserve request, Runnable onDone) {
+        boolean isBusy = !request.samples().isEmpty();
+        List<String> destinations = request.destinations().stream()
+                .filter(name -> isBusy || !leadership.context.cluster().isConnectedTo(name))
+                .toList();
+        if (!isBusy && destinations.isEmpty()) {
+            onDone.run();
+            return;
+        }
+        List<GroupDefinition> definitions = leadership.defineGroups(request.groups());
+        var _ = leadership.track(complete -> WarmUp.start(
+                leadership.context,
+                destinations,
+                isBusy ? onLoaded -> moves.scheduler.loadCode(definitions, onLoaded) : Runnable::run,
+                request.samples().stream()
+                        .map(sample -> new WarmUpTask(request.name(), definitions.get(sample.groupIndex()), sample))
+                        .toList(),
+                () -> complete.accept(onDone)));
     }
 
     private void reserve(DataRequest.Reserve request, Consumer<Response> responder) {

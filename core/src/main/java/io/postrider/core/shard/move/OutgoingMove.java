@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.scheduling.LanePolicy;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.warmup.RunSampler;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Departure;
 import io.postrider.protocol.codec.Slice;
@@ -157,9 +158,12 @@ public final class OutgoingMove {
                         leadership.context.node(),
                         groups,
                         mailbox.controller,
-                        mailbox.copyWarmUpSample(leadership.context.settings().busyMessageCount()),
+                        mailbox.countRecentMessages()
+                                        < leadership.context.settings().busyMessageCount()
+                                ? List.of()
+                                : RunSampler.copySamples(mailbox),
                         mailbox.getRoutes().stream()
-                                .limit(ArrivalWarmUp.MAX_DESTINATIONS)
+                                .limit(ArrivalServer.MAX_DESTINATIONS)
                                 .map(route -> route.destination)
                                 .toList()),
                 this::onReserved);

@@ -6,7 +6,6 @@ import io.postrider.core.policy.PolicyService;
 import io.postrider.core.shard.operation.HeldRequest.Item;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -97,7 +96,7 @@ final class OperationAdmission {
             onDone.run();
             return;
         }
-        leadership.prepareGroups(OperationValidator.getGroups(operation), Slice.EMPTY, codeFailure -> {
+        leadership.prepareGroups(OperationValidator.getGroups(operation), codeFailure -> {
             Map<Item, Operation> verdicts = new LinkedHashMap<>();
             List<Item> checkedItems = new ArrayList<>();
             List<PolicyService.Check> checks = new ArrayList<>();

@@ -6,7 +6,6 @@ import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
@@ -154,8 +153,8 @@ public final class Leadership {
                 .toList();
     }
 
-    public void prepareGroups(List<GroupSpec> groups, Slice sampleRecords, Consumer<@Nullable Failure> callback) {
-        CodePreparation.prepareGroups(context.engine(), defineGroups(groups), sampleRecords, failure -> {
+    public void prepareGroups(List<GroupSpec> groups, Consumer<@Nullable Failure> callback) {
+        CodePreparation.prepareGroups(context.engine(), defineGroups(groups), failure -> {
             if (!ended) {
                 callback.accept(failure);
             }

@@ -1,0 +1,107 @@
+package io.postrider.core.shard.warmup;
+
+import io.postrider.core.context.ShardContext;
+import io.postrider.core.handler.CodePreparation;
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.WarmUpTask;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.state.ShardState;
+import io.postrider.protocol.rpc.RunSample;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Keeps a follower ready to lead: a failover gives it no time to warm up, and a transfer little. */
+public final class FollowerWarmUp {
+    private static final long CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+    /** The log per interval from which cold code would delay a new leader. */
+    private static final int MIN_BUSY_BYTES = 16 << 10;
+
+    private static final int MAX_CHECKED_MAILBOXES = 256;
+    private static final int MAX_TASK_COUNT = 32;
+    private static final int MAX_DESTINATIONS = 256;
+
+    private final ShardContext context;
+    private final StandbyEngine standby;
+    private final long startTimeMs;
+    private long lastCheckNs;
+    private long appliedBytes;
+
+    public FollowerWarmUp(ShardContext context, StandbyEngine standby) {
+        this.context = context;
+        this.standby = standby;
+        startTimeMs = context.loop().getWallClockMs();
+        lastCheckNs = context.loop().getNanoTime();
+    }
+
+    /** Warms the cold code of a shard that has traffic. The replay of a log does not count, because a quorum may wait for it. */
+    public void onEntryApplied(ShardState state, int entryBytes, long nowNs) {
+        appliedBytes += state.timeMs > startTimeMs ? entryBytes : 0;
+        if (nowNs - lastCheckNs >= CHECK_INTERVAL_NS) {
+            if (appliedBytes >= MIN_BUSY_BYTES) {
+                warmUpCode(createTasks(state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES)));
+            }
+            lastCheckNs = nowNs;
+            appliedBytes = 0;
+        }
+    }
+
+    /** Prepares for a transfer of the leadership, and then runs {@code onReady}. */
+    public void prepareLeadership(ShardState state, Runnable onReady) {
+        Mailbox busiest = state.getMailboxes().stream()
+                .filter(Mailbox::hasGroups)
+                .max(Comparator.comparingLong(mailbox -> mailbox.inbox.getByteCount()))
+                .orElse(null);
+        if (busiest == null) {
+            onReady.run();
+            return;
+        }
+        List<GroupDefinition> definitions =
+                Arrays.stream(busiest.groups).map(Group::getLatestDefinition).toList();
+        // The leader's handover commits most runs while the worker starts.
+        List<WarmUpTask> tasks = createTasks(
+                Stream.concat(Stream.of(busiest), state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES)));
+        CodePreparation.prepareAcceptedGroups(standby, definitions, _ -> {
+            var _ = WarmUp.start(
+                    context,
+                    listUnconnectedDestinations(state),
+                    onLoaded -> standby.startStandby(definitions, onLoaded),
+                    tasks,
+                    onReady);
+        });
+    }
+
+    private void warmUpCode(List<WarmUpTask> tasks) {
+        if (!tasks.isEmpty()) {
+            context.engine().warmUpCode(tasks, () -> {});
+        }
+    }
+
+    private List<WarmUpTask> createTasks(Stream<Mailbox> mailboxes) {
+        List<WarmUpTask> tasks = new ArrayList<>();
+        mailboxes
+                .takeWhile(_ -> tasks.size() < MAX_TASK_COUNT)
+                .filter(mailbox -> Arrays.stream(mailbox.groups)
+                        .anyMatch(group -> context.engine().isCold(group.definition)))
+                .forEach(mailbox -> {
+                    for (RunSample sample : RunSampler.copySamples(mailbox)) {
+                        tasks.add(new WarmUpTask(mailbox.name, mailbox.groups[sample.groupIndex()].definition, sample));
+                    }
+                });
+        return tasks;
+    }
+
+    private List<String> listUnconnectedDestinations(ShardState state) {
+        return state.getMailboxes().stream()
+                .flatMap(mailbox -> mailbox.getRoutes().stream())
+                .map(route -> route.destination)
+                .distinct()
+                .limit(MAX_DESTINATIONS)
+                .filter(name -> !context.cluster().isConnectedTo(name))
+                .toList();
+    }
+}

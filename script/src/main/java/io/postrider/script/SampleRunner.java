@@ -1,0 +1,99 @@
+package io.postrider.script;
+
+import io.postrider.core.handler.HandlerWorker;
+import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.WarmUpTask;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats sample runs in a worker until its compiler has optimized their code, and discards the results. Each batch starts from
+ * the sample's briefcases again, so the runs take the branches that the real ones take.
+ */
+final class SampleRunner {
+    /** Enough for V8 and the JVM to optimize the code that runs once per message. */
+    private static final int RUN_COUNT = 20_000;
+
+    private static final int MAX_BATCH_COUNT = 160;
+    private static final long MAX_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private final EventLoop loop;
+    private final HandlerWorker worker;
+    private final List<WarmUpTask> tasks;
+    private final @Nullable BriefcaseChange[] briefcases;
+    private final Runnable onDone;
+    private final long deadlineNs;
+    private int batchCount;
+    private int runCount;
+
+    private SampleRunner(EventLoop loop, HandlerWorker worker, List<WarmUpTask> tasks, Runnable onDone) {
+        this.loop = loop;
+        this.worker = worker;
+        this.tasks = tasks;
+        this.onDone = onDone;
+        deadlineNs = loop.getNanoTime() + MAX_DURATION_NS;
+        briefcases = tasks.stream().map(task -> task.sample().briefcase()).toArray(BriefcaseChange[]::new);
+    }
+
+    /** Stops at the first fault, so that faulty code costs this node one run. Closes {@code worker} before {@code onDone}. */
+    static void start(EventLoop loop, HandlerWorker worker, List<WarmUpTask> tasks, Runnable onDone) {
+        new SampleRunner(loop, worker, tasks, onDone).submitBatch();
+    }
+
+    private void submitBatch() {
+        WorkBatch batch = new WorkBatch();
+        for (int slot = 0; slot < tasks.size(); slot++) {
+            addTask(batch, slot);
+        }
+        worker.submit(batch, () -> completeBatch(batch));
+    }
+
+    private void addTask(WorkBatch batch, int slot) {
+        WarmUpTask source = tasks.get(slot);
+        batch.loads.add(new WorkBatch.Load(slot, source.mailbox(), source.definition(), briefcases[slot]));
+        WorkBatch.Task task = batch.addTask();
+        task.slot = slot;
+        if (briefcases[slot] == null) {
+            task.handler = Handler.ATTACH;
+            task.runCount = 1;
+            task.nowMs = loop.getWallClockMs();
+            task.mustCommit = true;
+        } else {
+            Slice records = source.sample().records();
+            task.runCount = source.sample().runCount();
+            task.firstOffset = source.sample().firstOffset();
+            task.recordPosition = batch.records.getSize();
+            task.mustCommit = (batchCount + slot) % 2 == 0;
+            batch.records.writeRaw(records.array(), records.offset(), records.length());
+        }
+        runCount += task.runCount;
+    }
+
+    private void completeBatch(WorkBatch batch) {
+        boolean isFaulty = false;
+        for (TaskResult result : batch.results) {
+            if (result instanceof TaskResult.Committed committed && briefcases[result.taskIndex()] == null) {
+                briefcases[result.taskIndex()] = committed.briefcase();
+            }
+            isFaulty |= result instanceof TaskResult.Failed
+                    || result instanceof TaskResult.Preempted
+                    || result instanceof TaskResult.Evicted;
+        }
+        if (isFaulty
+                || ++batchCount == MAX_BATCH_COUNT
+                || runCount >= RUN_COUNT
+                || loop.getNanoTime() - deadlineNs >= 0) {
+            worker.close();
+            onDone.run();
+        } else {
+            // The pause leaves at least half of the core to live traffic and to the compiler.
+            loop.schedule(batch.runTimeMs, TimeUnit.MILLISECONDS, this::submitBatch);
+        }
+    }
+}
