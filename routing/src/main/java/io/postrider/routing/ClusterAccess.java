@@ -1,5 +1,6 @@
 package io.postrider.routing;
 
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
@@ -10,6 +11,7 @@ import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,9 @@ public interface ClusterAccess {
     Cancellable moveMailbox(
             String mailbox, long mailboxId, Target target, RequestId requestId, OperationCallback callback);
 
+    /** Asks the leaders in the pack of {@code shardId} and a few others of {@code site} for their loads. It may never call back. */
+    Cancellable probeSite(String site, int shardId, Consumer<SiteLoads> callback);
+
     /** Chooses a shard for the target and creates the mailbox. Reports null on success. See {@code NewMailbox} for {@code doubtMs}. */
     Cancellable createMailbox(
             MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback);
@@ -48,6 +53,9 @@ public interface ClusterAccess {
     /** Continues a channel that is already open. The first message passed to it gets {@code nextSequence}. */
     OutboundChannel resumeChannel(
             String mailbox, long mailboxId, int channelId, long nextSequence, ChannelListener listener);
+
+    /** {@code pack} is part of {@code all}. It is empty unless the probing shard is at the site of its preferred leader. */
+    record SiteLoads(List<ShardLoad> pack, List<ShardLoad> all) {}
 
     /** Receives a final result, which is never {@code Pending} or {@code NotHere}. */
     interface OperationCallback {

@@ -42,7 +42,15 @@ public final class CreationDispatcher {
     public PendingItem createMailbox(
             MailboxSpec spec, int shardId, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback) {
         return new Creation(
-                        spec, new DirectoryRequest.NewMailbox(spec.name(), shardId, requestId, doubtMs), null, callback)
+                        spec,
+                        new DirectoryRequest.NewMailbox(
+                                spec.name(),
+                                shardId,
+                                requestId,
+                                doubtMs,
+                                !spec.target().namesMachine()),
+                        null,
+                        callback)
                 .startAttempt();
     }
 

@@ -2,6 +2,7 @@ package io.postrider.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.ErrorCode;
@@ -92,7 +93,7 @@ public final class ModelShards {
 
     Response serveRequest(int shardId, Request request) {
         return switch (request) {
-            case ClusterRequest.Ping _ -> new Response.Leading(0);
+            case ClusterRequest.Ping _ -> new Response.Leading(ShardLoad.createUnknown(shardId));
             case DataRequest.PollQueries _ -> new DataResponse.SequenceQueries(List.of());
             case DataRequest.Reconcile _, DataRequest.CloseClient _ -> Response.DONE;
             case DirectoryRequest.AllocateGeneration _ -> new DirectoryResponse.Generation(++lastGeneration);

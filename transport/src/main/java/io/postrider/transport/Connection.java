@@ -145,6 +145,8 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
         authenticatedPeer = peer;
         if (peer.getRole() == Role.NODE) {
             ConnectionLimit.exemptChannel(channel);
+        } else {
+            loop.getTransport().countClient(channel);
         }
         Limits limits = loop.getTransport().getCluster().limits();
         long limit = switch (peer.getRole()) {

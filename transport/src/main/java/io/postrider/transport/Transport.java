@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -52,6 +53,7 @@ public final class Transport implements AutoCloseable {
             new FrameBudget(Runtime.getRuntime().maxMemory() / 16);
     private final FrameBudget largeFrameBudget =
             new FrameBudget(Runtime.getRuntime().maxMemory() / 8);
+    private final AtomicInteger localClientCount = new AtomicInteger();
     private @Nullable EventLoopGroup acceptor;
 
     /** Counters over all loops. */
@@ -93,6 +95,20 @@ public final class Transport implements AutoCloseable {
     public static Transport openClient(ClusterFile cluster, int loopCount) {
         return new Transport(
                 cluster, 0, loopCount, failure -> LOGGER.error("Uncaught exception on a client loop", failure));
+    }
+
+    /** Returns whether a client is connected from this machine. */
+    public boolean hasLocalClients() {
+        return localClientCount.get() > 0;
+    }
+
+    void countClient(Channel channel) {
+        if (channel.remoteAddress() instanceof InetSocketAddress remote
+                && channel.localAddress() instanceof InetSocketAddress local
+                && remote.getAddress().equals(local.getAddress())) {
+            localClientCount.incrementAndGet();
+            channel.closeFuture().addListener(_ -> localClientCount.decrementAndGet());
+        }
     }
 
     /** Opens the loops of a node. {@code failureHandler} receives each exception that escapes a task or a receiver. */

@@ -282,7 +282,7 @@ final class DirectoryState {
         }
         createdByShard
                 .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
-                .add(new NamedId(mailbox.name(), mailboxId, mailbox.doubtMs()));
+                .add(new NamedId(mailbox.name(), mailboxId, mailbox.doubtMs(), mailbox.isRelocatable()));
         return List.of();
     }
 

@@ -1,5 +1,6 @@
 package io.postrider.core.log;
 
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.rpc.Request;
@@ -34,6 +35,19 @@ public interface ShardService extends StateMachine {
 
     /** Lets a follower that has only seen old entries learn the time before it takes over. Called on the leader. */
     default void logClock() {}
+
+    /** Returns the number of mailboxes that the leader serves. */
+    default int getMailboxCount() {
+        return 0;
+    }
+
+    /** Returns whether the leader's mailboxes have traffic. */
+    default boolean isActive() {
+        return false;
+    }
+
+    /** Lets the leader move mailboxes within its site because of {@code load}. Called about once per second. */
+    default void balanceLoad(ShardLoad load) {}
 
     /** Describes what a forced recovery has left to the operator. */
     default List<String> listProblems() {

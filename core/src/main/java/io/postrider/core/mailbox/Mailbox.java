@@ -28,6 +28,10 @@ public final class Mailbox extends MailboxLeaderFields {
     public List<PendingMove> moves = List.of();
 
     public long moveId;
+
+    /** Whether its last creation or move named no machine, so that it may be moved within its site. False before format 4. */
+    public boolean isRelocatable;
+
     /** While the mailbox has no group, it retains the events from this offset, which no reader has acknowledged. */
     public long retainedOffset;
 
@@ -181,6 +185,11 @@ public final class Mailbox extends MailboxLeaderFields {
             effectDetaches = List.copyOf(
                     effectDetaches.stream().filter(condition.negate()).toList());
         }
+    }
+
+    /** A move that the cluster starts must not undo one that a caller has requested. */
+    public boolean canRelocate() {
+        return isRelocatable && moves.isEmpty() && !deleting;
     }
 
     public boolean isMoving(long expectedMoveId) {

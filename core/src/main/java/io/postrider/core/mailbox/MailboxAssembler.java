@@ -76,6 +76,7 @@ public final class MailboxAssembler {
                 ? ReaderOffsets.IDENTITY
                 : new ReaderOffsets(header.recoveryOffsets(), header.recoveryGaps(), header.restartJumpCount());
         mailbox.moveId = header.moveId();
+        mailbox.isRelocatable = header.isRelocatable();
         mailbox.lastMessageAtMs = header.lastMessageAtMs();
         mailbox.lastMessageClockMs = header.lastMessageClockMs();
         mailbox.messageEndOffset = header.messageEndOffset();

@@ -24,6 +24,7 @@ public abstract class MailboxExecution extends Inbox {
     public int rateWindowId;
 
     public int windowMessageCount;
+    public int windowHandlerTimeMs;
     public boolean isAmongHottest;
 
     /** The last snapshot of this replica that needs nothing more from this mailbox. */

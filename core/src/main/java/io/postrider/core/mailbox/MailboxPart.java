@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
@@ -59,7 +60,8 @@ public sealed interface MailboxPart {
             List<EffectDetach> effectDetaches,
             long inputPauseEndMs,
             long messageEndOffset,
-            int restartJumpCount)
+            int restartJumpCount,
+            @Field(44) boolean isRelocatable)
             implements MailboxPart {}
 
     @Tag(2)

@@ -244,7 +244,8 @@ public final class MailboxWriter {
                 mailbox.effectDetaches,
                 mailbox.inputPauseEndMs,
                 mailbox.messageEndOffset,
-                mailbox.readerOffsets.restartCount()));
+                mailbox.readerOffsets.restartCount(),
+                mailbox.isRelocatable));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

@@ -11,6 +11,7 @@ import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.operation.OperationEvaluator;
 import io.postrider.core.shard.operation.OperationServer;
 import io.postrider.core.shard.outbox.OutboxDriver;
+import io.postrider.core.shard.placement.LoadBalancer;
 import io.postrider.core.shard.report.GainScan;
 import io.postrider.core.shard.report.ShardReporter;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
@@ -40,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the leader's services to requests and to applied commands. A new leader resumes all work from the state. */
 final class ShardLeader implements ShardListener {
+    final LoadBalancer balancer;
+
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
     private final MessagePredictor predictor;
@@ -77,6 +80,7 @@ final class ShardLeader implements ShardListener {
         cleanup = new CleanupDriver(leadership);
         sweeps = new SweepDriver(leadership);
         moves = new MoveDriver(leadership, scheduler, outboxes, cleanup);
+        balancer = new LoadBalancer(leadership);
         arrivals = new ArrivalServer(leadership, moves);
         subscriptions = new SubscriptionServer(leadership);
         reporter = new ShardReporter(leadership, moves, scheduler);

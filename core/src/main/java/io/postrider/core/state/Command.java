@@ -240,6 +240,10 @@ public sealed interface Command {
     @Tag(15)
     record CancelReservation(long mailboxId, long reservationId) implements MoveCommand {}
 
+    /** Starts a move within the site for the sake of its load, if the mailbox can relocate. No caller waits for it. */
+    @Tag(180)
+    record Relocate(long mailboxId, int destinationShardId) implements MoveCommand {}
+
     @Tag(16)
     record AbortMove(long mailboxId, long moveId, Failure failure) implements MoveCommand {}
 

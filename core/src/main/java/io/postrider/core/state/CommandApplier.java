@@ -155,6 +155,7 @@ public final class CommandApplier {
                     Mailbox mailbox = new Mailbox(item.mailboxId(), item.name(), state.store);
                     mailbox.controller = state.interner.internController(installation.controller());
                     mailbox.specHash = installation.specHash();
+                    mailbox.isRelocatable = item.isRelocatable();
                     mailbox.formatVersion = state.formatVersion >= 3 ? state.formatVersion : 0;
                     if (item.doubtMs() != 0) {
                         RecoveryApplier.recordRepeatedCreation(mailbox, item.doubtMs());

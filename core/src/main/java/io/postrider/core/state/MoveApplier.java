@@ -12,8 +12,10 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Response;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -47,6 +49,7 @@ final class MoveApplier {
                     discardReservation(reservation);
                 }
             }
+            case Command.Relocate relocate -> startRelocation(relocate);
             case Command.AbortMove abort -> abortMove(abort);
             case Command.Depart depart -> applyDeparture(depart);
             case Command.Release release -> {
@@ -61,6 +64,10 @@ final class MoveApplier {
 
     void completeSatisfiedMoves(Mailbox mailbox) {
         while (!mailbox.moves.isEmpty() && mailbox.moves.getFirst().isSatisfiedBy(state.shardId)) {
+            if (state.getFormatVersion() >= 4) {
+                mailbox.isRelocatable =
+                        !mailbox.moves.getFirst().move().target().namesMachine();
+            }
             completeFirstMove(
                     mailbox,
                     new OperationResult.Located(state.getLocation(mailbox), Objects.requireNonNull(state.owner)));
@@ -69,9 +76,20 @@ final class MoveApplier {
 
     private static void completeFirstMove(Mailbox mailbox, OperationResult result) {
         PendingMove move = mailbox.moves.getFirst();
-        mailbox.requests.put(move.requestId(), result);
+        if (!move.requestId().equals(RequestId.NONE)) {
+            mailbox.requests.put(move.requestId(), result);
+        }
         mailbox.moves = ImmutableLists.remove(mailbox.moves, move);
         mailbox.moveId++;
+    }
+
+    private void startRelocation(Command.Relocate command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null && mailbox.canRelocate()) {
+            mailbox.moves = List.of(
+                    new PendingMove(RequestId.NONE, new Operation.Move(command.destinationShardId(), List.of())));
+            state.finishUpdate(mailbox);
+        }
     }
 
     private void abortMove(Command.AbortMove command) {

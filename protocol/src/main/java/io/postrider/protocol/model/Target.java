@@ -25,6 +25,11 @@ public record Target(
         return new Target(null, null, node);
     }
 
+    /** Returns whether it names a machine or a node, on which its mailboxes then stay. */
+    public boolean namesMachine() {
+        return machine != null || node != null;
+    }
+
     public String formatLabels() {
         Map<String, @Nullable String> labels = new LinkedHashMap<>();
         labels.put("site", site);

@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupCode;
@@ -126,6 +127,7 @@ public sealed interface DataRequest extends Request {
      *
      * @param samples runs that warm the groups' code; empty unless the mailbox is busy
      * @param destinations some of the mailboxes to which the groups send
+     * @param costPercent the part of a core that the mailbox takes at the source
      */
     @Tag(5)
     record Reserve(
@@ -137,11 +139,21 @@ public sealed interface DataRequest extends Request {
             List<GroupSpec> groups,
             @Nullable String controller,
             List<RunSample> samples,
-            List<String> destinations)
+            List<String> destinations,
+            int costPercent)
             implements DataRequest {
         Reserve withGroups(List<GroupSpec> newGroups) {
             return new Reserve(
-                    mailboxId, moveId, name, sourceShardId, sourceNode, newGroups, controller, samples, destinations);
+                    mailboxId,
+                    moveId,
+                    name,
+                    sourceShardId,
+                    sourceNode,
+                    newGroups,
+                    controller,
+                    samples,
+                    destinations,
+                    costPercent);
         }
     }
 
@@ -249,10 +261,14 @@ public sealed interface DataRequest extends Request {
         }
     }
 
-    /** {@code doubtMs} is that of {@link DirectoryRequest.NewMailbox}. */
-    record NamedId(String name, long mailboxId, long doubtMs) {
+    /** {@code doubtMs} and {@code isRelocatable} are those of {@link DirectoryRequest.NewMailbox}. */
+    record NamedId(
+            String name,
+            long mailboxId,
+            long doubtMs,
+            @Field(3) boolean isRelocatable) {
         public NamedId(String name, long mailboxId) {
-            this(name, mailboxId, 0);
+            this(name, mailboxId, 0, false);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
@@ -127,10 +128,16 @@ public sealed interface DirectoryRequest extends Request {
      * An outbox passes its {@code requestId}, because after a failover it repeats the creation with another token.
      *
      * @param doubtMs if not 0, a history that a forced recovery has lost may have created the mailbox too, and run it for that long
+     * @param isRelocatable whether the target leaves the choice of the machine to the cluster
      */
-    record NewMailbox(String name, int shardId, RequestId requestId, long doubtMs) {
+    record NewMailbox(
+            String name,
+            int shardId,
+            RequestId requestId,
+            long doubtMs,
+            @Field(4) boolean isRelocatable) {
         public NewMailbox(String name, int shardId, RequestId requestId) {
-            this(name, shardId, requestId, 0);
+            this(name, shardId, requestId, 0, false);
         }
 
         /**

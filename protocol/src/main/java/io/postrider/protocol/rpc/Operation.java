@@ -1,5 +1,7 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.ShardLoad;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
@@ -150,12 +152,17 @@ public sealed interface Operation {
     /**
      * Returns {@code Located} once the mailbox serves on one of {@code acceptableShardIds}. If it is on none of them
      * when this move's turn comes, it moves to {@code destinationShardId}. A leader outside {@code target} removes its
-     * own shard from the list.
+     * own shard from the list. It may also prefer one of {@code candidates} for the mailbox's cost, and logs none of them.
      */
     @Tag(10)
-    record Move(int destinationShardId, List<Integer> acceptableShardIds, Target target) implements Deduplicated {
+    record Move(
+            int destinationShardId,
+            List<Integer> acceptableShardIds,
+            Target target,
+            @Field(3) List<ShardLoad> candidates)
+            implements Deduplicated {
         public Move(int destinationShardId, List<Integer> acceptableShardIds) {
-            this(destinationShardId, acceptableShardIds, Target.ANY);
+            this(destinationShardId, acceptableShardIds, Target.ANY, List.of());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.topology.Membership;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public sealed interface Response
     @Tag(2)
     record NotLeader(long leaderId, @Nullable Membership membership) implements Response {}
 
-    /** A leader's answer to a ping. {@code cpuPercent} is the recent load of its machine, from all programs. */
+    /** A leader's answer to a ping. */
     @Tag(3)
-    record Leading(int cpuPercent) implements Response {}
+    record Leading(ShardLoad load) implements Response {}
 }

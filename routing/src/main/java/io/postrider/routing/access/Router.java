@@ -215,6 +215,14 @@ public final class Router implements ClusterAccess {
     }
 
     @Override
+    public Cancellable probeSite(String site, int shardId, Consumer<SiteLoads> callback) {
+        return targets.probeSite(
+                site,
+                shardId,
+                placement -> callback.accept(new SiteLoads(placement.listPackLoads(shardId), placement.listLoads())));
+    }
+
+    @Override
     public Cancellable createMailbox(
             MailboxSpec spec, RequestId requestId, long doubtMs, Consumer<@Nullable Failure> callback) {
         CancellableSlot slot = new CancellableSlot();

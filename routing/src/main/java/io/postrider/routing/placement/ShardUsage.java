@@ -1,63 +1,68 @@
 package io.postrider.routing.placement;
 
-import java.util.concurrent.TimeUnit;
+import io.postrider.protocol.cluster.ShardLoad;
 
-/** What one caller has assigned to a data shard, and its estimate of the CPU load of the leader's machine. */
-final class ShardUsage {
-    /** The load that a moved mailbox is assumed to add. Smaller differences between idle machines are ignored. */
-    static final int CPU_PERCENT_PER_MOVE = 10;
+/** A shard's last reported load, and what one caller has assigned to it since. */
+public final class ShardUsage {
+    /** A mailbox without traffic counts as 10 messages/s, so that 5,000 fill a shard. */
+    private static final double NOMINAL_MAILBOX_PERCENT = PlacementRule.MAX_BUSY_PERCENT / 5000.0;
 
-    private static final long MAX_SAMPLE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long CLAIM_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
-
-    final int shardId;
+    private ShardLoad load;
     private long assignmentCount;
-    private int cpuPercent;
-    private long sampleExpiresAtNs;
-    private long nextClaimNs;
+    private int addedMailboxCount;
+    private double addedPercent;
+    private boolean isOpened;
 
-    ShardUsage(int shardId, long nowNs) {
-        this.shardId = shardId;
-        sampleExpiresAtNs = nowNs;
-        nextClaimNs = nowNs;
+    public ShardUsage(ShardLoad load) {
+        this.load = load;
+    }
+
+    public ShardLoad getLoad() {
+        return load;
+    }
+
+    public int getShardId() {
+        return load.shardId();
+    }
+
+    public int getMailboxCount() {
+        return load.mailboxCount() + addedMailboxCount;
     }
 
     long getAssignmentCount() {
         return assignmentCount;
     }
 
-    int getCpuPercent() {
-        return cpuPercent;
+    void replaceLoad(ShardLoad sample) {
+        load = sample;
+        addedMailboxCount = 0;
+        addedPercent = 0;
+        isOpened = false;
     }
 
-    boolean needsSample(long nowNs) {
-        return nowNs - sampleExpiresAtNs >= 0;
+    /** Returns the expected load of the leader's machine with another mailbox that takes {@code costPercent} of a core. */
+    public double predictPercent(double costPercent) {
+        double openingPercent = load.isActive() || isOpened ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT;
+        return Math.max(
+                getNominalPercent(), load.cpuPercent() + addedPercent + load.scaleCost(costPercent + openingPercent));
     }
 
-    /** Ignores the samples of concurrent calls, which do not include the moves that were just assigned. */
-    void offerSample(int sampledPercent, long nowNs) {
-        if (needsSample(nowNs)) {
-            cpuPercent = sampledPercent;
-            sampleExpiresAtNs = nowNs + MAX_SAMPLE_AGE_NS;
+    /** The load of an inactive shard's machine, such as that of a node's start, says little about the time of the first message. */
+    double predictPercentAfterCreation() {
+        return load.isActive() ? predictPercent(0) : getNominalPercent();
+    }
+
+    public void addMailbox(double costPercent) {
+        assignmentCount++;
+        addedMailboxCount++;
+        if (costPercent > 0) {
+            addedPercent += load.scaleCost(
+                    costPercent + (load.isActive() || isOpened ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT));
+            isOpened = true;
         }
     }
 
-    /** A claim is repeated, because it may be lost and a restart ends it. */
-    boolean tryStartClaim(long nowNs) {
-        if (nowNs - nextClaimNs < 0) {
-            return false;
-        }
-        nextClaimNs = nowNs + CLAIM_INTERVAL_NS;
-        return true;
-    }
-
-    void recordCreation() {
-        assignmentCount++;
-    }
-
-    /** The estimate saturates, so that the assumed load of many moves does not outweigh another shard's new sample. */
-    void recordMove() {
-        assignmentCount++;
-        cpuPercent = Math.min(100, cpuPercent + CPU_PERCENT_PER_MOVE);
+    private double getNominalPercent() {
+        return (getMailboxCount() + 1) * NOMINAL_MAILBOX_PERCENT;
     }
 }

@@ -25,12 +25,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Finds the data shards whose leader is alive and matches a target.
  *
  * <p>Shards whose preferred leader also matches come first, because the others leave the target when leadership
- * returns. Only as many shards are probed as the caller can use, least assigned first, so the cost of a call does not
+ * returns. Only as many packs are probed as the caller can use, least assigned first, so the cost of a call does not
  * include a connection to every node. Secondary nodes are used only if the target names one or has no live primary node.
  */
 public final class TargetResolver {
@@ -50,7 +51,7 @@ public final class TargetResolver {
     private final RpcCaller caller;
     private final ShardCaller shards;
     private final TopologySource topology;
-    private final Map<Integer, ShardUsage> usagesByShard = new HashMap<>();
+    private final Map<Integer, ShardSample> samplesByShard = new HashMap<>();
     private final Map<TargetShards.Scope, TargetShards> cachedShards = new HashMap<>();
     private long cachedTopologyVersion;
     private long topologyExpiresAtNs;
@@ -66,9 +67,12 @@ public final class TargetResolver {
     /** Calls one of the callbacks later. {@code probeCount} is the number of shards that the caller can use. */
     public Cancellable resolveTarget(
             Target target, int probeCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
-        Resolution resolution = new Resolution(target, probeCount, onResolved, onFailed);
-        runWithRecentTopology(resolution::probeShards);
-        return resolution;
+        return new Resolution(target, probeCount, ShardIds.CATALOG, onResolved, onFailed).start();
+    }
+
+    /** Resolves {@code site}, starting with the pack of {@code shardId}. A failure is not reported. */
+    public Cancellable probeSite(String site, int shardId, Consumer<Placement> onResolved) {
+        return new Resolution(Target.ofSite(site), MIN_MOVE_PROBE_COUNT, shardId, onResolved, _ -> {}).start();
     }
 
     /** Runs {@code task} later, after refreshing the topology unless that was tried in the last seconds. */
@@ -92,21 +96,33 @@ public final class TargetResolver {
         return cachedShards.computeIfAbsent(scope, _ -> new TargetShards(snapshot, scope));
     }
 
-    private ShardUsage getUsage(int shardId) {
-        return usagesByShard.computeIfAbsent(shardId, _ -> new ShardUsage(shardId, loop.getNanoTime()));
+    private ShardSample getSample(int shardId) {
+        return samplesByShard.computeIfAbsent(shardId, _ -> new ShardSample(shardId, loop.getNanoTime()));
+    }
+
+    private List<ShardUsage> listUsages(List<Integer> shardIds) {
+        return shardIds.stream().map(shardId -> getSample(shardId).usage).toList();
     }
 
     /** Breaks ties randomly, so that different callers start at different shards. */
-    private List<ShardUsage> sortByAssignments(List<Integer> shardIds) {
-        List<ShardUsage> usages = new ArrayList<>(shardIds.size());
-        shardIds.forEach(shardId -> usages.add(getUsage(shardId)));
-        Collections.shuffle(usages, loop.getRandom());
-        usages.sort(Comparator.comparingLong(ShardUsage::getAssignmentCount));
-        return usages;
+    private <T> List<T> sortByAssignments(List<T> items, ToDoubleFunction<T> countAssignments) {
+        List<T> sorted = new ArrayList<>(items);
+        Collections.shuffle(sorted, loop.getRandom());
+        sorted.sort(Comparator.comparingDouble(countAssignments));
+        return sorted;
+    }
+
+    private double averageAssignments(List<Integer> shardIds) {
+        double count = 0;
+        for (int shardId : shardIds) {
+            count += getSample(shardId).usage.getAssignmentCount();
+        }
+        return count / shardIds.size();
     }
 
     private final class Resolution implements Cancellable {
         private final Target target;
+        private final int firstShardId;
         private final Consumer<Placement> onResolved;
         private final Consumer<Failure> onFailed;
         private final long startedAtNs = loop.getNanoTime();
@@ -123,12 +139,23 @@ public final class TargetResolver {
         private boolean refreshed;
         private boolean cancelled;
 
-        Resolution(Target target, int probeCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
+        Resolution(
+                Target target,
+                int probeCount,
+                int firstShardId,
+                Consumer<Placement> onResolved,
+                Consumer<Failure> onFailed) {
+            this.firstShardId = firstShardId;
             this.target = target;
             scope = new TargetShards.Scope(target, target.node() != null);
             this.probeCount = probeCount;
             this.onResolved = onResolved;
             this.onFailed = onFailed;
+        }
+
+        Resolution start() {
+            runWithRecentTopology(this::probeShards);
+            return this;
         }
 
         private void refreshTopology() {
@@ -141,22 +168,19 @@ public final class TargetResolver {
                 return;
             }
             TargetShards matches = findShards(scope);
-            List<ShardUsage> candidates = sortByAssignments(matches.preferredIds);
-            if (probesOtherShards) {
-                candidates.addAll(sortByAssignments(matches.otherIds));
-            }
-            List<ShardUsage> probed = candidates.subList(0, Math.min(probeCount, candidates.size()));
+            List<Integer> probedIds = selectProbedShards(matches);
             liveShardIds.clear();
             openProbeCount = 0;
-            for (ShardUsage usage : probed) {
-                claimLeadership(matches, usage);
-                boolean needsLoad = probed.size() > 1 && usage.needsSample(loop.getNanoTime());
-                if (!recordLeader(usage.shardId) || needsLoad || retryCount > 0) {
+            for (int shardId : probedIds) {
+                ShardSample sample = getSample(shardId);
+                claimLeadership(matches, shardId);
+                boolean needsLoad = probedIds.size() > 1 && sample.isExpired(loop.getNanoTime());
+                if (!recordLeader(shardId) || needsLoad || retryCount > 0) {
                     openProbeCount++;
-                    pendingSteps.add(shards.callShard(usage.shardId, new ClusterRequest.Ping(), response -> {
-                        recordLeader(usage.shardId);
+                    pendingSteps.add(shards.callShard(shardId, new ClusterRequest.Ping(), response -> {
+                        recordLeader(shardId);
                         if (response instanceof Response.Leading leading) {
-                            usage.offerSample(leading.cpuPercent(), loop.getNanoTime());
+                            sample.offerLoad(leading.load(), loop.getNanoTime());
                         }
                         if (--openProbeCount == 0) {
                             chooseShards();
@@ -171,13 +195,25 @@ public final class TargetResolver {
             }
         }
 
+        private List<Integer> selectProbedShards(TargetShards matches) {
+            List<List<Integer>> packs = sortByAssignments(
+                    matches.packs, pack -> pack.contains(firstShardId) ? -1 : averageAssignments(pack));
+            if (probesOtherShards) {
+                packs.addAll(sortByAssignments(
+                        matches.otherIds.stream().map(List::of).toList(), TargetResolver.this::averageAssignments));
+            }
+            List<Integer> shardIds = new ArrayList<>();
+            for (int index = 0; index < packs.size() && shardIds.size() < probeCount; index++) {
+                shardIds.addAll(packs.get(index));
+            }
+            return shardIds;
+        }
+
         /** A node on a busy machine delegates within its site, unless a target names the machine or the node. */
-        private void claimLeadership(TargetShards matches, ShardUsage usage) {
-            NodeInfo owner = matches.ownersByShard.get(usage.shardId);
-            if (owner != null
-                    && (target.machine() != null || target.node() != null)
-                    && usage.tryStartClaim(loop.getNanoTime())) {
-                caller.callNode(owner, usage.shardId, new ClusterRequest.ClaimLeadership(), PROBE_TIMEOUT_MS, _ -> {});
+        private void claimLeadership(TargetShards matches, int shardId) {
+            NodeInfo owner = matches.ownersByShard.get(shardId);
+            if (owner != null && target.namesMachine() && getSample(shardId).tryStartClaim(loop.getNanoTime())) {
+                caller.callNode(owner, shardId, new ClusterRequest.ClaimLeadership(), PROBE_TIMEOUT_MS, _ -> {});
             }
         }
 
@@ -202,7 +238,15 @@ public final class TargetResolver {
                 if (preferred.isEmpty()) {
                     acceptable.addAll(destinations);
                 }
-                onResolved.accept(new Placement(target, sortByAssignments(destinations), acceptable));
+                List<List<ShardUsage>> packs = matches.packs.stream()
+                        .filter(pack -> pack.stream().anyMatch(liveShardIds::contains))
+                        .map(pack -> listUsages(filterLiveShards(pack)))
+                        .toList();
+                onResolved.accept(new Placement(
+                        target,
+                        sortByAssignments(listUsages(destinations), ShardUsage::getAssignmentCount),
+                        packs,
+                        acceptable));
             } else if (!probesOtherShards || probeCount < matches.countCandidates()) {
                 probesOtherShards = true;
                 probeCount = Math.clamp(8L * probeCount, 1, Integer.MAX_VALUE);

@@ -9,11 +9,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The data shards that can serve a target in one version of the topology. */
 final class TargetShards {
     /** The shards whose preferred leader is eligible. */
     final List<Integer> preferredIds = new ArrayList<>();
+
+    /** Divides {@link #preferredIds} into the groups that share their mailboxes; see {@link PlacementRule}. */
+    final List<List<Integer>> packs = new ArrayList<>();
 
     /** The shards with only eligible followers, which leave the target when leadership returns. */
     final List<Integer> otherIds = new ArrayList<>();
@@ -53,6 +58,22 @@ final class TargetShards {
             if (shardIds != null) {
                 shardIds.add(shardId);
             }
+        }
+        Map<String, List<Integer>> shardIdsBySite = new TreeMap<>();
+        new TreeMap<>(ownersByShard)
+                .forEach((shardId, owner) -> shardIdsBySite
+                        .computeIfAbsent(owner.site(), _ -> new ArrayList<>())
+                        .add(shardId));
+        shardIdsBySite.values().forEach(this::addPacks);
+    }
+
+    /** Consecutive shards go to different packs, because they often belong to one node. */
+    private void addPacks(List<Integer> shardIds) {
+        int packCount = Math.ceilDiv(shardIds.size(), PlacementRule.MAX_PACK_SIZE);
+        for (int packIndex = 0; packIndex < packCount; packIndex++) {
+            packs.add(IntStream.iterate(packIndex, index -> index < shardIds.size(), index -> index + packCount)
+                    .mapToObj(shardIds::get)
+                    .toList());
         }
     }
 

@@ -4,6 +4,7 @@ import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -20,6 +21,7 @@ import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.server.node.agent.NodeAgent;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.placement.Delegation;
 import io.postrider.server.node.placement.EligibilityCheck;
 import io.postrider.server.node.placement.FollowerLinkCheck;
@@ -151,6 +153,7 @@ final class ShardSupervisor {
         followerLinkCheck.probeLinks();
         if (transfer != null && plan != null) {
             transfer.delegateIfBusy(plan);
+            service.balanceLoad(describeLoad());
         }
         if (isPlanReached
                 && controllers.isVerified()
@@ -278,12 +281,24 @@ final class ShardSupervisor {
             responder.accept(shard.createRedirect());
             return;
         }
-        Response response = new Response.Leading(loop.getConfig().load().get().busyPercent());
+        Response response = new Response.Leading(describeLoad());
         if (replica.getIsolationMs() >= MIN_ISOLATION_MS) {
             replica.confirmLeadership(() -> responder.accept(response));
         } else {
             responder.accept(response);
         }
+    }
+
+    private ShardLoad describeLoad() {
+        MachineLoad machine = loop.getConfig().load().get();
+        return new ShardLoad(
+                replica.getShardId(),
+                machine.busyPercent(),
+                machine.coreCount(),
+                loop.getConfig().node().loopCount(),
+                service.getMailboxCount(),
+                service.isActive(),
+                machine.hasLocalClients());
     }
 
     /** A loop that replays other shards would answer too slowly to keep the leadership. Moves must not wait for ever, though. */

@@ -40,6 +40,10 @@ final class CpuLoad {
         return load;
     }
 
+    int getCoreCount() {
+        return reader.getCpuCount();
+    }
+
     void takeSample() {
         long windowNs = clock.getAsLong() - sampledAtNs;
         double percentPerNs = 100.0 / windowNs / Math.max(1, reader.getCpuCount());

@@ -15,6 +15,7 @@ import io.postrider.server.http.HttpServer;
 import io.postrider.server.http.NodeMonitor;
 import io.postrider.server.node.NodeRuntime;
 import io.postrider.server.node.config.LoopEnvironment;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.server.node.config.ServiceFactory;
@@ -91,7 +92,7 @@ final class NodeProcess implements NodeMonitor {
                 new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
                 settings.fitToHeap(Runtime.getRuntime().maxMemory()
                         / directory.getIdentity().loopCount()),
-                cpuLoad::getLoad);
+                this::readMachineLoad);
         ScriptRuntime scripts = new ScriptRuntime(cluster.limits());
         List<HandlerEngine> engines = IntStream.range(0, self.loopCount())
                 .mapToObj(index -> scripts.createHandlerEngine(transport.getLoop(index), self))
@@ -116,6 +117,10 @@ final class NodeProcess implements NodeMonitor {
                 config.process().httpUrl(),
                 self.loopCount(),
                 directory.getPath());
+    }
+
+    private MachineLoad readMachineLoad() {
+        return cpuLoad.getLoad().withMachine(cpuLoad.getCoreCount(), transport.hasLocalClients());
     }
 
     @Override

@@ -1,8 +1,11 @@
 package io.postrider.simulator.check;
 
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.PendingMove;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.ObservedReplica;
@@ -11,12 +14,18 @@ import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** P4: one shard serves a mailbox, one node leads a shard in each term, and only that node's runs commit. */
 final class OwnershipChecker extends Checker {
     private final Map<ShardTerm, NodeInfo> leaders = new HashMap<>();
+    /** The mailboxes that have arrived on a named machine, and have had no request to move to a mere site since. */
+    private final Set<Long> pinnedMailboxIds = new HashSet<>();
+
     private @Nullable NodeInfo committingLeader;
 
     private record ShardTerm(int shardId, long term) {}
@@ -35,6 +44,11 @@ final class OwnershipChecker extends Checker {
     @Override
     public void onCommandCommitted(int shardId, long term, Command command) {
         committingLeader = leaders.get(new ShardTerm(shardId, term));
+        if (command instanceof Command.ApplyOperation apply
+                && apply.group().operation() instanceof Operation.Move move
+                && !move.target().namesMachine()) {
+            apply.group().items().forEach(item -> pinnedMailboxIds.remove(item.mailboxId()));
+        }
     }
 
     @Override
@@ -61,6 +75,14 @@ final class OwnershipChecker extends Checker {
                 arrived.epoch == mailbox.state.epoch + 1,
                 () -> "shard " + shardId + " serves " + mailbox + " in epoch " + arrived.epoch + " after epoch "
                         + mailbox.state.epoch + " departed");
+        List<PendingMove> moves = mailbox.state.moves;
+        if (!moves.isEmpty() && moves.getFirst().requestId().equals(RequestId.NONE)) {
+            cluster.getCoverage().count("completed relocation");
+            require(!pinnedMailboxIds.contains(arrived.id), () -> mailbox + " was relocated from a named machine");
+        }
+        if (moves.size() == 1 && moves.getFirst().move().target().namesMachine()) {
+            pinnedMailboxIds.add(arrived.id);
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.postrider.simulator.harness;
 
 import io.postrider.core.log.ShardService;
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.rpc.Request;
@@ -216,6 +217,21 @@ public final class ObservedReplica implements ShardService {
     @Override
     public void prepareHandover() {
         service.prepareHandover();
+    }
+
+    @Override
+    public int getMailboxCount() {
+        return service.getMailboxCount();
+    }
+
+    @Override
+    public boolean isActive() {
+        return service.isActive();
+    }
+
+    @Override
+    public void balanceLoad(ShardLoad load) {
+        service.balanceLoad(load);
     }
 
     @Override

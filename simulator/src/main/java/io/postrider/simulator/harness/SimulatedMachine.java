@@ -86,7 +86,7 @@ public final class SimulatedMachine {
     }
 
     MachineLoad getLoad() {
-        return load;
+        return load.withMachine(cluster.coresPerMachine, load.hasLocalClients());
     }
 
     /** Sets the load that the nodes report. It does not slow them. */

@@ -1,5 +1,6 @@
 package io.postrider.simulator.runner;
 
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
@@ -51,6 +52,11 @@ public final class Simulation {
         // The other seeds inject faults while the cluster forms.
         if (scheduler.drawChance(0.8)) {
             cluster.waitUntilReplicated();
+        }
+        if (scheduler.drawChance(0.3)) {
+            // Most faults end before a leader would shed mailboxes.
+            cluster.getMachines()
+                    .forEach(machine -> machine.setLoad(new MachineLoad(scheduler.drawElement(List.of(10, 100)), 0)));
         }
         RandomFaults faults = new RandomFaults(cluster);
         RandomWorkload workload = new RandomWorkload(checked);

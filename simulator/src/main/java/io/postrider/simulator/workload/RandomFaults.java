@@ -103,7 +103,8 @@ public final class RandomFaults implements ClusterObserver {
                 "busy machine",
                 3,
                 machine -> injectFault(
-                        () -> machine.setLoad(new MachineLoad(90, 60)), () -> machine.setLoad(MachineLoad.IDLE)));
+                        () -> machine.setLoad(new MachineLoad(90, scheduler.drawElement(List.of(0, 60)))),
+                        () -> machine.setLoad(MachineLoad.IDLE)));
         addFault("full disk", 2, this::fillDisk);
         addFault("full heap", 2, machine -> fillHeap(scheduler.drawElement(machine.getNodes())));
         addFault("new machine", 1, _ -> addMachine());

@@ -1,5 +1,6 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.core.context.PlacementSettings;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.core.context.SubscriptionSettings;
 import io.postrider.protocol.model.Limits;
@@ -61,7 +62,21 @@ public final class RandomSpecs {
                 scheduler.drawChance(0.5)
                         ? SubscriptionSettings.DEFAULT
                         : new SubscriptionSettings(
-                                (int) scheduler.drawLogUniform(1, 1 << 20), (int) scheduler.drawLogUniform(1, 8000)));
+                                (int) scheduler.drawLogUniform(1, 1 << 20), (int) scheduler.drawLogUniform(1, 8000)),
+                drawPlacementSettings(scheduler));
+    }
+
+    /** The workload has few messages, so only a high cost for each makes a leader shed mailboxes. */
+    private static PlacementSettings drawPlacementSettings(Scheduler scheduler) {
+        return scheduler.drawChance(0.2)
+                ? PlacementSettings.DEFAULT
+                : new PlacementSettings(
+                        (int) scheduler.drawLogUniform(1_000_000, 100_000_000),
+                        scheduler.drawElement(List.of(1, 200)),
+                        scheduler.drawElement(List.of(1, 10)),
+                        scheduler.drawElement(List.of(0, 0, 1000)),
+                        (int) scheduler.drawLogUniform(100, 5000),
+                        (int) scheduler.drawLogUniform(100, 5000));
     }
 
     private static ReplicationSettings drawReplicationSettings(Scheduler scheduler) {

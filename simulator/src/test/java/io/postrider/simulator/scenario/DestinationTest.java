@@ -109,21 +109,23 @@ class DestinationTest {
                 .isEqualTo(getLabNode(0, 1).getInfo());
     }
 
-    @Test
-    void singleMovesAlternateAmongTheMachinesWithHeadroom() {
-        setCpuPercents(45, 75, 50);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void singleMovesFillOneMachineWithHeadroom(int busyIndex) {
+        labMachines.get(busyIndex).setLoad(new MachineLoad(75, 0));
         List<OperationResult.Located> results = new ArrayList<>();
         for (String name : createMailboxes(8, ORIGIN)) {
             results.add(moveMailbox(name, LAB));
             scenario.scheduler.runFor(1000);
         }
-        assertThat(countByMachine(results)).containsExactly(4L, 0L, 4L);
+        assertThat(countByMachine(results)).containsExactlyInAnyOrder(8L, 0L, 0L);
+        assertThat(countByMachine(results).get(busyIndex)).isZero();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void manyMovesSpreadOverAllMachines(boolean isOneCall) {
-        setCpuPercents(45, 75, 75);
+    void manyMovesGoToTheLeastBusyOfBusyMachines(boolean isOneCall) {
+        setCpuPercents(90, 75, 90);
         List<String> names = createMailboxes(90, ORIGIN);
         List<CompletableFuture<Map<String, OperationResult.Located>>> calls = (isOneCall ? List.of("rig-*") : names)
                 .stream()
@@ -131,17 +133,16 @@ class DestinationTest {
                         .toList();
         List<OperationResult.Located> results = new ArrayList<>();
         calls.forEach(call -> results.addAll(scenario.cluster.await(call).values()));
-        assertThat(countByMachine(results))
-                .allSatisfy(count -> assertThat(count).isBetween(29L, 32L));
+        assertThat(countByMachine(results)).containsExactly(0L, 90L, 0L);
     }
 
     @Test
-    void creationsIgnoreTheLoad() {
-        setCpuPercents(10, 90, 50);
+    void creationsIgnoreTheLoadOfMachinesWithoutTraffic() {
+        setCpuPercents(90, 10, 50);
         assertThat(countByMachine(createMailboxes(30, LAB).stream()
                         .map(name -> moveMailbox(name, LAB))
                         .toList()))
-                .containsOnly(10L);
+                .containsExactly(30L, 0L, 0L);
     }
 
     private SimulatedMachine addMachine(String site) {

@@ -145,6 +145,7 @@ public final class ArrivalServer {
     }
 
     private void reserve(DataRequest.Reserve request, Consumer<Response> responder) {
+        leadership.rates.recordSourceCost(request.mailboxId(), request.costPercent());
         leadership.propose(
                 new Command.ReserveMailbox(
                         request.mailboxId(), request.moveId(), request.name(), request.sourceShardId()),

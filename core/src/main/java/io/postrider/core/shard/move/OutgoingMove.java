@@ -165,7 +165,8 @@ public final class OutgoingMove {
                         mailbox.getRoutes().stream()
                                 .limit(ArrivalServer.MAX_DESTINATIONS)
                                 .map(route -> route.destination)
-                                .toList()),
+                                .toList(),
+                        (int) leadership.rates.estimateCostPercent(mailbox)),
                 this::onReserved);
     }
 

@@ -4,6 +4,7 @@ import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.core.shard.operation.HeldRequest.Item;
+import io.postrider.core.shard.placement.MoveRouter;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
@@ -57,7 +58,7 @@ final class OperationAdmission {
         List<Item> postponedItems = itemsByWait.getOrDefault(true, List.of());
         List<Runnable> copies = new ArrayList<>();
         newItems.forEach(item -> waitingCopies.put(item.request, copies));
-        checkItems(operation instanceof Operation.Move move ? excludeDisplacedShard(move) : operation, newItems, () -> {
+        checkItems(operation, newItems, () -> {
             newItems.forEach(item -> waitingCopies.remove(item.request));
             if (postponedItems.isEmpty()) {
                 onDone.run();
@@ -67,17 +68,6 @@ final class OperationAdmission {
             }
             copies.forEach(Runnable::run);
         });
-    }
-
-    /** The caller assumes that each shard is on its preferred leader, but this one may have failed over out of the target. */
-    private Operation.Move excludeDisplacedShard(Operation.Move move) {
-        if (move.target().matchesNode(leadership.context.node())) {
-            return move;
-        }
-        List<Integer> shardIds = move.acceptableShardIds().stream()
-                .filter(shardId -> shardId != leadership.state.shardId)
-                .toList();
-        return new Operation.Move(move.destinationShardId(), shardIds, move.target());
     }
 
     private boolean isLogged(DataRequest.Item request) {
@@ -100,6 +90,7 @@ final class OperationAdmission {
             Map<Item, Operation> verdicts = new LinkedHashMap<>();
             List<Item> checkedItems = new ArrayList<>();
             List<PolicyService.Check> checks = new ArrayList<>();
+            MoveRouter router = operation instanceof Operation.Move move ? new MoveRouter(leadership, move) : null;
             for (Item item : items) {
                 Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
                 if (mailbox == null) {
@@ -108,7 +99,8 @@ final class OperationAdmission {
                 }
                 Failure failure =
                         codeFailure != null ? codeFailure : leadership.growth.checkOperation(mailbox, operation);
-                verdicts.put(item, failure == null ? operation : new Operation.Refuse(failure));
+                Operation accepted = router == null ? operation : router.routeMailbox(mailbox);
+                verdicts.put(item, failure == null ? accepted : new Operation.Refuse(failure));
                 if (failure == null) {
                     for (PolicyService.Check check :
                             OperationValidator.createChecks(operation, mailbox, leadership.context.node())) {

@@ -8,6 +8,7 @@ import io.postrider.core.shard.outbox.RouteSender;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.RateTracker;
 import io.postrider.core.state.Departure;
 import io.postrider.core.state.Reservation;
 import io.postrider.core.state.ShardState;
@@ -47,7 +48,7 @@ public final class ShardReporter {
         lags = new LagScanner(leadership, scheduler);
         backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
         growth = leadership.growth;
-        rates = new RateTracker(leadership);
+        rates = leadership.rates;
         outboxLags = new OutboxLagTracker(leadership);
         departures = new RecentDepartures(leadership);
     }

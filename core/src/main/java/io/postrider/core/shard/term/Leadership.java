@@ -36,6 +36,7 @@ public final class Leadership {
     public @Nullable Long handoverStartMs;
 
     public final GrowthControl growth;
+    public final RateTracker rates;
     public final ShardClock clock;
     public final TimerStarts timerStarts;
     public final EntryBuffer entries;
@@ -65,6 +66,7 @@ public final class Leadership {
         this.log = log;
         this.term = term;
         this.counters = counters;
+        rates = new RateTracker(this);
         clock = new ShardClock(this, idleMs);
         timerStarts = new TimerStarts(this);
         growth = new GrowthControl(this);

@@ -1,0 +1,21 @@
+package io.postrider.core.context;
+
+/**
+ * Tuning values for the cost of mailboxes and the balancing of a leader's load. See journal/design/packing.md.
+ *
+ * @param messageCostNs the CPU time of a message on its leader's machine, without the handlers
+ * @param minObservedMs how long a leader measures its mailboxes before it sheds some
+ * @param minActiveRate the messages per second from which a shard is worth merging, and cheap to add to
+ * @param overloadMs how long a machine is too busy before its leader moves mailboxes away
+ * @param roundIntervalMs the least time between two rounds of such moves, in which the machines' mean loads adjust
+ * @param mergeIntervalMs how often an active shard looks for a fuller one that has room for its mailboxes
+ */
+public record PlacementSettings(
+        int messageCostNs,
+        int minObservedMs,
+        int minActiveRate,
+        int overloadMs,
+        int roundIntervalMs,
+        int mergeIntervalMs) {
+    public static final PlacementSettings DEFAULT = new PlacementSettings(3000, 2000, 10, 3000, 10_000, 30_000);
+}

@@ -1,0 +1,174 @@
+package io.postrider.core.shard.term;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.cluster.ShardReport.HotMailbox;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Counts each mailbox's messages and handler time in consecutive windows, and keeps the busiest without a scan. See journal/design/diagnostics.md. */
+public final class RateTracker {
+    private static final int HOTTEST_COUNT = 10;
+    private static final long WINDOW_MS = 10_000;
+
+    /** The messages that waited for a move would dominate a shorter time. */
+    private static final long MIN_OBSERVED_MS = 2000;
+
+    /** The weight of an earlier cost, against the time that the present window has observed. */
+    private static final long PRIOR_WEIGHT_MS = 1000;
+
+    private final Leadership leadership;
+    private final List<Mailbox> candidates = new ArrayList<>();
+    private Long2LongOpenHashMap arrivalTimesMs = new Long2LongOpenHashMap();
+    private List<HotMailbox> hottest = List.of();
+
+    /** The costs of the previous window's hottest mailboxes, and those that arriving mailboxes had at their source. */
+    private Long2DoubleOpenHashMap priorCostsPercent = new Long2DoubleOpenHashMap();
+
+    private long shardMessageCount;
+    private long shardHandlerTimeMs;
+    private boolean wasShardActive;
+
+    /** No candidate has a lower count. */
+    private int thresholdCount;
+
+    private long windowStartMs;
+    private int windowId;
+    private boolean isWindowOpen;
+
+    RateTracker(Leadership leadership) {
+        this.leadership = leadership;
+    }
+
+    public List<HotMailbox> getHottest() {
+        return hottest;
+    }
+
+    /** Returns the part of a core that {@code mailbox} takes on its leader's machine. */
+    public double estimateCostPercent(Mailbox mailbox) {
+        if (!isWindowOpen) {
+            return priorCostsPercent.get(mailbox.id);
+        }
+        double workMs = mailbox.rateWindowId == windowId
+                ? computeWorkMs(mailbox.windowMessageCount, mailbox.windowHandlerTimeMs)
+                : 0;
+        long observedMs = getObservedMs(mailbox);
+        return priorCostsPercent.containsKey(mailbox.id)
+                ? (100 * workMs + priorCostsPercent.get(mailbox.id) * PRIOR_WEIGHT_MS) / (observedMs + PRIOR_WEIGHT_MS)
+                : 100 * workMs / Math.max(PRIOR_WEIGHT_MS, observedMs);
+    }
+
+    /** Returns the cost of the present window's work, or 0 while that is too short to rank the mailboxes. */
+    public double estimateShardCostPercent() {
+        long observedMs = leadership.getMonotonicMs() - windowStartMs;
+        return !isWindowOpen
+                        || observedMs
+                                < leadership.context.settings().placement().minObservedMs()
+                ? 0
+                : 100 * computeWorkMs(shardMessageCount, shardHandlerTimeMs) / observedMs;
+    }
+
+    /** Returns whether the previous or the present window has reached {@code minActiveRate}. */
+    public boolean isShardActive() {
+        return wasShardActive || (isWindowOpen && isWindowActive());
+    }
+
+    public void recordSourceCost(long mailboxId, int costPercent) {
+        if (costPercent > 0) {
+            priorCostsPercent.put(mailboxId, costPercent);
+        }
+    }
+
+    public void countHandlerTime(Mailbox mailbox, int timeMs) {
+        joinWindow(mailbox);
+        mailbox.windowHandlerTimeMs += timeMs;
+        shardHandlerTimeMs += timeMs;
+    }
+
+    public void countMessages(Mailbox mailbox, int messageCount) {
+        joinWindow(mailbox);
+        mailbox.windowMessageCount += messageCount;
+        shardMessageCount += messageCount;
+        if (mailbox.windowMessageCount > thresholdCount && !mailbox.isAmongHottest) {
+            addCandidate(mailbox);
+        }
+    }
+
+    public void onMailboxAdded(Mailbox mailbox) {
+        if (isWindowOpen) {
+            arrivalTimesMs.put(mailbox.id, leadership.getMonotonicMs());
+        }
+    }
+
+    private void joinWindow(Mailbox mailbox) {
+        if (!isWindowOpen) {
+            openWindow();
+        }
+        if (mailbox.rateWindowId != windowId) {
+            mailbox.rateWindowId = windowId;
+            mailbox.windowMessageCount = 0;
+            mailbox.windowHandlerTimeMs = 0;
+            mailbox.isAmongHottest = false;
+        }
+    }
+
+    private double computeWorkMs(long messageCount, long handlerTimeMs) {
+        return messageCount * (leadership.context.settings().placement().messageCostNs() / 1e6) + handlerTimeMs;
+    }
+
+    private boolean isWindowActive() {
+        long observedMs = Math.max(PRIOR_WEIGHT_MS, leadership.getMonotonicMs() - windowStartMs);
+        return shardMessageCount * 1000
+                >= observedMs * leadership.context.settings().placement().minActiveRate();
+    }
+
+    private long getObservedMs(Mailbox mailbox) {
+        return leadership.getMonotonicMs() - arrivalTimesMs.getOrDefault(mailbox.id, windowStartMs);
+    }
+
+    private void addCandidate(Mailbox mailbox) {
+        mailbox.isAmongHottest = true;
+        candidates.add(mailbox);
+        if (candidates.size() > HOTTEST_COUNT) {
+            candidates.sort(Comparator.comparingInt(candidate -> -candidate.windowMessageCount));
+            candidates.removeLast().isAmongHottest = false;
+            thresholdCount = candidates.getLast().windowMessageCount;
+        }
+    }
+
+    private void openWindow() {
+        isWindowOpen = true;
+        windowStartMs = leadership.getMonotonicMs();
+        // A counter would repeat the ids that mailboxes hold from an earlier term.
+        windowId = (int) windowStartMs;
+        leadership.schedule(WINDOW_MS, this::closeWindow);
+    }
+
+    private void closeWindow() {
+        List<Mailbox> served = candidates.stream()
+                .filter(mailbox -> leadership.state.findMailbox(mailbox.id) == mailbox)
+                .toList();
+        hottest = served.stream().map(this::computeRate).toList();
+        Long2DoubleOpenHashMap costsPercent = new Long2DoubleOpenHashMap(priorCostsPercent);
+        costsPercent.keySet().removeIf(mailboxId -> !leadership.state.reservations.containsKey(mailboxId));
+        served.forEach(mailbox -> costsPercent.put(mailbox.id, estimateCostPercent(mailbox)));
+        priorCostsPercent = costsPercent;
+        wasShardActive = isWindowActive();
+        shardMessageCount = 0;
+        shardHandlerTimeMs = 0;
+        isWindowOpen = false;
+        if (!candidates.isEmpty()) {
+            openWindow();
+        }
+        candidates.clear();
+        arrivalTimesMs = new Long2LongOpenHashMap();
+        thresholdCount = 0;
+    }
+
+    private HotMailbox computeRate(Mailbox mailbox) {
+        return new HotMailbox(
+                mailbox.name, mailbox.windowMessageCount * 1000.0 / Math.max(MIN_OBSERVED_MS, getObservedMs(mailbox)));
+    }
+}

@@ -1,0 +1,34 @@
+package io.postrider.protocol.cluster;
+
+/**
+ * What a shard's leader reports to those who choose a destination for a mailbox.
+ *
+ * @param cpuPercent the recent load of the leader's machine, from all programs
+ * @param coreCount the cores over which {@code cpuPercent} is measured
+ * @param loopCount the event loops of the leader's node, which share those cores
+ * @param isActive whether the shard has traffic, and so already causes its fixed cost
+ * @param hasLocalClients whether a client on the leader's machine is connected to its node
+ */
+public record ShardLoad(
+        int shardId,
+        int cpuPercent,
+        int coreCount,
+        int loopCount,
+        int mailboxCount,
+        boolean isActive,
+        boolean hasLocalClients) {
+    /** Stands for a shard whose leader has not reported. */
+    public static ShardLoad createUnknown(int shardId) {
+        return new ShardLoad(shardId, 0, 0, 1, 0, false, false);
+    }
+
+    /** Only on one core is the fixed cost of an active shard a large part of the machine. */
+    public boolean isPacked() {
+        return coreCount == 1;
+    }
+
+    /** Converts percent of one core to percent of the cores that this shard may use. */
+    public double scaleCost(double corePercent) {
+        return corePercent * loopCount / Math.max(coreCount, loopCount);
+    }
+}

@@ -1,0 +1,283 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.context.PlacementSettings;
+import io.postrider.core.context.ShardSettings;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.server.node.config.MachineLoad;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The site "lab" has three machines. One message per second costs one percent of the core of the machine that leads it. */
+class PackingTest {
+    private static final Target LAB = Target.ofSite("lab");
+    private static final Target ORIGIN = Target.ofSite("site-0");
+    private static final int MESSAGE_COST_NS = 10_000_000;
+    private static final int IDLE_PERCENT = 10;
+
+    private final List<SimulatedMachine> labMachines = new ArrayList<>();
+    private final Map<String, Integer> ratesByMailbox = new HashMap<>();
+    private final Map<SimulatedMachine, Integer> basePercents = new HashMap<>();
+    private Scenario scenario;
+    private SimulatedMachine clientMachine;
+
+    @AfterEach
+    void checkHistory() {
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void creationsAndMovesFillOneShard() {
+        startCluster(1);
+        createMailboxes("bulk", 20, LAB);
+        createMailboxes("single", 1, LAB);
+        createMailboxes("moved", 9, ORIGIN);
+        moveMailboxes("moved-0", LAB);
+        scenario.scheduler.runFor(1000);
+        moveMailboxes("moved-*", LAB);
+        assertThat(countByMachine("")).containsExactlyInAnyOrder(30L, 0L, 0L);
+    }
+
+    @Test
+    void creationsWithoutATargetFillOneShardOfEachSite() {
+        startCluster(1);
+        IntStream.range(0, 24).forEach(index -> createMailboxes("rig" + index, 1, Target.ANY));
+        assertThat(countByMachine("")).containsExactlyInAnyOrder(12L, 0L, 0L);
+    }
+
+    @Test
+    void machinesWithSeveralCoresShareTheMailboxesEvenly() {
+        startCluster(2);
+        createMailboxes("rig", 30, LAB);
+        createMailboxes("moved", 30, ORIGIN);
+        moveMailboxes("moved-*", LAB);
+        assertThat(countByMachine("")).containsOnly(20L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void mailboxesAvoidTheMachineWithClients(int machineIndex) {
+        startCluster(1);
+        createMailboxes("early", 2, getMachineTarget(machineIndex));
+        clientMachine = labMachines.get(machineIndex);
+        scenario.scheduler.runFor(2000);
+        createMailboxes("rig", 20, LAB);
+        assertThat(countByMachine("rig")).containsExactlyInAnyOrder(20L, 0L, 0L);
+        assertThat(countByMachine("rig").get(machineIndex)).isZero();
+    }
+
+    @Test
+    void busyShardGetsNoNewMailbox() {
+        startCluster(1);
+        createMailboxes("pinned", 2, getMachineTarget(0));
+        startTraffic("pinned", 35);
+        createMailboxes("rig", 5, LAB);
+        createMailboxes("moved", 5, ORIGIN);
+        moveMailboxes("moved-*", LAB);
+        assertThat(countByMachine("")).containsExactlyInAnyOrder(2L, 10L, 0L);
+    }
+
+    @Test
+    void costlyMailboxGoesToTheLeastBusyMachine() {
+        startCluster(1);
+        basePercents.put(labMachines.get(1), 40);
+        createMailboxes("rig", 10, getMachineTarget(0));
+        startTraffic("rig", 3);
+        createMailboxes("hot", 1, ORIGIN);
+        createMailboxes("calm", 1, ORIGIN);
+        startTraffic("calm", 4);
+        startTraffic("hot", 25);
+        scenario.scheduler.runFor(10_000);
+        moveMailboxes("calm-0", LAB);
+        for (int round = 0; round < 3; round++) {
+            // The mailbox stays at its source too briefly to be measured there.
+            moveMailboxes("hot-0", ORIGIN);
+            moveMailboxes("hot-0", LAB);
+            assertThat(countByMachine("hot")).containsExactly(0L, 0L, 1L);
+        }
+        assertThat(countByMachine("calm")).containsExactly(1L, 0L, 0L);
+    }
+
+    @Test
+    void overloadedShardShedsMailboxesAndLaterGetsThemBack() {
+        startCluster(1);
+        createMailboxes("rig", 30, LAB);
+        SimulatedMachine packedMachine = findMachine("rig-0");
+        basePercents.put(packedMachine, 55);
+        startTraffic("rig", 1);
+        scenario.scheduler.runFor(60_000);
+        assertThat(labMachines).allMatch(machine -> computeLoadPercent(machine) <= 75);
+        assertThat(countRelocations()).isBetween(10L, 15L);
+        long shedCount = countRelocations();
+        scenario.scheduler.runFor(120_000);
+        assertThat(countRelocations()).isEqualTo(shedCount);
+
+        basePercents.put(packedMachine, IDLE_PERCENT);
+        scenario.scheduler.runFor(120_000);
+        assertThat(countByMachine("rig")).containsExactlyInAnyOrder(30L, 0L, 0L);
+    }
+
+    @Test
+    void loadOfSeveralMachinesSpreadsOverThem() {
+        startCluster(1);
+        createMailboxes("rig", 30, LAB);
+        startTraffic("rig", 5);
+        scenario.scheduler.runFor(50_000);
+        assertThat(labMachines).allMatch(machine -> computeLoadPercent(machine) <= 75);
+        assertThat(countRelocations()).isLessThanOrEqualTo(25);
+    }
+
+    @Test
+    void mailboxesStayOnANamedMachine() {
+        startCluster(1);
+        createMailboxes("created", 2, getMachineTarget(0));
+        createMailboxes("moved", 2, ORIGIN);
+        createMailboxes("released", 1, getMachineTarget(0));
+        moveMailboxes("moved-*", getMachineTarget(0));
+        moveMailboxes("released-0", LAB);
+        startTraffic("", 18);
+        scenario.scheduler.runFor(60_000);
+        assertThat(countByMachine("released").getFirst()).isZero();
+        assertThat(countRelocations()).isOne();
+    }
+
+    @Test
+    void vetoedMailboxDoesNotKeepOthersFromMoving() {
+        startCluster(1);
+        createMailboxes("rig", 10, LAB);
+        scenario.cluster.await(scenario.operator.createMailbox(new MailboxSpec("vetoed", LAB, List.of(), "allowMove")));
+        startTraffic("rig", 3);
+        startTraffic("vetoed", 45);
+        scenario.scheduler.runFor(60_000);
+        assertThat(scenario.history.findMailbox("vetoed").state.epoch).isOne();
+        assertThat(computeLoadPercent(findMachine("vetoed"))).isLessThanOrEqualTo(75);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Relocate", "ReserveMailbox", "Depart"})
+    void sheddingSurvivesACrashOfTheSource(String step) {
+        startCluster(1);
+        createMailboxes("rig", 10, LAB);
+        SimulatedMachine source = findMachine("rig-0");
+        var crash = scenario.runAtStep(step, () -> scenario.scheduler.scheduleMicros(0, source::cutPower));
+        startTraffic("rig", 9);
+        scenario.cluster.await(crash);
+        scenario.scheduler.runFor(3000);
+        source.start();
+        scenario.scheduler.runFor(60_000);
+        assertThat(labMachines).allMatch(machine -> computeLoadPercent(machine) <= 75);
+    }
+
+    @Test
+    void packedShardStaysTheDestinationDuringAFailover() {
+        startCluster(1);
+        createMailboxes("rig", 10, LAB);
+        int shardId = scenario.history.findMailbox("rig-0").shardId;
+        findMachine("rig-0").cutPower();
+        scenario.scheduler.runFor(3000);
+        createMailboxes("later", 5, LAB);
+        assertThat(listMailboxes("")).allMatch(mailbox -> mailbox.shardId == shardId);
+    }
+
+    private void startCluster(int coreCount) {
+        ClusterSpec defaults = Scenario.createSpec(3);
+        ShardSettings shard = defaults.settings().shard();
+        PlacementSettings placement = PlacementSettings.DEFAULT;
+        scenario = new Scenario(
+                1,
+                new ClusterSpec(3, 1, 1, 1, defaults.limits(), defaults.settings(), defaults.pageBytes())
+                        .withShardSettings(shard.withPlacement(new PlacementSettings(
+                                MESSAGE_COST_NS,
+                                placement.minObservedMs(),
+                                1,
+                                placement.overloadMs(),
+                                placement.roundIntervalMs(),
+                                placement.mergeIntervalMs()))));
+        scenario.cluster.setCoresPerMachine(coreCount);
+        for (int index = 0; index < 3; index++) {
+            SimulatedMachine machine = scenario.cluster.addMachine("region-0", "lab");
+            machine.start();
+            labMachines.add(machine);
+        }
+        scenario.scheduler.runFor(5000);
+        scenario.waitUntilSettled();
+        scenario.scheduler.runFor(3000);
+        updateLoads();
+    }
+
+    private void updateLoads() {
+        labMachines.forEach(machine -> machine.setLoad(
+                new MachineLoad(Math.min(100, computeLoadPercent(machine)), 0, 0, machine == clientMachine)));
+        scenario.scheduler.scheduleMicros(500_000, this::updateLoads);
+    }
+
+    private int computeLoadPercent(SimulatedMachine machine) {
+        return basePercents.getOrDefault(machine, IDLE_PERCENT)
+                + ratesByMailbox.entrySet().stream()
+                        .filter(entry -> findMachine(entry.getKey()) == machine)
+                        .mapToInt(Map.Entry::getValue)
+                        .sum();
+    }
+
+    private void createMailboxes(String prefix, int count, Target target) {
+        scenario.cluster.await(scenario.operator.createMailboxes(IntStream.range(0, count)
+                .mapToObj(index -> new MailboxSpec(
+                        prefix + "-" + index, target, List.of(HandlerRuntime.defineGroup("group", "version 1")), null))
+                .toList()));
+    }
+
+    private void moveMailboxes(String pattern, Target target) {
+        scenario.cluster.await(scenario.operator.moveMailbox(Selector.of(pattern), target));
+    }
+
+    /** Returns when the leaders have measured the traffic. */
+    private void startTraffic(String prefix, int messagesPerSecond) {
+        var sender = scenario.openSender(null);
+        for (MailboxHistory mailbox : listMailboxes(prefix)) {
+            ratesByMailbox.put(mailbox.name, messagesPerSecond);
+            scenario.startTraffic(sender.getStream(mailbox.name), 1_000_000 / messagesPerSecond);
+        }
+        scenario.scheduler.runFor(2500);
+    }
+
+    private Target getMachineTarget(int index) {
+        return Target.ofMachine(labMachines.get(index).getName());
+    }
+
+    private List<MailboxHistory> listMailboxes(String prefix) {
+        return scenario.history.mailboxes.values().stream()
+                .filter(mailbox -> mailbox.name.startsWith(prefix))
+                .toList();
+    }
+
+    private SimulatedMachine findMachine(String mailbox) {
+        var leader = scenario.cluster.findLeader(scenario.history.findMailbox(mailbox).shardId);
+        return leader == null ? null : leader.getNode().getMachine();
+    }
+
+    private List<Long> countByMachine(String prefix) {
+        return labMachines.stream()
+                .map(machine -> listMailboxes(prefix).stream()
+                        .filter(mailbox -> findMachine(mailbox.name) == machine)
+                        .count())
+                .toList();
+    }
+
+    private long countRelocations() {
+        return scenario.cluster.getCoverage().getCount("completed relocation");
+    }
+}
