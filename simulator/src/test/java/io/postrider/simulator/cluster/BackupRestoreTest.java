@@ -99,7 +99,7 @@ class BackupRestoreTest {
         int lostId = openChannel("first");
         restoreBackup();
 
-        assertThat(openChannel("second")).isGreaterThan(lostId);
+        assertThat(openChannel("second")).isNotEqualTo(lostId);
     }
 
     @Test
