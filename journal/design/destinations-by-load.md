@@ -1,5 +1,7 @@
 # Destinations by load
 
+Superseded by [packing.md](packing.md).
+
 Problem: a 50,000/s mailbox needs about 35% of its leader's core. Machines that also run a device process are 70 to 80% busy and the
 others 45%, so a move in turn saturated some. An earlier prototype lowered the general p99 by a quarter
 ([scale-machines.md](../measurements/scale-machines.md#destinations-by-load)).

@@ -1,3 +1,39 @@
 # Packing and placement by cost
 
-Question for 40 one-core machines: what does packing save in CPU time and packets when the product chooses the shards, and where is the remaining tail?
+## Problem
+
+On one-core machines CPU time follows log entries and packets, not messages. Creations and moves spread a site's mailboxes over
+all its machines, so each machine led an active shard, followed two more, and each client sent a stream to every one of them.
+The machines were 57 to 65% busy with 4,000 messages/s each. A hot mailbox then found no machine with room.
+
+## Design
+
+One rule, `PlacementRule`, serves creations, moves and each leader's own balancing.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where does packing apply? | On machines with one core, in packs of up to three of a site | Everywhere: an active shard costs a large machine little, and the machine's load does not show a saturated loop. A whole site: 100 machines would start with all their load on one. |
+| Which shard of a pack? | The one with most mailboxes that stays within 70% | A fixed order, which cannot avoid the devices. Any shard with traffic, because one visitor would open a shard for good. |
+| Without any load? | A mailbox counts as 10 messages/s, so 5,000 fill a shard. A machine with a connected local client comes last. | The load of an idle machine, which shows its start-up |
+| Who knows a mailbox's cost? | Its leader: 3 us per message plus the sampled handler time. The caller sends the candidates' loads with the move, and the source revises the destination. | Probes from the source, which cost a hot leader TLS handshakes and a round trip |
+| What if the load grows? | Above 75% the leader moves its costliest mailboxes, at most half of its cost in a round | All at once: a saturated machine does not show its demand |
+| What if it falls? | A shard joins a fuller one that stays within 65% with twice its cost | |
+| Which mailboxes may move unasked? | Those whose last creation or move named no machine; a stored flag | A claim per shard, because one named mailbox would stop a whole site's balancing |
+
+Ordinary load does not leave before a hot mailbox arrives. A site's thousand ordinary mailboxes cost only 3 to 6 points beyond the shard's
+fixed cost, which would move with them, and moving them takes longer than a visit of 2 s. They leave if the machine stays too busy.
+
+## Measurements
+
+The question for the cluster: what does packing save when the product chooses the shards, and where is the remaining tail?
+
+`bench campaign --remote-devices` on 40 one-core machines in 16 sites, with `--rate 130000 --mailboxes 8000 --moves-per-minute 200`, 60 s after 40 s.
+Each row is one exact run. Rows of one group had the same machines and seed. Times are p50 / p99 in milliseconds.
+
+| Group | Build | Busy: all; with devices; without | Packets/s | Flushes/s | All messages | While moving | Leader changes |
+|---|---|---|---|---|---|---|---|
+| 1 | Spreading, with pushed outputs and cold nodes | 52.6; 61.5; 46.6 | 813 | 223 | 23 / 84 | 34 / 114 | 14 |
+| 1 | Packing | 37.9; 37.0; 38.5 | 556 | 101 | 22 / 95 | 29 / 190 | 4 |
+
+**Packing alone saves 14.7 points** and a third of the packets. On cold nodes it lengthened the moving tail: the three slowest hot moves took 0.7 to 1.0 s,
+to machines that had led no mailbox yet.
