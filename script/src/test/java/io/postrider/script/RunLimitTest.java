@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunLimitTest {
     @ParameterizedTest
@@ -77,6 +78,28 @@ class RunLimitTest {
                 .hasSize(10)
                 .startsWith(new TaskResult.Preempted(0, 0))
                 .endsWith(new TaskResult.Deferred(9));
+        Fixtures.LOOP.execute(worker::close);
+    }
+
+    /** Short requests make the watchdog poll, and a pause makes it sleep. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void longRunAfterShortRequestsIsPreemptedAndSampled(int pauseMs) throws InterruptedException {
+        HandlerWorker worker = Fixtures.ENGINE.openWorker(true);
+        GroupDefinition definition = Fixtures.defineGroup("{ onArrival() { for (;;); } }", Map.of(), Integer.MAX_VALUE);
+        WorkBatch batch = new WorkBatch();
+        batch.loads.add(new WorkBatch.Load(0, "rig/0", definition, null));
+        for (int count = 0; count < 100; count++) {
+            batch.addTask();
+            Fixtures.runBatch(worker, batch);
+            batch.clear();
+            Thread.sleep(4);
+        }
+        Thread.sleep(pauseMs);
+        WorkBatch.Task task = Fixtures.addTask(batch, 0, Handler.ARRIVAL, 1);
+        Fixtures.runBatch(worker, batch);
+        assertThat(batch.results).containsExactly(new TaskResult.Preempted(0, 0));
+        assertThat(task.sampledTimeMs).isPositive();
         Fixtures.LOOP.execute(worker::close);
     }
 

@@ -81,8 +81,8 @@ public final class PagedBriefcase {
     }
 
     /** Throws {@link MalformedDataException} unless {@code value} has the tags and lengths of one value, and no page reference. */
-    public static void checkValue(byte[] value) {
-        checkValueCount(Slice.of(value), 1, 1, id -> {
+    public static void checkValue(byte[] value, ValueReader reader) {
+        checkValueCount(reader.reset(Slice.of(value)), 1, 1, id -> {
             throw new MalformedDataException("briefcase has no page " + id);
         });
     }
@@ -108,12 +108,13 @@ public final class PagedBriefcase {
         boolean mayBeBlock = page.entryCount == 1
                 && (page.header.length() == 0 || new ByteReader(page.header).readByte() == ValueTag.TYPED_ARRAY);
         if (!mayBeBlock) {
-            checkValueCount(page.entries, page.entryCount, 2L * page.entryCount, checkReference);
+            checkValueCount(
+                    new ValueReader().reset(page.entries), page.entryCount, 2L * page.entryCount, checkReference);
         }
     }
 
-    private static void checkValueCount(Slice values, long elementCount, long pairedCount, IntConsumer checkReference) {
-        ValueReader reader = new ValueReader().reset(values);
+    private static void checkValueCount(
+            ValueReader reader, long elementCount, long pairedCount, IntConsumer checkReference) {
         long count = 0;
         for (; reader.hasRemaining(); count++) {
             for (long remainingCount = 1; remainingCount > 0; remainingCount--) {

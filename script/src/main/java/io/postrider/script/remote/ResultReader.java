@@ -8,6 +8,7 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.value.PageGraph;
 import io.postrider.protocol.value.PagedBriefcase;
+import io.postrider.protocol.value.ValueReader;
 import io.postrider.script.v8.WorkerProtocol;
 import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
 import io.postrider.script.v8.WorkerProtocol.Item;
@@ -28,6 +29,14 @@ final class ResultReader {
     private final List<Effect> effects = new ArrayList<>();
     /** Watchdogs set the same timer in every task, and their groups retain the list until they commit. */
     private List<Effect> lastTimerEffects = List.of();
+
+    /** The encoding of {@link #lastTimer}, after its item. No encoding is a prefix of another. */
+    private byte[] lastTimerBytes = {};
+
+    private @Nullable Effect lastTimer;
+
+    /** Retains the keys of the briefcases. */
+    private final ValueReader valueReader = new ValueReader();
 
     ResultReader(SlotTable slots, IntConsumer slotUnloader) {
         this.slots = slots;
@@ -51,7 +60,7 @@ final class ResultReader {
         while (input.hasRemaining()) {
             Item item = WorkerProtocol.readItem(input);
             if (item.compareTo(Item.COMMITTED) < 0) {
-                effects.add(WorkerProtocol.readEffect(item, input));
+                effects.add(item == Item.SET_TIMER ? readTimer(input) : WorkerProtocol.readEffect(item, input));
             } else if (item == Item.TICKS) {
                 WorkBatch.Task task = batch.getTask(input.readVarInt());
                 task.sampledTimeMs = input.readVarInt() * WorkerProtocol.TICK_MS;
@@ -70,6 +79,19 @@ final class ResultReader {
                 effects.clear();
             }
         }
+    }
+
+    private Effect readTimer(ByteReader input) {
+        int start = input.getPosition();
+        int length = Math.min(lastTimerBytes.length, input.getRemaining());
+        if (lastTimer != null
+                && Arrays.equals(lastTimerBytes, 0, lastTimerBytes.length, input.getArray(), start, start + length)) {
+            input.skip(length);
+        } else {
+            lastTimer = WorkerProtocol.readEffect(Item.SET_TIMER, input);
+            lastTimerBytes = Arrays.copyOfRange(input.getArray(), start, input.getPosition());
+        }
+        return lastTimer;
     }
 
     private TaskResult readResult(Item item, ByteReader input, int taskIndex, WorkBatch.Task task) {
@@ -103,7 +125,7 @@ final class ResultReader {
     }
 
     /** Consumes the whole change before it throws {@link LimitExceededException}. */
-    private static @Nullable BriefcaseChange readChange(ByteReader input, SlotTable.Entry entry) {
+    private @Nullable BriefcaseChange readChange(ByteReader input, SlotTable.Entry entry) {
         BriefcaseForm form = FORMS[input.readByte()];
         if (form == BriefcaseForm.NONE) {
             return null;
@@ -127,11 +149,11 @@ final class ResultReader {
         return pages.isEmpty() ? null : change;
     }
 
-    private static @Nullable BriefcaseChange replaceValue(SlotTable.Entry entry, byte[] value) {
+    private @Nullable BriefcaseChange replaceValue(SlotTable.Entry entry, byte[] value) {
         if (Arrays.equals(entry.value, value)) {
             return null;
         }
-        PagedBriefcase.checkValue(value);
+        PagedBriefcase.checkValue(value, valueReader);
         entry.resizeBriefcase(value.length);
         entry.pageGraph = null;
         // Retaining each new value would make every young collection copy the briefcases of all active groups.

@@ -3,8 +3,8 @@ package io.postrider.script.remote;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.WorkBatch;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -31,12 +31,13 @@ final class SharedWorker {
 
     private final class View implements HandlerWorker {
         private final IntPredicate isOwnSlot;
-        private final Int2IntOpenHashMap sharedSlots = new Int2IntOpenHashMap();
+        /** By the slot of this view. A lane's slots are dense. */
+        private int[] sharedSlots = {};
+
         private boolean isClosed;
 
         View(IntPredicate isOwnSlot) {
             this.isOwnSlot = isOwnSlot;
-            sharedSlots.defaultReturnValue(FOREIGN_SLOT);
         }
 
         @Override
@@ -86,7 +87,7 @@ final class SharedWorker {
         public void close() {
             isClosed = true;
             WorkBatch batch = new WorkBatch();
-            for (int slot : sharedSlots.keySet().toIntArray()) {
+            for (int slot = 0; slot < sharedSlots.length; slot++) {
                 releaseSlot(slot, batch);
             }
             if (!batch.unloads.isEmpty()) {
@@ -98,20 +99,23 @@ final class SharedWorker {
             if (!isOwnSlot.test(slot)) {
                 return FOREIGN_SLOT;
             }
-            int sharedSlot = sharedSlots.get(slot);
-            if (sharedSlot == FOREIGN_SLOT) {
-                sharedSlot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
-                sharedSlots.put(slot, sharedSlot);
+            if (slot >= sharedSlots.length) {
+                int length = sharedSlots.length;
+                sharedSlots = Arrays.copyOf(sharedSlots, 2 * slot + 1);
+                Arrays.fill(sharedSlots, length, sharedSlots.length, FOREIGN_SLOT);
             }
-            return sharedSlot;
+            if (sharedSlots[slot] == FOREIGN_SLOT) {
+                sharedSlots[slot] = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
+            }
+            return sharedSlots[slot];
         }
 
         /** Batches run in order, so a later one may reuse the slot. */
         private void releaseSlot(int slot, WorkBatch batch) {
-            int sharedSlot = sharedSlots.remove(slot);
-            if (sharedSlot != FOREIGN_SLOT) {
-                batch.unloads.add(sharedSlot);
-                freeSlots.add(sharedSlot);
+            if (slot < sharedSlots.length && sharedSlots[slot] != FOREIGN_SLOT) {
+                batch.unloads.add(sharedSlots[slot]);
+                freeSlots.add(sharedSlots[slot]);
+                sharedSlots[slot] = FOREIGN_SLOT;
             }
         }
     }

@@ -23,9 +23,14 @@ final class ControlBlock {
     /** See {@link LineTracer}. */
     static final int STATEMENT = 7;
 
+    /** The size of a request, and then that of its results. Javet would allocate and release an object for each. */
+    static final int BYTE_COUNT = 8;
+
     // The watchdog writes these, in a cache line of their own.
     static final int TICK_COUNT = 16;
     static final int SLOW_CODE_ID = 17;
+    /** Like {@link #TICK_COUNT}, with the ticks that the watchdog has omitted. */
+    static final int SAMPLED_TICKS = 18;
 
     private static final int PHASE_MASK = 7;
     private static final int UNLIMITED = Integer.MAX_VALUE;

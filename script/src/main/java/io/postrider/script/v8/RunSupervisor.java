@@ -114,6 +114,7 @@ final class RunSupervisor {
         control.setWord(ControlBlock.TASK_INDEX, -1);
         control.setWord(ControlBlock.COMPLETED_COUNT, 0);
         control.setWord(ControlBlock.TICK_COUNT, 0);
+        control.setWord(ControlBlock.SAMPLED_TICKS, 0);
         control.setWord(ControlBlock.SLOW_CODE_ID, 0);
         isPreemptive = (flags & WorkerProtocol.PREEMPTIVE_FLAG) != 0;
         isProbe = (flags & WorkerProtocol.PROBE_FLAG) != 0;
@@ -148,13 +149,17 @@ final class RunSupervisor {
         sendFrame(Frame.LARGE_RESULT, Integer.toString(byteCount));
     }
 
-    /** Returns false if the thread has to be given up, because it ignores a termination. */
-    synchronized boolean runTick() {
+    /**
+     * Returns false if the thread has to be given up, because it ignores a termination. As a sample of the time in handlers, this
+     * tick stands for {@code elapsedTicks}.
+     */
+    synchronized boolean runTick(int elapsedTicks) {
         if (!isBusy) {
             return true;
         }
         int tickCount = control.getWord(ControlBlock.TICK_COUNT) + 1;
         control.setWord(ControlBlock.TICK_COUNT, tickCount);
+        control.setWord(ControlBlock.SAMPLED_TICKS, control.getWord(ControlBlock.SAMPLED_TICKS) + elapsedTicks);
         Times now = readTimes();
         int step = control.getWord(ControlBlock.STEP);
         stepTickCount = step == observedStep ? stepTickCount + 1 : 0;

@@ -23,6 +23,9 @@ final class Session extends Thread {
     private static final int LARGE_REQUEST_BYTES = 128 << 10;
     private static final int LARGE_REQUESTS_PER_OFFER = 32;
 
+    /** After a long request, others are likely, so the watchdog ticks from the start of each. */
+    private static final long URGENT_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
     final CompletableFuture<SocketChannel> connection = new CompletableFuture<>();
     final CompletableFuture<Isolate> createdIsolate = new CompletableFuture<>();
 
@@ -33,6 +36,7 @@ final class Session extends Thread {
     private @Nullable RunSupervisor supervisor;
     private @Nullable RequestMemory memory;
     private int largeRequestCount;
+    private long lastLongRequestNs = System.nanoTime() - URGENT_PERIOD_NS;
 
     Session(WorkerOptions options, SessionWatchdog watchdog) {
         super(null, null, "script-worker", STACK_BYTES);
@@ -79,17 +83,22 @@ final class Session extends Thread {
             Objects.requireNonNull(memory).readRequest(isolate.prepareInput(byteCount));
         }
         runs.beginRequest(flags);
-        watchdog.wakeUp();
         long startNs = System.nanoTime();
+        watchdog.wakeUp(startNs - lastLongRequestNs < URGENT_PERIOD_NS
+                || (flags & (WorkerProtocol.PREEMPTIVE_FLAG | WorkerProtocol.PROBE_FLAG))
+                        != WorkerProtocol.PREEMPTIVE_FLAG);
         int resultBytes = runBatch(isolate, runs, byteCount);
         runs.endRequest();
+        long endNs = System.nanoTime();
+        int elapsedMs = (int) TimeUnit.NANOSECONDS.toMillis(endNs - startNs);
+        lastLongRequestNs = elapsedMs < WorkerProtocol.TICK_MS ? lastLongRequestNs : endNs;
         if (byteCount >= LARGE_REQUEST_BYTES
                 && (memory == null || !memory.canHold(byteCount))
                 && ++largeRequestCount % LARGE_REQUESTS_PER_OFFER == 0) {
             offerMemory(byteCount);
         }
         header.clear().putInt(1 + Integer.BYTES + resultBytes).put((byte) Frame.RESULTS.ordinal());
-        header.putInt((int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs));
+        header.putInt(elapsedMs);
         ByteBuffer[] frame = {header.flip(), isolate.getOutput(0, resultBytes)};
         while (frame[0].hasRemaining() || frame[1].hasRemaining()) {
             connection.join().write(frame);

@@ -11,10 +11,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Ticks the supervisors of a worker process while it has work, and limits its memory. */
+/**
+ * Ticks the supervisors of a worker process while it has work, and limits its memory. Short requests end between two ticks, and a
+ * wake-up costs more than their handlers, so it only polls until it finds one running. See journal/design/worker-hand-off.md.
+ */
 final class SessionWatchdog implements Runnable {
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(WorkerProtocol.TICK_MS);
     private static final long PROBE_NS = TimeUnit.MILLISECONDS.toNanos(WorkBatch.PROBE_MS);
+    private static final int TICKS_PER_POLL = 4;
     private static final int TICKS_PER_MEMORY_CHECK = 32;
     private static final Path STATUS_FILE = Path.of("/proc/self/status");
 
@@ -22,10 +26,14 @@ final class SessionWatchdog implements Runnable {
 
     private final WorkerOptions options;
     private final List<RunSupervisor> supervisors = new CopyOnWriteArrayList<>();
-    /** Set by each request. While requests keep arriving, the thread keeps ticking and none has to wake it. */
+    /** Set by each request. While requests keep arriving, the thread keeps polling and none has to wake it. */
     private volatile boolean hasNewRequest;
 
+    /** Set by a request that may be long. */
+    private volatile boolean needsTick;
+
     private volatile @Nullable Thread sleepingThread;
+    private volatile @Nullable Thread pollingThread;
     private boolean hasStuckThread;
     private int ignoredStopCount;
     private int tickCount;
@@ -41,30 +49,54 @@ final class SessionWatchdog implements Runnable {
 
     void removeSupervisor(RunSupervisor supervisor) {
         supervisors.remove(supervisor);
-        wakeUp();
+        wakeUp(false);
     }
 
-    void wakeUp() {
+    /** Unless {@code isUrgent}, the first tick may be {@link #TICKS_PER_POLL} times as late. */
+    void wakeUp(boolean isUrgent) {
         hasNewRequest = true;
-        Thread thread = sleepingThread;
-        if (thread != null) {
-            LockSupport.unpark(thread);
+        if (isUrgent) {
+            needsTick = true;
+            LockSupport.unpark(pollingThread);
         }
+        LockSupport.unpark(sleepingThread);
     }
 
     @Override
     public void run() {
         while (true) {
             waitForRequest();
-            boolean isBusy;
+            boolean isBusy = false;
             do {
                 hasNewRequest = false;
-                long deadlineNs = System.nanoTime() + TICK_NS;
-                for (long remainingNs = TICK_NS; remainingNs > 0; remainingNs = deadlineNs - System.nanoTime()) {
-                    LockSupport.parkNanos(checkProbes() ? Math.min(remainingNs, PROBE_NS) : remainingNs);
+                int elapsedTicks = TICKS_PER_POLL;
+                if (isBusy || waitForUrgentRequest()) {
+                    waitForTick();
+                    elapsedTicks = 1;
                 }
-                isBusy = runTick();
+                isBusy = runTick(elapsedTicks);
             } while (isBusy || hasNewRequest);
+        }
+    }
+
+    /** Returns false if none arrives within one interval of polling. */
+    private boolean waitForUrgentRequest() {
+        pollingThread = Thread.currentThread();
+        long deadlineNs = System.nanoTime() + TICKS_PER_POLL * TICK_NS;
+        for (long remainingNs = TICKS_PER_POLL * TICK_NS;
+                remainingNs > 0 && !needsTick;
+                remainingNs = deadlineNs - System.nanoTime()) {
+            LockSupport.parkNanos(remainingNs);
+        }
+        pollingThread = null;
+        return needsTick;
+    }
+
+    private void waitForTick() {
+        needsTick = false;
+        long deadlineNs = System.nanoTime() + TICK_NS;
+        for (long remainingNs = TICK_NS; remainingNs > 0; remainingNs = deadlineNs - System.nanoTime()) {
+            LockSupport.parkNanos(checkProbes() ? Math.min(remainingNs, PROBE_NS) : remainingNs);
         }
     }
 
@@ -93,13 +125,13 @@ final class SessionWatchdog implements Runnable {
     }
 
     /** Returns whether a request is running. */
-    private boolean runTick() {
+    private boolean runTick(int elapsedTicks) {
         boolean isBusy = false;
         boolean hasLongStep = false;
         int previousIgnoredStopCount = ignoredStopCount;
         ignoredStopCount = 0;
         for (RunSupervisor supervisor : supervisors) {
-            if (!supervisor.runTick() && !hasStuckThread) {
+            if (!supervisor.runTick(elapsedTicks) && !hasStuckThread) {
                 hasStuckThread = true;
                 System.out.println(WorkerProtocol.STUCK_LINE);
             }

@@ -9,8 +9,10 @@ export const Word = Object.freeze({
   CODE_RUN_COUNT: 5,
   OUTPUT_VERSION: 6,
   STATEMENT: 7,
+  BYTE_COUNT: 8,
   TICK_COUNT: 16,
   SLOW_CODE_ID: 17,
+  SAMPLED_TICKS: 18,
 });
 
 export const Phase = Object.freeze({ RUNTIME: 0, DECODE: 1, HANDLER: 2, COMMIT: 3, EVALUATE: 4 });

@@ -25,6 +25,7 @@ const MAX_FAILURE_LENGTH = 4096;
 const BATCH_SLICE_COUNT = 2;
 
 const { TASK_INDEX, COMPLETED_COUNT, TIMEOUT_MS, CODE_ID, CODE_RUN_COUNT, TICK_COUNT, SLOW_CODE_ID, STATEMENT } = Word;
+const { SAMPLED_TICKS, BYTE_COUNT } = Word;
 const { ATTACH, MESSAGE, TIMER } = Handler;
 const { RUNTIME, COMMIT } = Phase;
 const { largeResultBytes } = limits;
@@ -166,9 +167,9 @@ function runTask(slot, taskPosition) {
 /** Waits until the node's heap has space for the result of the current task, or throws if the node refuses it. */
 function admitResult() {
   beginStep(RUNTIME);
-  const startTick = words[TICK_COUNT];
+  const startTick = words[SAMPLED_TICKS];
   const refusal = host.admitResult(output.position - batch.resultsEnd);
-  batch.reportedTick += words[TICK_COUNT] - startTick;
+  batch.reportedTick += words[SAMPLED_TICKS] - startTick;
   if (refusal !== '') throw new Refusal(refusal);
 }
 
@@ -234,7 +235,7 @@ function findSlot(index) {
 
 /** Attributes the ticks since the previous task to the current one. */
 function writeTicks() {
-  const tick = words[TICK_COUNT];
+  const tick = words[SAMPLED_TICKS];
   if (tick <= batch.reportedTick) return;
   output.writeHeader(Item.TICKS, words[TASK_INDEX]);
   output.writeVarInt(tick - batch.reportedTick);
@@ -288,8 +289,9 @@ export function createInputBuffer(capacity) {
   return batch.input.bytes.buffer;
 }
 
-/** Runs the request in the input buffer, and returns the size of the results. @param {number} byteCount */
-export function runBatch(byteCount) {
+/** Runs the request in the input buffer. */
+export function runBatch() {
+  const byteCount = words[BYTE_COUNT];
   const { input } = batch;
   input.position = 0;
   input.limit = byteCount;
@@ -302,9 +304,9 @@ export function runBatch(byteCount) {
   output.reset();
   batch.resultsEnd = 0;
   batch.endTick = words[TICK_COUNT] + BATCH_SLICE_COUNT * batch.taskTicks;
-  batch.reportedTick = words[TICK_COUNT];
+  batch.reportedTick = words[SAMPLED_TICKS];
   words[TASK_INDEX] = batch.firstTaskIndex;
-  return runRemainingTasks();
+  words[BYTE_COUNT] = runRemainingTasks();
 }
 
 /** Continues after a termination. The interrupted task gets the result `item`. @param {number} item @param {string} message */
