@@ -10,6 +10,8 @@
 - **Second regression:** Another tester (a model) passed the poll to another future's `thenCompose`, which creates no stage on it, and the page arrived twice again. The poll now also counts its
   dependents (`pollThatAnotherFutureAwaitsIsNotReplaced`). It does so only before the first `get` and after one has given up, because a waiting `get` is a dependent too.
   The first version lacked the former check, and a third tester (a model) got 3.5% of the pages twice when `get` timed out during the completion (`CallFutureTest`).
-- **Open, new in 0.6.0:** A `thenCompose` that reaches the poll only after its completion leaves no dependent, so that page arrives twice. It calls `toCompletableFuture`, but counting that would lose the page of a caller who does the same before `get`.
-- **Limit:** A derived stage receives its page even if a `get` on that stage has timed out, since its function is the program's own reader. If two threads poll one subscription, one can replace the poll of the other between
-  two timed `get` calls. That one then sees a cancellation, or the same page. A subscription retains its last page until the next poll.
+- **Third regression:** A `thenCompose` that reached the poll only after its completion left no dependent, so that page arrived twice.
+- **Replacement:** No observation can tell whether a caller will look again. A `get` that gives up now completes the poll with an empty page, atomically with the delivery, so no
+  page can reach an abandoned future (`PollFuture`). The tests of the regressions became `pollWhoseGetTimedOutGivesItsOtherReadersAnEmptyPage` and `timedOutGetsNeitherLoseNorRepeatAPage`.
+  A wholly plain future would lose pages again.
+- **Limit:** A derived stage receives its page even if a `get` on that stage has timed out, since its function is the program's own reader.

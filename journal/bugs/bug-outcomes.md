@@ -20,7 +20,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N12 | Fixed | [An interrupted Python `poll` skipped a page](n12-interrupted-poll.md) |
 | N13 | Fixed | [Python's `close` dropped concurrent sends](n13-send-during-close.md) |
 | N14 | Fixed | [A later device instance did not fence an operator](n14-unfenced-operator.md) |
-| N15 | Fixed in part | [`flush` and `close` succeeded after messages were discarded](n15-unobserved-flush.md) |
+| N15 | Fixed | [`flush` and `close` succeeded after messages were discarded](n15-unobserved-flush.md) |
 | N16 | Fixed | [Python's `get_last_sequence` was stale](n16-stale-last-sequence.md) |
 | N17 | Fixed | [commands exited with 0 when their output could not be written](n17-output-errors.md) |
 | N18 | Fixed | [A failed bulk delete removed later stages](n18-bulk-delete.md) |
@@ -130,7 +130,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N123 | Fixed | [`defineGroup` reported a syntax error for a template literal](template-literals.md) |
 | N124 | Fixed in part | [`sendMessage` bypassed a new `allowSender` veto](send-message-veto.md) |
 | N125 | Fixed | [`deleteDeadLetters` returned 0 for unlisted letters](unlisted-dead-letters.md) |
-| N126 | Fixed in part | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
+| N126 | Fixed | [A Java poll whose `get` timed out lost its page](abandoned-poll.md) |
 | N127 | Changed, and not run under systemd | [systemd stopped a node when only a worker was killed](systemd-oom-policy.md) |
 | N128 | Fixed in part | [Moves kept a message waiting for 112 s](n128-moves-extend-deferral.md) |
 | N129 | Fixed | [A signal handler's `flush` or `close` stranded a Python message](signal-handler-in-send.md) |

@@ -24,5 +24,8 @@ Test: `SenderTest.handlerThatReceivesOnlyATimeoutIsNoReport`.
 **Regression.** A fourth tester (a model) received the failure with `handleAsync`, and every later flush threw it again. Only three of the twelve methods that
 receive a failure counted; now all do. Test: `FailureObservationTest`.
 
-**Open.** The same happens after `other.thenCompose(_ -> sender.flush()).join()`, which 0.5.0 counted, and after `minimalCompletionStage`. The client cannot see the outer future, so it cannot tell that `join` from a `get` that has timed out.
-Counting the first, or any fixed number, would hide a loss again, so it keeps throwing until a call on its own future receives the failure.
+**Second regression.** The same happened after `other.thenCompose(_ -> sender.flush()).join()`, which 0.5.0 counted, and after `minimalCompletionStage`. A future that
+adopts a stage calls its `toCompletableFuture`, which now counts as a reader. The client cannot see that outer future, so a `get` that times out on it hides a later failure, as in 0.5.0.
+
+**Rejected: plain futures.** A failure that counts as reported when it fails any future brings back the first bug and both of its remainders. A script would also hide
+the failure of a `close` after Ctrl-C, because it cancels a derived stage. Tracking only the callers who stop waiting took 156 lines instead of 234, and lost the report of a future that nobody reads.

@@ -17,6 +17,23 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
     /** Ignores a {@code failure} that is not that of the original future. */
     abstract void markObserved(@Nullable Throwable failure);
 
+    /** Whether another future has adopted this one, as in {@code thenCompose}. Its readers are unknown, so it counts as one. */
+    private volatile boolean isRelayed;
+
+    /** Other futures call it on the stages that they are given. */
+    @Override
+    public CompletableFuture<T> toCompletableFuture() {
+        isRelayed = true;
+        var _ = super.whenComplete((_, failure) -> markObserved(isRelayed ? failure : null));
+        return this;
+    }
+
+    @Override
+    public CompletionStage<T> minimalCompletionStage() {
+        var _ = toCompletableFuture();
+        return super.minimalCompletionStage();
+    }
+
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
         return new ObservedStage<>() {
@@ -100,6 +117,7 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
 
     @Override
     public T get() throws InterruptedException, ExecutionException {
+        isRelayed = false;
         try {
             return super.get();
         } catch (ExecutionException exception) {
@@ -109,6 +127,7 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
 
     @Override
     public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        isRelayed = false;
         try {
             return super.get(timeout, unit);
         } catch (ExecutionException exception) {

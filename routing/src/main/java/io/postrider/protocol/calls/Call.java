@@ -7,6 +7,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.routing.PendingItem;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Call<T> {
     private static final long MAX_TIMER_DELAY_MS = TimeUnit.HOURS.toMillis(1);
 
-    final CallFuture<T> future = new CallFuture<>();
+    final CompletableFuture<T> future;
     private final EventLoop loop;
     private final String name;
     private final CallOptions options;
@@ -27,8 +28,10 @@ public final class Call<T> {
     private Consumer<Runnable> failureCleanup = Runnable::run;
     private @Nullable RuntimeException firstException;
     private long lastProgressAtNs;
+    private volatile boolean hasEnded;
 
-    Call(EventLoop loop, String name, CallOptions options) {
+    Call(EventLoop loop, String name, CallOptions options, CompletableFuture<T> future) {
+        this.future = future;
         this.loop = loop;
         this.name = name;
         this.options = options;
@@ -120,7 +123,13 @@ public final class Call<T> {
         }
     }
 
+    /** Any thread may call it. */
+    boolean hasEnded() {
+        return hasEnded;
+    }
+
     void releaseResources() {
+        hasEnded = true;
         timer.cancel();
         Cancellable finishedStep = step;
         step = Cancellable.NONE;

@@ -26,24 +26,29 @@ public final class CallRunner {
 
     /** Runs {@code body} on the loop. An exception that it throws fails the call. */
     public <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {
-        Call<T> call = new Call<>(loop, name, options);
+        return runCall(name, options, new CompletableFuture<>(), body);
+    }
+
+    <T> CompletableFuture<T> runCall(
+            String name, CallOptions options, CompletableFuture<T> future, Consumer<Call<T>> body) {
+        Call<T> call = new Call<>(loop, name, options, future);
         synchronized (openCalls) {
             if (closed) {
                 return CompletableFuture.failedFuture(new PostriderException(CLOSED, false));
             }
             openCalls.add(call);
         }
-        call.future.addObserver((_, exception) -> {
+        var _ = future.whenComplete((_, _) -> {
             synchronized (openCalls) {
                 openCalls.remove(call);
             }
-            // The caller may have cancelled the future, or given it a timeout, on any thread.
-            if (exception != null) {
+            // The caller may have cancelled or completed the future, or given it a timeout, on any thread.
+            if (!call.hasEnded()) {
                 loop.execute(() -> call.fail(new CancellationException()));
             }
         });
         loop.execute(() -> startCall(call, body));
-        return call.future;
+        return future;
     }
 
     /** Fails all unfinished and later calls with {@code CANCELLED}. Runs on the loop. */

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +60,6 @@ final class StreamingSubscription extends Subscription {
     private PageFetcher.@Nullable Fetch fetch;
     private @Nullable Cancellable tailTimer;
     private @Nullable Failure failure;
-    private volatile @Nullable CompletableFuture<List<Message>> lastPoll;
 
     StreamingSubscription(
             Router router,
@@ -92,21 +90,7 @@ final class StreamingSubscription extends Subscription {
 
     @Override
     public CompletableFuture<List<Message>> poll(long timeoutMs) {
-        // The next acknowledgement would otherwise discard a page that nobody has read.
-        if (lastPoll instanceof CallFuture<List<Message>> previous
-                && previous.isAbandoned()
-                && !previous.cancel(false)
-                && previous.state() == Future.State.SUCCESS
-                && !previous.resultNow().isEmpty()) {
-            return previous;
-        }
-        CompletableFuture<List<Message>> result = startPoll(timeoutMs);
-        lastPoll = result;
-        return result;
-    }
-
-    private CompletableFuture<List<Message>> startPoll(long timeoutMs) {
-        return runner.runCall("poll", options, call -> {
+        return runner.runCall("poll", options, new PollFuture(), call -> {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             polls.add(call);

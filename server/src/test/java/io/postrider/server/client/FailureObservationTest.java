@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A failed flush is reported once, whichever method of its future receives the failure. */
 class FailureObservationTest extends ClientFixture {
@@ -71,13 +70,23 @@ class FailureObservationTest extends ClientFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N15", withExceptions = AssertionError.class)
     void failureThatAnotherFutureHasRelayedIsNotThrownAgain() {
         Sender sender = sendToMissingMailbox();
 
         assertFailsWith(
                 ErrorCode.MAILBOX_NOT_FOUND,
                 CompletableFuture.completedFuture(null).thenCompose(_ -> sender.flush()));
+
+        assertFlushSucceeds(sender);
+    }
+
+    @Test
+    void failureOfAMinimalStageIsNotThrownAgain() {
+        Sender sender = sendToMissingMailbox();
+
+        assertFailsWith(
+                ErrorCode.MAILBOX_NOT_FOUND,
+                sender.flush().minimalCompletionStage().toCompletableFuture());
 
         assertFlushSucceeds(sender);
     }

@@ -9,10 +9,12 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,39 +127,49 @@ class SubscriptionTest extends ClientFixture {
         assertThat(next.join()).map(message -> message.body().decode()).containsExactly(1);
     }
 
-    @Test
-    void pageThatAStageHasReceivedIsNotReturnedAgain() throws Exception {
-        createMailbox(mailbox);
-        Subscription subscription = client.openSubscription(mailbox, "reader").join();
-        var first = subscription.poll(60_000);
-        var pageSize = first.thenApply(List::size);
-        assertThatThrownBy(() -> first.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
-        sendMessages(mailbox, 1);
-        assertThat(pageSize.join()).isOne();
-
-        var next = subscription.poll(10_000);
-        sendMessages(mailbox, 2);
-
-        assertThat(next.join()).map(message -> message.body().decode()).containsExactly(2);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void pollThatAnotherFutureAwaitsIsNotReplaced(boolean isPending) throws Exception {
+    void pollWhoseGetTimedOutGivesItsOtherReadersAnEmptyPage(boolean isComposedLater) throws Exception {
         createMailbox(mailbox);
         Subscription subscription = client.openSubscription(mailbox, "reader").join();
         var first = subscription.poll(60_000);
-        var pageSize =
-                CompletableFuture.completedFuture(null).thenCompose(_ -> first).thenApply(List::size);
+        var stage = isComposedLater ? null : first.thenApply(List::size);
         assertThatThrownBy(() -> first.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
-        var next = isPending ? subscription.poll(60_000) : null;
         sendMessages(mailbox, 1);
-        assertThat(pageSize.join()).isOne();
 
-        next = next == null ? subscription.poll(60_000) : next;
-        sendMessages(mailbox, 2);
+        var pageSize = stage != null
+                ? stage
+                : CompletableFuture.completedFuture(null)
+                        .thenCompose(_ -> first)
+                        .thenApply(List::size);
 
-        assertThat(next.join()).map(message -> message.body().decode()).containsExactly(2);
+        assertThat(pageSize.join()).isZero();
+        assertThat(subscription.poll(60_000).join())
+                .map(message -> message.body().decode())
+                .containsExactly(1);
+    }
+
+    @Test
+    void timedOutGetsNeitherLoseNorRepeatAPage() throws Exception {
+        createMailbox(mailbox);
+        Subscription subscription = client.openSubscription(mailbox, "reader").join();
+        List<Integer> expected = IntStream.range(0, 200).boxed().toList();
+        var sending = CompletableFuture.runAsync(
+                () -> expected.forEach(body -> client.sendMessage(mailbox, body).join()));
+
+        List<Object> bodies = new ArrayList<>();
+        while (!bodies.contains(expected.getLast())) {
+            var poll = subscription.poll(60_000);
+            try {
+                poll.get(500, TimeUnit.MICROSECONDS)
+                        .forEach(message -> bodies.add(message.body().decode()));
+            } catch (TimeoutException _) {
+                assertThat(poll.join()).isEmpty();
+            }
+        }
+
+        sending.join();
+        assertThat(bodies).isEqualTo(expected);
     }
 
     @Test
