@@ -40,6 +40,10 @@ class FullDiskScenario(ClusterTestCase):
             self.cluster.free_disk(machine)
         self.run_script("sendNumbered(['box'], 100)")
         self.assert_counted("box", 2100)
+
+    def assert_healthy_without_subscriber(self):
+        # A subscription that nobody polls makes the cluster unhealthy.
+        self.run_script("reader.delete()")
         self.assert_healthy()
 
     def test_sends_stop_below_the_free_space_limit(self):
@@ -47,11 +51,13 @@ class FullDiskScenario(ClusterTestCase):
         self.run_script("createMailbox('box', { groups: counter })")
         self.assert_subscriber_drains()
         self.assert_resumes_with_space()
+        self.assert_healthy_without_subscriber()
 
     def test_a_subscriber_drains_from_the_reserve(self):
         self.fill_disks(is_exhausted=True)
         self.assert_subscriber_drains()
         self.assert_resumes_with_space()
+        self.assert_healthy_without_subscriber()
 
     def test_nodes_that_reboot_without_space_resume(self):
         self.fill_disks(is_exhausted=True)
@@ -63,6 +69,7 @@ class FullDiskScenario(ClusterTestCase):
         self.run_script("sleep(15_000)")
         self.assert_resumes_with_space()
         self.assert_subscriber_drains()
+        self.assert_healthy_without_subscriber()
 
 
 class WatermarkScenario(ClusterTestCase):

@@ -83,7 +83,7 @@ final class ShardLeader implements ShardListener {
         balancer = new LoadBalancer(leadership);
         arrivals = new ArrivalServer(leadership, moves);
         subscriptions = new SubscriptionServer(leadership);
-        reporter = new ShardReporter(leadership, moves, scheduler);
+        reporter = new ShardReporter(leadership, moves, scheduler, subscriptions.readers);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
 
@@ -207,6 +207,7 @@ final class ShardLeader implements ShardListener {
     public void onMailboxAdded(Mailbox mailbox) {
         predictor.onMailboxAdded(mailbox);
         reporter.onMailboxAdded(mailbox);
+        subscriptions.readers.onMailboxAdded(mailbox);
         for (Group group : mailbox.groups) {
             onGroupReset(group);
             if (mailbox.outbox != null && group.cursor < mailbox.outbox.getRecoveryEndOffset()) {
@@ -260,6 +261,7 @@ final class ShardLeader implements ShardListener {
         moves.onMailboxRemoved(mailbox);
         leadership.growth.onMailboxRemoved(mailbox);
         reporter.onMailboxRemoved(mailbox);
+        subscriptions.readers.onMailboxRemoved(mailbox);
         subscriptions.wakeStreams(mailbox.id);
         operations.wakeItems(mailbox.id);
     }

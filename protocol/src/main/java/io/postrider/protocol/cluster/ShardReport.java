@@ -84,13 +84,14 @@ public record ShardReport(
             STUCK_HANDLER,
             HEAP_SHORTAGE,
             FAILING_GROUP,
-            LAGGING_OUTBOX
+            LAGGING_OUTBOX,
+            STALLED_SUBSCRIPTION
         }
     }
 
     public record Move(String mailbox, int destinationShardId, String phase, long ageMs) {}
 
-    /** The group of a mailbox that has its oldest unhandled event. */
+    /** The group of a mailbox that has its oldest unhandled event, or {@code subscription 'NAME'} for a stalled one. */
     public record LaggingMailbox(
             String mailbox, String group, long oldestUnhandledAgeMs, long backlog, boolean suspended) {}
 

@@ -38,6 +38,9 @@ final class StreamingSubscription extends Subscription {
     /** How long a poll with a shorter timeout may wait for the leader to confirm that there is no message. */
     private static final long CONFIRMATION_TIMEOUT_MS = 1000;
 
+    /** Fetching then stops, so that the cluster's status shows an application that no longer polls. */
+    private static final long MAX_UNREAD_MS = 5000;
+
     private static final long MAX_POLL_TIMEOUT_MS = TimeUnit.DAYS.toMillis(365);
 
     private final Router router;
@@ -54,6 +57,7 @@ final class StreamingSubscription extends Subscription {
     private MailboxLocation location;
     private List<Message> messages = new ArrayList<>();
     private int bufferedBytes;
+    private long firstBufferedAtMs;
     private long nextOffset;
     private long lastResponseAtNs;
     private int emptyResponseCount;
@@ -187,13 +191,19 @@ final class StreamingSubscription extends Subscription {
                 bufferedBytes = 0;
             }
         }
-        if (fetch == null && failure == null && bufferedBytes < CREDIT_BYTES) {
+        boolean isReaderStalled = !temporary
+                && !messages.isEmpty()
+                && router.getLoop().getMonotonicMs() - firstBufferedAtMs > MAX_UNREAD_MS;
+        if (fetch == null && failure == null && bufferedBytes < CREDIT_BYTES && !isReaderStalled) {
             lastResponseAtNs = router.getLoop().getNanoTime();
             fetch = router.getPages().fetchAt(mailbox, location, new StreamListener());
         }
     }
 
     private void bufferMessages(DataResponse.Page page) {
+        if (messages.isEmpty()) {
+            firstBufferedAtMs = router.getLoop().getMonotonicMs();
+        }
         ByteReader reader = new ByteReader(page.records());
         while (reader.hasRemaining()) {
             messages.add(Message.readRecord(reader.readLong(), reader));

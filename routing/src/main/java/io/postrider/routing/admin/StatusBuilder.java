@@ -355,6 +355,7 @@ final class StatusBuilder {
             case LAGGING_GROUP -> "has the lagging group '" + problem.group() + "'";
             case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";
             case LAGGING_OUTBOX -> "has a lagging outbox";
+            case STALLED_SUBSCRIPTION -> "has a stalled subscription";
             case HEAP_SHORTAGE -> null;
             case STALLED_MOVE -> "has a stalled move";
             case BACKLOG_NEAR_LIMIT -> "has a backlog near its limit";

@@ -99,7 +99,7 @@ final class NodeMetrics {
         addGauge("moves_in_progress", "Mailboxes that are leaving a shard.", sumShards(ShardReport::moveCount));
         addGauge(
                 "oldest_unhandled_age_seconds",
-                "Age of the oldest event that a group has not handled, or 0 below a second.",
+                "Age of the oldest event that a group or a stalled subscription has not handled, or 0 below a second.",
                 report.shards().stream()
                                 .flatMap(shard -> shard.lagging().stream())
                                 .mapToLong(ShardReport.LaggingMailbox::oldestUnhandledAgeMs)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -181,6 +182,26 @@ class PageStreamTest {
                 .extracting(Message::sequence)
                 .containsExactly(2L);
         assertThat(hasDropped[0]).isTrue();
+    }
+
+    @Test
+    void statusReportsOnlyASubscriptionThatNobodyPolls() {
+        cluster.await(subscription.poll(1000));
+        scenario.scheduler.runFor(30_000);
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons()).isEmpty();
+
+        sendMessages(1);
+        scenario.scheduler.runFor(20_000);
+        ClusterStatus status = cluster.await(scenario.operator.getStatus());
+        assertThat(status.reasons())
+                .singleElement()
+                .asString()
+                .contains(MAILBOX, "subscription 'reader' has not been read");
+        assertThat(status.listLagging()).singleElement().matches(lag -> lag.oldestUnhandledAgeMs() > 50_000);
+
+        pollContinuously();
+        scenario.scheduler.runFor(1000);
+        assertThat(cluster.await(scenario.operator.getStatus()).reasons()).isEmpty();
     }
 
     private void pollContinuously() {

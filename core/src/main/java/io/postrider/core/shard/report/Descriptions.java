@@ -92,7 +92,7 @@ public final class Descriptions {
                 .reduce(offset, Math::min);
     }
 
-    private static long measureAgeMs(Mailbox mailbox, long offset, long nowMs) {
+    static long measureAgeMs(Mailbox mailbox, long offset, long nowMs) {
         return offset < mailbox.inbox.getFirstOffset() || offset >= mailbox.inbox.getNextOffset()
                 ? 0
                 : Math.max(0, nowMs - mailbox.inbox.readEvent(offset).acceptedAtMs());

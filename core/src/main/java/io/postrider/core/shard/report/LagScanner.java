@@ -2,7 +2,9 @@ package io.postrider.core.shard.report;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.subscription.ReaderTracker;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.protocol.cluster.ShardReport.LaggingMailbox;
@@ -11,7 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the groups whose handlers are stuck or behind. It scans for a report, so messages pay nothing for it. */
+/** Finds the groups whose handlers are stuck or behind, and the subscriptions whose readers are gone. It scans for a report, so messages pay nothing for it. */
 final class LagScanner {
     private static final long MAX_LAG_MS = 10_000;
     /** Exceeds a hold and the timeout of a dead client. */
@@ -25,11 +27,15 @@ final class LagScanner {
 
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
+    private final ReaderTracker readers;
     private @Nullable Scan lastScan;
 
     private record Lag(Group group, long durationMs, long backlog) {}
 
-    LagScanner(Leadership leadership, HandlerScheduler scheduler) {
+    private record Stall(String mailbox, String subscription, long unreadMs, long ageMs, long backlog) {}
+
+    LagScanner(Leadership leadership, HandlerScheduler scheduler, ReaderTracker readers) {
+        this.readers = readers;
         this.leadership = leadership;
         this.scheduler = scheduler;
     }
@@ -78,6 +84,15 @@ final class LagScanner {
                     () -> "a timer is overdue by " + lag.durationMs
                             + " ms; it waits for the messages of a client or of a mailbox upstream");
         }
+        for (Stall stall : scan.stalls.listItems()) {
+            problems.addProblem(
+                    Problem.Kind.STALLED_SUBSCRIPTION,
+                    stall.mailbox,
+                    "",
+                    () -> "subscription '" + stall.subscription + "' has not been read for " + stall.unreadMs
+                            + " ms; its oldest unacknowledged message was accepted " + stall.ageMs + " ms ago");
+        }
+        problems.setCount(Problem.Kind.STALLED_SUBSCRIPTION, scan.stallCount);
         problems.setCount(Problem.Kind.STUCK_HANDLER, scan.stuckCount);
         problems.setCount(Problem.Kind.LAGGING_GROUP, scan.lateCount);
     }
@@ -94,6 +109,8 @@ final class LagScanner {
                 new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Lag::durationMs));
         final TopList<LaggingMailbox> mailboxes =
                 new TopList<>(LAGGING_COUNT, Comparator.comparingLong(LaggingMailbox::oldestUnhandledAgeMs));
+        final TopList<Stall> stalls = new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Stall::ageMs));
+        int stallCount;
         int stuckCount;
         int lateCount;
         private final boolean checksTimers;
@@ -109,6 +126,27 @@ final class LagScanner {
                 lateCount++;
                 overdueGroups.addItem(new Lag(group, clockMs - dueMs, 0));
             }
+        }
+
+        /** Counts the stalled subscriptions, and returns the one with the oldest message. A reader may acknowledge as rarely as it likes. */
+        private @Nullable Stall checkSubscriptions(Mailbox mailbox) {
+            Stall worst = null;
+            for (Subscription subscription : mailbox.subscriptions) {
+                long unreadMs = readers.getUnreadMs(mailbox, subscription);
+                if (subscription.temporary() || unreadMs <= MAX_LAG_MS) {
+                    continue;
+                }
+                long offset = mailbox.inbox.findMessage(subscription.cursor());
+                long ageMs = Descriptions.measureAgeMs(mailbox, offset, wallClockMs);
+                if (ageMs > MAX_LAG_MS) {
+                    Stall stall = new Stall(
+                            mailbox.name, subscription.name(), unreadMs, ageMs, mailbox.inbox.getNextOffset() - offset);
+                    stallCount++;
+                    stalls.addItem(stall);
+                    worst = worst == null || ageMs > worst.ageMs ? stall : worst;
+                }
+            }
+            return worst;
         }
 
         void addMailbox(Mailbox mailbox) {
@@ -136,7 +174,11 @@ final class LagScanner {
                     worst = lag;
                 }
             }
-            if (worst != null) {
+            Stall stall = checkSubscriptions(mailbox);
+            if (stall != null && (worst == null || stall.ageMs > worst.durationMs)) {
+                mailboxes.addItem(new LaggingMailbox(
+                        mailbox.name, "subscription '" + stall.subscription + "'", stall.ageMs, stall.backlog, false));
+            } else if (worst != null) {
                 mailboxes.addItem(new LaggingMailbox(
                         mailbox.name,
                         worst.group.getName(),

@@ -6,6 +6,7 @@ import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.outbox.RouteSender;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.subscription.ReaderTracker;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.RateTracker;
@@ -42,10 +43,10 @@ public final class ShardReporter {
     /** The node's limit at the last report. */
     private long maxBacklogCount = Long.MAX_VALUE;
 
-    public ShardReporter(Leadership leadership, MoveDriver moves, HandlerScheduler scheduler) {
+    public ShardReporter(Leadership leadership, MoveDriver moves, HandlerScheduler scheduler, ReaderTracker readers) {
         this.leadership = leadership;
         this.moves = moves;
-        lags = new LagScanner(leadership, scheduler);
+        lags = new LagScanner(leadership, scheduler, readers);
         backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
         growth = leadership.growth;
         rates = leadership.rates;

@@ -36,6 +36,7 @@ final class PageStream {
     private static final int SPACE_CHECK_INTERVAL_MS = 10;
 
     private final Leadership leadership;
+    private final ReaderTracker readers;
     private final DataRequest.Fetch request;
     private final Principal principal;
     private final Consumer<Response> responder;
@@ -54,11 +55,13 @@ final class PageStream {
 
     PageStream(
             Leadership leadership,
+            ReaderTracker readers,
             DataRequest.Fetch request,
             Principal principal,
             Consumer<Response> responder,
             Consumer<PageStream> onEnded) {
         this.leadership = leadership;
+        this.readers = readers;
         this.request = request;
         this.principal = principal;
         this.responder = responder;
@@ -112,6 +115,7 @@ final class PageStream {
     }
 
     private void serveSubscription(Mailbox mailbox, Subscription subscription) {
+        readers.recordRead(mailbox, subscription.name());
         Inbox inbox = mailbox.inbox;
         long offset =
                 inbox.findMessage(Math.max(mailbox.readerOffsets.toInboxOffset(nextOffset), subscription.cursor()));

@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 
 /** Pushes the messages of mailboxes to the readers of their subscriptions. See journal/design/pushed-outputs.md. */
 public final class SubscriptionServer {
+    public final ReaderTracker readers;
+
     private final Leadership leadership;
     private final Long2ObjectOpenHashMap<Set<PageStream>> streamsByMailboxId = new Long2ObjectOpenHashMap<>();
     private final Set<PageStream> wokenStreams = new LinkedHashSet<>();
@@ -20,12 +22,13 @@ public final class SubscriptionServer {
 
     public SubscriptionServer(Leadership leadership) {
         this.leadership = leadership;
+        readers = new ReaderTracker(leadership);
         advancement = new DeferredTask(leadership, 0, this::advanceWokenStreams);
     }
 
     public void onFetch(DataRequest.Fetch request, Principal principal, Consumer<Response> responder) {
         PageStream stream = new PageStream(
-                leadership, request, principal, responder, ended -> removeStream(request.mailboxId(), ended));
+                leadership, readers, request, principal, responder, ended -> removeStream(request.mailboxId(), ended));
         streamsByMailboxId
                 .computeIfAbsent(request.mailboxId(), _ -> new LinkedHashSet<>())
                 .add(stream);
