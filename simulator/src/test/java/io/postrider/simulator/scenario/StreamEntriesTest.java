@@ -1,0 +1,59 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A shard has one main stream, with a batch every 17 ms, and many senders of single messages. */
+class StreamEntriesTest {
+    private static final int BATCHES_PER_SECOND = 60;
+
+    private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
+    private final MailboxHistory mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+    private final SendStream mainStream = scenario.openStream("rig");
+    private final List<SendStream> remoteStreams =
+            IntStream.range(0, 20).mapToObj(_ -> scenario.openStream("rig")).toList();
+
+    @BeforeEach
+    void startMainStream() {
+        scenario.cluster.getNetwork().setLatencyNanos(1_000_000);
+        scenario.startTraffic(mainStream, 1000);
+        scenario.scheduler.runFor(4000);
+    }
+
+    @Test
+    void smallBatchesJoinTheEntriesOfTheMainStream() {
+        for (SendStream stream : remoteStreams) {
+            scenario.scheduler.runForMicros(1700);
+            scenario.startTraffic(stream, 50_000);
+        }
+        scenario.scheduler.runFor(1000);
+        long firstIndex = scenario.history.getShadow(mailbox.shardId).getAppliedIndex();
+
+        scenario.scheduler.runFor(2000);
+
+        assertThat(scenario.history.getShadow(mailbox.shardId).getAppliedIndex() - firstIndex)
+                .isBetween(2L * BATCHES_PER_SECOND - 2, 2L * BATCHES_PER_SECOND + 10);
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void smallBatchWaitsAtMostUntilTheMainStreamIsOverdue() {
+        scenario.stopTraffic();
+        assertThat(measureAcknowledgementMs()).isLessThan(45);
+
+        scenario.scheduler.runFor(50);
+        assertThat(measureAcknowledgementMs()).isLessThan(15);
+    }
+
+    private long measureAcknowledgementMs() {
+        long startMs = scenario.scheduler.getNowMs();
+        scenario.sendMessages(remoteStreams.getFirst(), 1);
+        return scenario.scheduler.getNowMs() - startMs;
+    }
+}
