@@ -255,8 +255,11 @@ declare function writeJUnitReport(path: string, cases: Iterable<TestCase>): void
  */
 declare function readTextFile(path: string): string;
 
-/** Writes a UTF-8 file and creates its parent directories. */
-declare function writeTextFile(path: string, text: string): void;
+/**
+ * Writes a UTF-8 file and creates its parent directories.
+ * With `append`, the text follows the file's content.
+ */
+declare function writeTextFile(path: string, text: string, options?: { append?: boolean }): void;
 
 /** Blocks the script while its senders continue. */
 declare function sleep(ms: number): void;

@@ -98,8 +98,8 @@ class LossScenario(ClusterTestCase):
         self.start_cluster()
         self.run_script("createMailbox('alerts'); openSubscription('alerts', 'a').close(); sendMessage('alerts', 1)")
         node_url, token = self.list_node_urls()[0], self.read_credentials("device")["token"]
-        for request_line in ("POST /v1/subscriptions/acknowledgements", "DELETE /v1/subscriptions"):
-            status, text = self.send_request(node_url, f"{request_line}?mailbox=alerts&name=a&offset=0", token)
+        for request_line in ("POST /v1/subscriptions/acknowledgements?offset=0&", "DELETE /v1/subscriptions?"):
+            status, text = self.send_request(node_url, f"{request_line}mailbox=alerts&name=a", token)
             self.assertIn(status, (401, 403), text)
         self.assertEqual(self.run_script("openSubscription('alerts', 'a').poll().map(({ body }) => body)"), [1])
 

@@ -25,12 +25,12 @@ final class GroupFunctions {
     private GroupFunctions() {}
 
     static void defineFunctions(Namespace globals) {
-        globals.defineFunction("defineGroup", call -> {
+        globals.defineFunction("defineGroup", 2, call -> {
             String name = call.getString(0, "name");
             return call.getBridge().createGroupValue(name, call.getBridge().defineGroup(name, call.getValue(1)));
         });
-        globals.defineFunction("attachGroup", GroupFunctions::attachGroup);
-        globals.defineProcedure("replaceGroup", call -> {
+        globals.defineFunction("attachGroup", 3, GroupFunctions::attachGroup);
+        globals.defineProcedure("replaceGroup", 3, call -> {
             Options options = call.getOptions(2, "params", "onError", "callTimeoutMs", "immediate");
             installGroups(call, options, (client, groups) -> {
                 if (groups.size() != 1) {
@@ -39,20 +39,20 @@ final class GroupFunctions {
                 return client.replaceGroup(call.getSelector(), groups.getFirst(), options.getFlag("immediate"));
             });
         });
-        globals.defineFunction("detachGroup", GroupFunctions::detachGroup);
-        globals.defineProcedure("resumeGroup", call -> {
+        globals.defineFunction("detachGroup", 3, GroupFunctions::detachGroup);
+        globals.defineProcedure("resumeGroup", 3, call -> {
             Options options = call.getOptions(2, "skip");
             String group = call.getName(1, "group");
             call.runOperation(
                     options, client -> client.resumeGroup(call.getSelector(), group, options.getFlag("skip")));
         });
-        globals.defineFunction("waitUntilHandled", GroupFunctions::waitUntilHandled);
-        globals.defineFunction("getBriefcase", call -> {
+        globals.defineFunction("waitUntilHandled", 2, GroupFunctions::waitUntilHandled);
+        globals.defineFunction("getBriefcase", 3, call -> {
             String mailbox = call.getName(0, "mailbox");
             return call.runOperation(
                     call.getOptions(2), client -> client.getBriefcase(mailbox, call.getName(1, "group")));
         });
-        globals.defineFunction("getBriefcases", call -> {
+        globals.defineFunction("getBriefcases", 3, call -> {
             String group = call.getName(1, "group");
             Map<String, EncodedValue> briefcases =
                     call.runOperation(call.getOptions(2), client -> client.getBriefcases(call.getSelector(), group));

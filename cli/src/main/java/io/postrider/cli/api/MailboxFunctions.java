@@ -31,16 +31,17 @@ final class MailboxFunctions {
     static void defineFunctions(Namespace globals) {
         globals.defineFunction(
                 "listNodes",
+                1,
                 call -> call.runOperation(call.getOptions(0), ClusterClient::listNodes).stream()
                         .map(Views::describeNode)
                         .toList());
-        globals.defineProcedure("createMailbox", MailboxFunctions::createMailbox);
-        globals.defineProcedure("createMailboxes", MailboxFunctions::createMailboxes);
-        globals.defineProcedure("deleteMailbox", call -> {
+        globals.defineProcedure("createMailbox", 2, MailboxFunctions::createMailbox);
+        globals.defineProcedure("createMailboxes", 2, MailboxFunctions::createMailboxes);
+        globals.defineProcedure("deleteMailbox", 2, call -> {
             Options options = call.getOptions(1, "force");
             call.runOperation(options, client -> client.deleteMailbox(call.getSelector(), options.getFlag("force")));
         });
-        globals.defineFunction("listMailboxes", call -> {
+        globals.defineFunction("listMailboxes", 2, call -> {
             Selector selector = call.getArguments().isEmpty() ? Selector.of("*") : call.getSelector();
             return call.runOperation(call.getOptions(1), client -> client.listMailboxes(selector)).stream()
                     .map(Views::describeMailbox)
@@ -48,12 +49,13 @@ final class MailboxFunctions {
         });
         globals.defineFunction(
                 "describeMailbox",
+                2,
                 call -> call.runOperation(call.getOptions(1), client -> client.describeMailbox(call.getName(0, "name")))
                         .map(Views::describeMailbox)
                         .orElse(null));
-        globals.defineFunction("moveMailbox", MailboxFunctions::moveMailbox);
-        globals.defineFunction("moveMailboxes", MailboxFunctions::moveMailboxes);
-        globals.defineFunction("planMoves", call -> {
+        globals.defineFunction("moveMailbox", 3, MailboxFunctions::moveMailbox);
+        globals.defineFunction("moveMailboxes", 2, MailboxFunctions::moveMailboxes);
+        globals.defineFunction("planMoves", 2, call -> {
             Options options = call.getOptions(1, "maxMoves", "minGain");
             double minGain = options.getNumber("minGain", MoveGain.DEFAULT_MIN_GAIN);
             int maxMoves = options.getNonNegativeInt("maxMoves", Integer.MAX_VALUE);
@@ -63,12 +65,13 @@ final class MailboxFunctions {
                     .map(Views::describeMove)
                     .toList();
         });
-        globals.defineProcedure("setRebalancing", MailboxFunctions::setRebalancing);
+        globals.defineProcedure("setRebalancing", 2, MailboxFunctions::setRebalancing);
         globals.defineFunction(
                 "getRebalancing",
+                1,
                 call -> Views.describeRebalancing(
                         call.runOperation(call.getOptions(0), ClusterClient::getRebalancing)));
-        globals.defineProcedure("setController", MailboxFunctions::setController);
+        globals.defineProcedure("setController", 3, MailboxFunctions::setController);
     }
 
     private static void createMailbox(Call call) {

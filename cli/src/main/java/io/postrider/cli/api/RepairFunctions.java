@@ -25,13 +25,13 @@ final class RepairFunctions {
     private RepairFunctions() {}
 
     static void defineFunctions(Namespace globals) {
-        globals.defineFunction("listDeadLetters", call -> {
+        globals.defineFunction("listDeadLetters", 2, call -> {
             Selector selector = call.getSelector();
             return call.runOperation(call.getOptions(1), client -> client.listDeadLetters(selector)).stream()
                     .map(Views::describeDeadLetter)
                     .toList();
         });
-        globals.defineFunction("deleteDeadLetters", call -> {
+        globals.defineFunction("deleteDeadLetters", 2, call -> {
             Options options = call.getOptions(1, "force");
             List<Letter> letters = findLetters(call.getValue(0));
             return call.runOperation(
@@ -40,7 +40,7 @@ final class RepairFunctions {
                             ? client.deleteDeadLetters(call.getSelector(), options.getFlag("force"))
                             : client.deleteDeadLetters(letters));
         });
-        globals.defineFunction("replayDeadLetters", call -> {
+        globals.defineFunction("replayDeadLetters", 2, call -> {
             Options options = call.getOptions(1, "force");
             List<Letter> letters = findLetters(call.getValue(0));
             boolean force = options.getFlag("force");
@@ -52,6 +52,7 @@ final class RepairFunctions {
         });
         globals.defineFunction(
                 "listSuspendedGroups",
+                2,
                 call ->
                         call
                                 .runOperation(
@@ -59,7 +60,7 @@ final class RepairFunctions {
                                 .stream()
                                 .map(Views::describeFailedEvent)
                                 .toList());
-        globals.defineProcedure("setParams", RepairFunctions::setParams);
+        globals.defineProcedure("setParams", 3, RepairFunctions::setParams);
     }
 
     private static void setParams(Call call) {

@@ -1,5 +1,6 @@
 package io.postrider.cli.api;
 
+import io.postrider.cli.runtime.Arguments;
 import io.postrider.cli.runtime.Call;
 import io.postrider.cli.runtime.ControlRuntime;
 import io.postrider.cli.runtime.Namespace;
@@ -20,17 +21,21 @@ final class SenderFunctions {
     private SenderFunctions() {}
 
     static void defineFunctions(Namespace globals) {
-        globals.defineProcedure("sendMessage", call -> {
+        globals.defineProcedure("sendMessage", 3, call -> {
             CallOptions options = call.getOptions(2).getCallOptions();
             call.awaitResult(
                     call.getRuntime().getClient().sendMessage(call.getName(0, "mailbox"), readBody(call), options));
         });
-        globals.defineFunction("openSender", SenderFunctions::openSender);
+        globals.defineFunction("openSender", 2, SenderFunctions::openSender);
     }
 
     private static Value openSender(Call call) {
         boolean hasName = call.getValue(0).isString();
-        Options options = call.getOptions(hasName || call.getValue(0).isNull() ? 1 : 0, "site");
+        int optionsIndex = hasName || call.getValue(0).isNull() ? 1 : 0;
+        if (!call.getValue(optionsIndex + 1).isNull()) {
+            throw Arguments.createTypeError(call.getValue(0), "name", "a string or null if options follow");
+        }
+        Options options = call.getOptions(optionsIndex, "site");
         SenderOptions senderOptions = new SenderOptions(
                 hasName ? call.getString(0, "name") : null,
                 Objects.requireNonNullElse(options.findString("site"), ""),
@@ -42,14 +47,15 @@ final class SenderFunctions {
 
     private static Value createObject(ControlRuntime runtime, Sender sender) {
         Namespace methods = new Namespace(runtime);
-        methods.defineProcedure("send", call -> sender.send(call.getName(0, "mailbox"), readBody(call)));
-        methods.defineFunction("trySend", call -> sender.trySend(call.getName(0, "mailbox"), readBody(call)));
+        methods.defineProcedure("send", 2, call -> sender.send(call.getName(0, "mailbox"), readBody(call)));
+        methods.defineFunction("trySend", 2, call -> sender.trySend(call.getName(0, "mailbox"), readBody(call)));
         methods.defineFunction(
-                "getLastSequence", call -> call.awaitResult(sender.getLastSequence(call.getName(0, "mailbox"))));
-        methods.defineProcedure("flush", call -> awaitFlush(call, sender::flush, sender::flush));
+                "getLastSequence", 1, call -> call.awaitResult(sender.getLastSequence(call.getName(0, "mailbox"))));
+        methods.defineProcedure("flush", 1, call -> awaitFlush(call, sender::flush, sender::flush));
         // An interrupt cancels only the copy, because a cancelled close discards the buffered messages.
         methods.defineProcedure(
                 "close",
+                1,
                 call -> awaitFlush(
                         call,
                         () -> sender.close().copy(),

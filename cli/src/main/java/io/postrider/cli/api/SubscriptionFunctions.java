@@ -20,7 +20,7 @@ final class SubscriptionFunctions {
     private SubscriptionFunctions() {}
 
     static void defineFunctions(Namespace globals) {
-        globals.defineFunction("openSubscription", call -> {
+        globals.defineFunction("openSubscription", 3, call -> {
             String mailbox = call.getName(0, "mailbox");
             String name = call.getString(1, "name");
             Options options = call.getOptions(2, "reader");
@@ -35,7 +35,7 @@ final class SubscriptionFunctions {
         Namespace methods = new Namespace(runtime);
         // Holds the page of a poll that was interrupted before it returned.
         AtomicReference<@Nullable Future<List<Message>>> unreturnedPoll = new AtomicReference<>();
-        methods.defineFunction("poll", call -> {
+        methods.defineFunction("poll", 1, call -> {
             int timeoutMs = call.getValue(0).isNumber()
                     ? Arguments.readNonNegativeInt(call.getValue(0), "timeoutMs")
                     : call.getOptions(0).getNonNegativeInt("timeoutMs", DEFAULT_POLL_TIMEOUT_MS);
@@ -53,15 +53,15 @@ final class SubscriptionFunctions {
             unreturnedPoll.set(null);
             return page;
         });
-        methods.defineProcedure("acknowledge", call -> {
+        methods.defineProcedure("acknowledge", 1, call -> {
             Value offset = call.getValue(0);
             if (!offset.fitsInLong()) {
                 throw Arguments.createTypeError(offset, "offset", "an integer");
             }
             call.awaitResult(subscription.acknowledge(offset.asLong()));
         });
-        methods.defineProcedure("close", call -> call.awaitResult(subscription.close()));
-        methods.defineProcedure("delete", call -> call.awaitResult(subscription.delete()));
+        methods.defineProcedure("close", 0, call -> call.awaitResult(subscription.close()));
+        methods.defineProcedure("delete", 0, call -> call.awaitResult(subscription.delete()));
         return methods.getObject();
     }
 }

@@ -18,23 +18,25 @@ public final class TokenFunctions {
     private TokenFunctions() {}
 
     static void defineFunctions(Namespace globals) {
-        globals.defineFunction("issueToken", call -> {
+        globals.defineFunction("issueToken", 2, call -> {
             Options options = call.getOptions(1, "send", "subscribe");
             return issueTokens(call, options, List.of(readSpec(call.getString(0, "name"), options)))
                     .getFirst();
         });
         globals.defineFunction(
                 "issueTokens",
+                2,
                 call -> issueTokens(call, call.getOptions(1), Arguments.readList(call.getValue(0), "specs", value -> {
                     Options spec = new Options(value, "spec", List.of("name", "send", "subscribe"));
                     return readSpec(spec.getString("name"), spec);
                 })));
         globals.defineFunction(
                 "listTokens",
+                1,
                 call -> call.awaitResult(getTokens(call, call.getOptions(0)).listTokens()).stream()
                         .map(TokenFunctions::describeToken)
                         .toList());
-        globals.defineFunction("revokeTokens", call -> {
+        globals.defineFunction("revokeTokens", 2, call -> {
             DeviceTokens.Revocation result = call.awaitResult(
                     getTokens(call, call.getOptions(1)).revokeTokens(readStrings(call.getValue(0), "namesOrIds")));
             return Trees.createObject("tokenCount", result.tokenCount());

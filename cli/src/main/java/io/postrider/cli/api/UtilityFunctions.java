@@ -6,7 +6,9 @@ import io.postrider.cli.runtime.Call;
 import io.postrider.cli.runtime.ControlRuntime;
 import io.postrider.cli.runtime.Namespace;
 import io.postrider.cli.runtime.Options;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +23,22 @@ final class UtilityFunctions {
     private UtilityFunctions() {}
 
     static void defineFunctions(Namespace globals) {
-        globals.defineFunction("readTextFile", call -> TextFiles.readText(readPath(call)));
-        globals.defineProcedure(
-                "writeTextFile", call -> TextFiles.writeText(readPath(call), call.getString(1, "text")));
-        globals.defineProcedure("writeJUnitReport", call -> {
+        globals.defineFunction("readTextFile", 1, call -> TextFiles.readText(readPath(call)));
+        globals.defineProcedure("writeTextFile", 3, call -> {
+            boolean isAppend = new Options(call.getValue(2), "options", List.of("append")).getFlag("append");
+            TextFiles.writeText(
+                    readPath(call),
+                    call.getString(1, "text"),
+                    isAppend
+                            ? new OpenOption[] {StandardOpenOption.CREATE, StandardOpenOption.APPEND}
+                            : new OpenOption[0]);
+        });
+        globals.defineProcedure("writeJUnitReport", 2, call -> {
             List<JUnitReport.TestCase> cases =
                     Arguments.readList(call.getValue(1), "cases", item -> readTestCase(call.getRuntime(), item));
             TextFiles.writeText(readPath(call), JUnitReport.formatReport(cases));
         });
-        globals.defineProcedure("sleep", call -> {
+        globals.defineProcedure("sleep", 1, call -> {
             try {
                 // A deadline that has already passed gives a negative duration.
                 if (!call.getValue(0).fitsInDouble() || !(call.getValue(0).asDouble() < 0)) {
@@ -39,7 +48,7 @@ final class UtilityFunctions {
                 throw new CancellationException("the call was cancelled");
             }
         });
-        globals.defineProcedure("help", call -> {
+        globals.defineProcedure("help", 1, call -> {
             ApiReference reference = new ApiReference();
             String text = call.getValue(0).isNull()
                     ? reference.formatOverview()

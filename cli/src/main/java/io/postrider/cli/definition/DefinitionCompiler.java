@@ -8,7 +8,9 @@ import io.postrider.cli.module.ModuleLoader;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
+import io.postrider.script.definition.ContextCalls;
 import io.postrider.script.definition.DefinitionChecker;
+import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.SourceMap;
 import io.postrider.script.worker.LimitExceededException;
 import java.nio.charset.StandardCharsets;
@@ -69,6 +71,9 @@ public final class DefinitionCompiler {
             String text = DefinitionChecker.normalizeText(definition.asString());
             SourceMap sourceMap = new SourceMap(subject, "");
             DefinitionChecker.checkSource(text, sourceMap);
+            if (!text.startsWith(DefinitionChecker.BUNDLE_PREFIX)) {
+                ContextCalls.checkArguments(ParsedSource.parse("(" + text + "\n)", sourceMap), sourceMap, "");
+            }
             return new Definition(text, "", checkMembers(kind, sourceMap, evaluateText(text, sourceMap)));
         }
         if (!List.of("Object", "instance", "namespace").contains(inspector.getType(definition))) {

@@ -7,6 +7,7 @@ import com.google.javascript.jscomp.parsing.parser.trees.LiteralExpressionTree;
 import io.postrider.cli.module.LoadedModule;
 import io.postrider.cli.module.ModuleLoader;
 import io.postrider.cli.module.SourceEditor;
+import io.postrider.script.definition.ContextCalls;
 import io.postrider.script.definition.DefinitionChecker;
 import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.Reference;
@@ -140,6 +141,10 @@ final class FunctionReader {
             isMethod = true;
         }
         DefinitionChecker.checkSynchronous(source, sourceMap);
+        ContextCalls.checkArguments(
+                source,
+                sourceMap,
+                inspector.getValue("getProperty", function, "name").toString());
         Map<Reference, Value> captures = new LinkedHashMap<>();
         for (Reference reference : source.scopes().listFreeReferences()) {
             try {

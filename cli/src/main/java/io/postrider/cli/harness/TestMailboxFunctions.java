@@ -22,7 +22,7 @@ public final class TestMailboxFunctions implements AutoCloseable {
     }
 
     public void defineFunctions(Namespace globals) {
-        globals.defineFunction("createTestMailbox", this::createMailbox);
+        globals.defineFunction("createTestMailbox", 2, this::createMailbox);
     }
 
     @Override
@@ -54,33 +54,36 @@ public final class TestMailboxFunctions implements AutoCloseable {
     }
 
     private static Value createObject(Namespace methods, TestMailbox mailbox) {
-        methods.defineProcedure("send", call -> {
+        methods.defineProcedure("send", 2, call -> {
             Options options = new Options(call.getValue(1), "options", List.of("sender"));
             String sender = Objects.requireNonNullElse(options.findString("sender"), "test");
             mailbox.sendMessage(sender, call.getBridge().encode(call.getValue(0)));
         });
         methods.defineProcedure(
-                "advanceTime", call -> mailbox.advanceTime(readMilliseconds(call.getValue(0), "durationMs")));
-        methods.defineFunction("getNowMs", _ -> mailbox.getNowMs());
-        methods.defineFunction("getBriefcase", call -> mailbox.getBriefcase(call.getName(0, "group")));
-        methods.defineFunction("takeEffects", _ -> {
+                "advanceTime", 1, call -> mailbox.advanceTime(readMilliseconds(call.getValue(0), "durationMs")));
+        methods.defineFunction("getNowMs", 0, _ -> mailbox.getNowMs());
+        methods.defineFunction("getBriefcase", 1, call -> mailbox.getBriefcase(call.getName(0, "group")));
+        methods.defineFunction("takeEffects", 0, _ -> {
             List<Object> effects = List.copyOf(mailbox.effects);
             mailbox.effects.clear();
             return effects;
         });
         methods.defineProcedure(
                 "move",
+                1,
                 call -> mailbox.move(new Options(call.getValue(0), "target", List.of("site", "machine")).getTarget()));
-        methods.defineProcedure("failOver", _ -> mailbox.failOver());
+        methods.defineProcedure("failOver", 0, _ -> mailbox.failOver());
         methods.defineProcedure(
                 "attachGroup",
+                2,
                 call -> readGroups(call, call.getValue(0), call.getOptions(1, "params", "onError"))
                         .forEach(mailbox::attachGroup));
         methods.defineProcedure(
                 "replaceGroup",
+                2,
                 call -> readGroups(call, call.getValue(0), call.getOptions(1, "params", "onError"))
                         .forEach(mailbox::replaceGroup));
-        methods.defineFunction("detachGroup", call -> mailbox.detachGroup(call.getName(0, "group")));
+        methods.defineFunction("detachGroup", 1, call -> mailbox.detachGroup(call.getName(0, "group")));
         return methods.getObject();
     }
 

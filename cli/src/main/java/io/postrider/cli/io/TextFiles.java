@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 
 /** Reads and writes users' UTF-8 files. Each failure is an {@link UncheckedIOException} that names the path. */
@@ -24,13 +25,13 @@ public final class TextFiles {
     }
 
     /** Writes the text, after creating the parent directories. */
-    public static void writeText(Path path, String text) {
+    public static void writeText(Path path, String text, OpenOption... options) {
         try {
             Path parent = path.getParent();
             if (parent != null) {
                 Files.createDirectories(parent);
             }
-            Files.writeString(path, text);
+            Files.writeString(path, text, options);
         } catch (IOException exception) {
             throw FileErrors.createWriteError(path, exception);
         }

@@ -3,6 +3,7 @@ package io.postrider.cli.module;
 import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
 import com.google.javascript.jscomp.parsing.parser.trees.Comment;
 import io.postrider.cli.io.TextFiles;
+import io.postrider.script.definition.ContextCalls;
 import io.postrider.script.definition.DefinitionChecker;
 import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.Reference;
@@ -153,6 +154,9 @@ public final class Bundle {
             return;
         }
         ParsedSource source = file.getSource();
+        if (!file.isPackage()) {
+            ContextCalls.checkArguments(source, new SourceMap(file.getDisplayName(), ""), "");
+        }
         SourceEditor editor = createEditorWithoutComments(source);
         StateTracker.instrumentSource(source, editor);
         StateTracker.exposePrivateFields(source, editor);

@@ -66,10 +66,7 @@ public final class Call {
     public Options getOptions(int index, String... otherKeys) {
         List<String> validKeys = new ArrayList<>(List.of(otherKeys));
         validKeys.addAll(List.of("timeoutMs", "allowEmpty"));
-        // names.map(describeMailbox) passes an index and the array after the name.
-        boolean isArrayCallback =
-                getValue(index).isNumber() && getValue(index + 1).hasArrayElements();
-        return new Options(getValue(isArrayCallback ? arguments.length : index), "options", validKeys);
+        return new Options(getValue(index), "options", validKeys);
     }
 
     /** Runs a client operation with the call options in {@code options}, and shows its progress. */

@@ -168,19 +168,20 @@ public final class ControlRuntime implements AutoCloseable {
     private void defineConsole() {
         Namespace console = new Namespace(this, globals.getObject().getMember("console"));
         for (String name : List.of("log", "info", "debug", "dir")) {
-            console.defineProcedure(name, call -> printLine(output.out(), call.getArguments()));
+            console.defineProcedure(name, Namespace.VARIADIC, call -> printLine(output.out(), call.getArguments()));
         }
-        console.defineProcedure("assert", call -> {
+        console.defineProcedure("assert", Namespace.VARIADIC, call -> {
             String failure = formatValues("formatAssertion", call.getArguments().toArray());
             if (!failure.isEmpty()) {
                 output.err().println(failure);
             }
         });
         for (String name : List.of("warn", "error")) {
-            console.defineProcedure(name, call -> printLine(output.err(), call.getArguments()));
+            console.defineProcedure(name, Namespace.VARIADIC, call -> printLine(output.err(), call.getArguments()));
         }
         console.defineProcedure(
                 "table",
+                2,
                 call -> output.out()
                         .println(formatValues("formatTable", call.getArguments().toArray())));
     }

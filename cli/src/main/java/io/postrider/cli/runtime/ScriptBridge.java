@@ -121,9 +121,10 @@ public final class ScriptBridge {
     }
 
     private static List<GroupSpec> readEntries(ScriptCodec entryCodec, Value entries, Value options) {
+        Argument groups = new Argument("groups", Slice.of(entryCodec.encode("groups", entries)));
+        GroupArguments.checkGroupKeys(groups);
         return GroupArguments.readGroups(
-                new Argument("groups", Slice.of(entryCodec.encode("groups", entries))),
-                new Argument("options", Slice.of(entryCodec.encode("options", options))));
+                groups, new Argument("options", Slice.of(entryCodec.encode("options", options))));
     }
 
     private DefinitionCompiler getCompiler() {

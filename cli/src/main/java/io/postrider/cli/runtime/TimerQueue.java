@@ -14,8 +14,8 @@ final class TimerQueue {
     private int lastId;
 
     void defineFunctions(Namespace globals) {
-        globals.defineFunction("setTimeout", this::addTimer);
-        globals.defineProcedure("clearTimeout", call -> {
+        globals.defineFunction("setTimeout", Namespace.VARIADIC, this::addTimer);
+        globals.defineProcedure("clearTimeout", 1, call -> {
             Value id = call.getValue(0);
             timers.removeIf(timer -> id.fitsInInt() && timer.id() == id.asInt());
         });

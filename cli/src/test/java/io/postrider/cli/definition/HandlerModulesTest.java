@@ -21,6 +21,7 @@ class HandlerModulesTest {
     @ValueSource(
             strings = {
                 "literals",
+                "surplus-arguments",
                 "script-code",
                 "imports",
                 "module-state",

@@ -23,11 +23,31 @@ public final class GroupArguments {
 
     /** Reads one entry or an array of them. The options of an entry take precedence over {@code options}. */
     public static List<GroupSpec> readGroups(Argument groups, Argument options) {
-        List<Argument> entries =
-                groups.getType() != ValueType.ARRAY || isPair(groups) ? List.of(groups) : groups.listElements();
-        return entries.stream()
+        return listEntries(groups).stream()
                 .map(entry -> readEntry(entry.withName("entry"), options))
                 .toList();
+    }
+
+    /** Refuses an unknown key in a group value that is its own entry. Stored handlers may pass such values, so only scripts check. */
+    public static void checkGroupKeys(Argument groups) {
+        listEntries(groups).stream()
+                .filter(entry -> entry.getType() == ValueType.OBJECT
+                        && !entry.getProperty("group").isDefined())
+                .forEach(entry -> entry.withName("group")
+                        .checkKeys(
+                                "name",
+                                "source",
+                                "className",
+                                "jar",
+                                "handlerMask",
+                                "origin",
+                                "params",
+                                "onError",
+                                "timeoutMs"));
+    }
+
+    private static List<Argument> listEntries(Argument groups) {
+        return groups.getType() != ValueType.ARRAY || isPair(groups) ? List.of(groups) : groups.listElements();
     }
 
     /** An entry is a group value, {@code {group, ...options}} or {@code [group, options]}. */

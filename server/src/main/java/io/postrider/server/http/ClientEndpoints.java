@@ -43,7 +43,7 @@ final class ClientEndpoints {
 
     CompletableFuture<Queries> pollQueries(Parameters parameters) {
         ClientId client = clients.parseClientId(parameters);
-        List<DataRequest.SequenceAnswer> answers = parameters.getItems("answers").stream()
+        List<DataRequest.SequenceAnswer> answers = parameters.getItems("answers", "id", "sequences").stream()
                 .map(ClientEndpoints::parseAnswer)
                 .toList();
         return callShard("pollQueries", parameters, client, new DataRequest.PollQueries(client.key(), answers));

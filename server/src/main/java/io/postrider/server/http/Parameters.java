@@ -27,6 +27,22 @@ record Parameters(
         return new PostriderException(ErrorCode.INVALID_ARGUMENT, message);
     }
 
+    /** Refuses a member or query parameter that is not in {@code names}, and a repeated query parameter. */
+    Parameters checkNames(List<String> names) {
+        if (!body.isObject() && !body.isMissingNode() && !body.isNull()) {
+            throw createInvalidArgument("expected an object with any of " + String.join(", ", names)
+                    + ", got a JSON value of type " + body.getNodeType());
+        }
+        body.fieldNames().forEachRemaining(name -> checkName(name, names));
+        query.forEach((name, values) -> {
+            checkName(name, names);
+            if (values.size() > 1) {
+                throw createInvalidArgument("the query has " + values.size() + " values of " + name + "; expected one");
+            }
+        });
+        return this;
+    }
+
     boolean contains(String name) {
         return body.hasNonNull(name) || query.containsKey(name);
     }
@@ -60,13 +76,15 @@ record Parameters(
         return contains(name) ? getInteger(name, minimum, maximum) : defaultValue;
     }
 
-    /** Returns the objects of an optional array. */
-    List<Parameters> getItems(String name) {
+    /** Returns the objects of an optional array, which may have only {@code memberNames}. */
+    List<Parameters> getItems(String name, String... memberNames) {
         if (body.hasNonNull(name) && !body.get(name).isArray()) {
             throw createInvalidArgument(name + " must be an array");
         }
         List<Parameters> items = new ArrayList<>();
-        body.path(name).forEach(item -> items.add(new Parameters(Map.of(), item, principal, isConnected, lease)));
+        body.path(name)
+                .forEach(item -> items.add(new Parameters(Map.of(), item, principal, isConnected, lease)
+                        .checkNames(List.of(memberNames))));
         return items;
     }
 
@@ -83,5 +101,12 @@ record Parameters(
             throw createInvalidArgument(name + " is required");
         }
         return values.getFirst();
+    }
+
+    private static void checkName(String name, List<String> names) {
+        // Every request takes timeoutMs.
+        if (!names.contains(name) && !name.equals("timeoutMs")) {
+            throw createInvalidArgument("unknown parameter '%.80s'; expected any of %s".formatted(name, names));
+        }
     }
 }

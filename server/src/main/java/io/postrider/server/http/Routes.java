@@ -47,39 +47,57 @@ final class Routes {
         authenticator = new Authenticator(cluster, monitor);
         nodes = gateway.getNodes();
         clock = gateway.getClock();
-        addRoute("GET", "/v1/nodes", Access.DEVICE, _ -> nodes.listNodes()::join);
+        addCall("GET", "/v1/nodes", Access.DEVICE, List.of(), _ -> nodes.listNodes()::join);
         TokenSigner signer = new TokenSigner(cluster);
         SendingEndpoints sending = new SendingEndpoints(gateway, signer, maxRequestBytes);
-        addRoute("POST", "/v1/senders", Access.DEVICE, parameters -> sending.openSender(parameters)::join);
-        addRoute("POST", "/v1/channels", Access.DEVICE, allowBulk(items -> startEach(items, sending::openChannel)));
-        addRoute("DELETE", "/v1/channels", Access.DEVICE, allowBulk(items -> startEach(items, sending::closeChannel)));
-        addRoute("POST", "/v1/messages", Access.DEVICE, allowBulk(sending::sendMessages));
+        addCall(
+                "POST",
+                "/v1/senders",
+                Access.DEVICE,
+                List.of("sender"),
+                parameters -> sending.openSender(parameters)::join);
+        addBulkCall(
+                "POST", "/v1/channels", SendingEndpoints.OPEN_NAMES, items -> startEach(items, sending::openChannel));
+        addBulkCall(
+                "DELETE",
+                "/v1/channels",
+                List.of("channel", "location"),
+                items -> startEach(items, sending::closeChannel));
+        addBulkCall("POST", "/v1/messages", SendingEndpoints.SEND_NAMES, sending::sendMessages);
 
         ClientEndpoints clients = new ClientEndpoints(gateway, new ClientHandles(signer));
-        addRoute("POST", "/v1/clients/queries", Access.DEVICE, parameters -> clients.pollQueries(parameters)::join);
-        addRoute("DELETE", "/v1/clients", Access.DEVICE, parameters -> clients.closeClient(parameters)::join);
+        addCall(
+                "POST",
+                "/v1/clients/queries",
+                Access.DEVICE,
+                List.of("clientId", "answers"),
+                parameters -> clients.pollQueries(parameters)::join);
+        addCall(
+                "DELETE",
+                "/v1/clients",
+                Access.DEVICE,
+                List.of("clientId"),
+                parameters -> clients.closeClient(parameters)::join);
 
         SubscriptionEndpoints reading = new SubscriptionEndpoints(gateway, signer);
-        addRoute("POST", "/v1/subscriptions", Access.DEVICE, parameters -> reading.openSubscription(parameters)::join);
-        addRoute(
-                "DELETE",
-                "/v1/subscriptions",
-                Access.DEVICE,
-                parameters -> reading.deleteSubscription(parameters)::join);
-        addRoute("GET", "/v1/subscriptions/messages", Access.DEVICE, reading::pollMessages);
-        addRoute(
-                "POST",
-                "/v1/subscriptions/acknowledgements",
-                Access.DEVICE,
-                parameters -> reading.acknowledgeOffset(parameters)::join);
+        addSubscriptionCall("POST", "", parameters -> reading.openSubscription(parameters)::join);
+        addSubscriptionCall("DELETE", "", parameters -> reading.deleteSubscription(parameters)::join);
+        addSubscriptionCall("GET", "/messages", reading::pollMessages, "fromOffset", "waitMs");
+        addSubscriptionCall(
+                "POST", "/acknowledgements", parameters -> reading.acknowledgeOffset(parameters)::join, "offset");
 
         QueryEndpoints queries = new QueryEndpoints(gateway);
         StatusEndpoint status = new StatusEndpoint(gateway);
-        addRoute("GET", "/v1/briefcase", Access.OPERATOR, queries::getBriefcase);
-        addRoute("GET", "/v1/mailbox", Access.MONITOR, queries::describeMailbox);
-        addRoute("GET", "/v1/mailboxes", Access.MONITOR, queries::listNames);
-        addRoute("GET", "/v1/status", Access.MONITOR, _ -> status::getOverview);
-        addRoute("GET", "/v1/monitor-token", Access.OPERATOR, _ -> () -> Map.of("token", cluster.deriveMonitorToken()));
+        addCall("GET", "/v1/briefcase", Access.OPERATOR, List.of("mailbox", "group"), queries::getBriefcase);
+        addCall("GET", "/v1/mailbox", Access.MONITOR, List.of("mailbox"), queries::describeMailbox);
+        addCall("GET", "/v1/mailboxes", Access.MONITOR, List.of("glob", "limit"), queries::listNames);
+        addCall("GET", "/v1/status", Access.MONITOR, List.of(), _ -> status::getOverview);
+        addCall(
+                "GET",
+                "/v1/monitor-token",
+                Access.OPERATOR,
+                List.of(),
+                _ -> () -> Map.of("token", cluster.deriveMonitorToken()));
         addRoute(
                 "GET",
                 "/metrics",
@@ -133,6 +151,29 @@ final class Routes {
         } catch (IllegalArgumentException exception) {
             throw Parameters.createInvalidArgument("invalid query: " + exception.getMessage());
         }
+    }
+
+    /** Adds a request of the API, which refuses parameters other than {@code names}. */
+    private void addCall(String method, String path, Access access, List<String> names, Endpoint endpoint) {
+        addRoute(method, path, access, parameters -> endpoint.start(parameters.checkNames(names)));
+    }
+
+    private void addSubscriptionCall(String method, String suffix, Endpoint endpoint, String... otherNames) {
+        List<String> names = new ArrayList<>(SubscriptionEndpoints.NAMES);
+        names.addAll(List.of(otherNames));
+        addCall(method, "/v1/subscriptions" + suffix, Access.DEVICE, names, endpoint);
+    }
+
+    /** An unknown parameter in one item refuses the whole request. */
+    private void addBulkCall(
+            String method,
+            String path,
+            List<String> names,
+            Function<List<Parameters>, List<CompletableFuture<?>>> starter) {
+        addRoute(method, path, Access.DEVICE, allowBulk(items -> {
+            items.forEach(item -> item.checkNames(names));
+            return starter.apply(items);
+        }));
     }
 
     private void addRoute(String method, String path, Access access, Endpoint endpoint) {

@@ -31,6 +31,11 @@ import java.util.function.LongConsumer;
 
 /** Opens senders and channels, and appends messages. */
 final class SendingEndpoints {
+    static final List<String> OPEN_NAMES =
+            List.of("sender", "mailbox", "site", "generation", "clientId", "replacedChannelId", "channel", "location");
+    static final List<String> SEND_NAMES =
+            List.of("channel", "firstSequence", "bodies", "location", "clientId", "clockId", "clockMs", "silences");
+
     private final Gateway gateway;
     private final ClientHandles clients;
     private final LocationHandles locations;
@@ -220,7 +225,7 @@ final class SendingEndpoints {
     /** Returns the silences by the sequence that ended them, or none if their times are unknown. */
     private Map<Long, AppendCall.Silence> parseSilences(Parameters parameters) {
         Map<Long, AppendCall.Silence> silences = new HashMap<>();
-        for (Parameters item : parameters.getItems("silences")) {
+        for (Parameters item : parameters.getItems("silences", "sequence", "durationMs", "ageMs")) {
             long sequence = item.getInteger("sequence", 1, Parameters.MAX_INTEGER);
             int durationMs =
                     (int) Math.min(item.getInteger("durationMs", 0, Parameters.MAX_INTEGER), Integer.MAX_VALUE);

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads mailboxes through durable cursors. The caller keeps the read position, so any node can serve each request. */
 final class SubscriptionEndpoints {
+    static final List<String> NAMES =
+            List.of("mailbox", "name", "mailboxId", "location", "sessionId", "requestSequence");
+
     private static final int PAGE_BYTES = 512 << 10;
 
     /** References let a body of 100 bytes expand to 16 MiB, so the stored size does not bound a response. */

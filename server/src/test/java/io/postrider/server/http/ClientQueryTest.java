@@ -40,8 +40,7 @@ class ClientQueryTest {
                 "POST /v1/messages?",
                 "POST /v1/channels?sender=other&mailbox=" + mailbox + "&")) {
             String request = requestLine + "timeoutMs=2000&clientId=";
-            // An open refuses the handle of another sender, which the message contains.
-            String body = requestLine.startsWith("POST /v1/channels") ? "{}" : message;
+            String body = requestLine.startsWith("POST /v1/messages") ? message : "{}";
             for (String text :
                     List.of("", "..", "9", "9.1", "4000.1", "4000.1" + signature, "9.-1.a", "0" + clientId)) {
                 assertRefused(callAsDevice(request + text, body), "clientId is not");
@@ -62,7 +61,7 @@ class ClientQueryTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {}                                                | answers must be an array
-            [7]                                               | sequences must be an array
+            [7]                                               | expected an object with any of id, sequences
             [{"id": 1}]                                       | sequences must be an array
             [{"id": 1, "sequences": {"a": 1}}]                | sequences must be an array
             [{"id": 1, "sequences": [-1]}]                    | integers from 0

@@ -213,7 +213,8 @@ class HttpApiTest {
         cluster.client.openSubscription("http/alerts", "display", "device").join();
         for (String requestLine : List.of(
                 "POST /v1/subscriptions", "POST /v1/subscriptions/acknowledgements", "DELETE /v1/subscriptions")) {
-            String request = requestLine + "?mailbox=http/alerts&offset=0&name=";
+            String request = requestLine + (requestLine.endsWith("acknowledgements") ? "?offset=0&" : "?")
+                    + "mailbox=http/alerts&name=";
             assertError(callAsDevice(request + "pager", ""), 403, "belongs to 'operator'");
             assertThat(callAsDevice(request + "display", "").status())
                     .isEqualTo(requestLine.startsWith("DELETE") ? 403 : 200);

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Scanner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,26 @@ class RepeatedRequestTest {
         sendBodies(channel, 4, "4");
         sendRequest("POST /v1/subscriptions", "");
         assertThat(pollBodies()).containsExactly("1", "2", "3", "4");
+    }
+
+    @Test
+    void requestWithAnUnknownParameterIsRefusedAsAWhole() throws Exception {
+        String channel = openChannel("");
+        String item = "{\"channel\": \"" + channel + "\", \"firstSequence\": 1, \"bodies\": [7]";
+        Map<String, String> bodiesByQuery = Map.of(
+                "?delayMs=5", item + "}",
+                "", item + ", \"delayMs\": 5}",
+                "?timeoutMs=900", "[" + item + "}, " + item + ", \"delayMs\": 5}]",
+                "?timeoutMs=901", item + ", \"silences\": [{\"delayMs\": 5}]}");
+        for (Map.Entry<String, String> entry : bodiesByQuery.entrySet()) {
+            Result refusal = cluster.sendRequest(
+                    0, cluster.file.deriveToken(Role.DEVICE), "POST /v1/messages" + entry.getKey(), entry.getValue());
+            assertThat(refusal.text()).contains("INVALID_ARGUMENT", "unknown parameter 'delayMs'");
+        }
+        assertThat(sendRequest("POST /v1/subscriptions", "&fromOffset=0").text())
+                .contains("unknown parameter 'fromOffset'");
+        assertThat(sendRequest("POST /v1/subscriptions", "&name=other").text()).contains("2 values of name");
+        assertThat(sendBodies(channel, 1, "8").text()).isEqualTo("{\"lastSequence\":1}");
     }
 
     @Test
@@ -199,7 +220,7 @@ class RepeatedRequestTest {
     }
 
     private Result sendRequest(String requestLine, String query) throws Exception {
-        String key = "?sender=rig&name=reader&mailbox=" + mailbox;
+        String key = (requestLine.endsWith("/channels") ? "?sender=rig" : "?name=reader") + "&mailbox=" + mailbox;
         return cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine + key + query, "");
     }
 

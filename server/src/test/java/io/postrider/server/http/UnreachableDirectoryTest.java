@@ -119,7 +119,8 @@ class UnreachableDirectoryTest {
         Result opened = sendRequest("POST /v1/channels" + identity);
         String query = identity + "&generation=" + opened.readField("/generation") + "&channel="
                 + opened.readField("/channel").asText();
-        sendRequest("POST /v1/messages" + query + "&firstSequence=1");
+        sendRequest("POST /v1/messages?firstSequence=1&channel="
+                + opened.readField("/channel").asText());
         SendingEndpoints endpoints = new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0);
         assertThat(endpoints.openChannel(createParameters(query)).join().lastSequence())
                 .isOne();
@@ -188,7 +189,11 @@ class UnreachableDirectoryTest {
     }
 
     private Result sendRequest(String requestLine) throws Exception {
-        return cluster.sendRequest(0, cluster.file.deriveToken(Role.DEVICE), requestLine, BODY);
+        return cluster.sendRequest(
+                0,
+                cluster.file.deriveToken(Role.DEVICE),
+                requestLine,
+                requestLine.startsWith("POST /v1/messages") ? BODY : "");
     }
 
     private long sendMessage(String query) throws Exception {
