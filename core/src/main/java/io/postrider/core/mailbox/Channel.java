@@ -98,7 +98,11 @@ public final class Channel {
 
     /** Returns at least the size of the claims after {@code claim}, apart from a constant. */
     public int measureClaimsAfter(Operation.ClaimSequences claim) {
-        return (claims == null ? 0 : claims.history().getByteCount())
+        return (claims == null
+                        ? 0
+                        : claims.history().getByteCount()
+                                + Math.min(
+                                        claims.hashes().length, SequenceClaims.MAX_EARLIER_BODY_COUNT * Integer.BYTES))
                 + claim.hashes().length
                 + BitSet.valueOf(claim.itemEnds()).cardinality() * DigestHistory.ENTRY_BYTES;
     }

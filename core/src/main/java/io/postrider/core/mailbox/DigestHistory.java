@@ -17,6 +17,8 @@ public record DigestHistory(List<byte[]> blocks) {
 
     private static final int BLOCK_BYTES = 16 * ENTRY_BYTES;
 
+    private static final int RECENT_ITEM_COUNT = 32;
+
     /** Holds the 33 boundaries of 32 items, even if the last block has one entry. */
     private static final int MIN_BLOCK_COUNT = 3;
 
@@ -38,6 +40,14 @@ public record DigestHistory(List<byte[]> blocks) {
             }
         }
         return OptionalInt.empty();
+    }
+
+    /** Returns the sequence before the last 32 items, whose high bits it takes from {@code nearbySequence}. There must be an entry. */
+    long findRecentItemsBase(long nearbySequence) {
+        int byteCount = (blocks.size() - 1) * BLOCK_BYTES + blocks.getLast().length;
+        int position = Math.max(0, byteCount - (RECENT_ITEM_COUNT + 1) * ENTRY_BYTES);
+        int sequence = LittleEndian.getInt(blocks.get(position / BLOCK_BYTES), position % BLOCK_BYTES);
+        return nearbySequence + (sequence - (int) nearbySequence);
     }
 
     DigestHistory addEntries(List<Entry> entries) {

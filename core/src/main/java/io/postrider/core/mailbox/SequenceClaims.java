@@ -12,11 +12,11 @@ import java.util.OptionalInt;
  * The bodies to which HTTP requests have bound the latest sequences of a channel, as hashes.
  *
  * <p>The digest at a sequence is the sum of the hashes up to it, so two digests verify the bodies between them. It is known at
- * every sequence of the latest request, and at the boundaries of some earlier items.
+ * every sequence of the latest request and of a few bodies before it, and at the boundaries of some earlier items.
  *
- * @param baseSequence the sequence before the latest request
+ * @param baseSequence the sequence before the first of {@code hashes}
  * @param baseDigest the digest at {@code baseSequence}
- * @param hashes the int32 hash of each body of the latest request
+ * @param hashes the int32 hash of each body up to the end of the latest request
  * @param unverifiedSequence the last sequence that was saved before format 3, or 0
  * @param hasConflict whether a request was refused while the latest one was unsaved
  */
@@ -27,6 +27,9 @@ public record SequenceClaims(
         DigestHistory history,
         long unverifiedSequence,
         boolean hasConflict) {
+    /** A retry may start or end inside the last 32 items, up to this many bodies before the latest request. */
+    static final int MAX_EARLIER_BODY_COUNT = 1024;
+
     private static final byte[] NO_BYTES = {};
 
     public static final SequenceClaims NONE = createEmpty(0, 0);
@@ -52,8 +55,9 @@ public record SequenceClaims(
                 : ClaimVerdict.DIFFERENT;
     }
 
-    /** Adds a request that {@link #compareHashes} has accepted. {@code itemEnds} has the index of each item's last body. */
-    public SequenceClaims addRequest(long newBase, byte[] newHashes, BitSet itemEnds) {
+    /** Adds a request that {@link #compareHashes} has accepted. {@code itemEnds} has the index of each item's last body.
+     * Entries before format 4 keep no earlier hashes. */
+    public SequenceClaims addRequest(long newBase, byte[] newHashes, BitSet itemEnds, boolean keepsEarlierHashes) {
         int bodyCount = newHashes.length / Integer.BYTES;
         if (newBase + bodyCount <= getLastSequence()) {
             return this;
@@ -67,8 +71,18 @@ public record SequenceClaims(
                 boundaries.add(new DigestHistory.Entry((int) (newBase + index + 1), digest));
             }
         }
+        DigestHistory newHistory = history.addEntries(boundaries);
+        long oldestBase = Math.max(newHistory.findRecentItemsBase(newBase), newBase - MAX_EARLIER_BODY_COUNT);
+        long keptBase = keepsEarlierHashes ? Math.min(newBase, Math.max(baseSequence, oldestBase)) : newBase;
+        byte[] keptHashes = newHashes;
+        if (keptBase < newBase) {
+            int earlierBytes = (int) (newBase - keptBase) * Integer.BYTES;
+            keptHashes = new byte[earlierBytes + newHashes.length];
+            System.arraycopy(hashes, (int) (keptBase - baseSequence) * Integer.BYTES, keptHashes, 0, earlierBytes);
+            System.arraycopy(newHashes, 0, keptHashes, earlierBytes, newHashes.length);
+        }
         return new SequenceClaims(
-                newBase, newDigest, newHashes, history.addEntries(boundaries), unverifiedSequence, false);
+                keptBase, findDigest(keptBase).orElseThrow(), keptHashes, newHistory, unverifiedSequence, false);
     }
 
     /** Forgets the items before {@code sequence}, except for the last 32. */

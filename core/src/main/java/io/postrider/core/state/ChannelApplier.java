@@ -60,7 +60,7 @@ final class ChannelApplier {
     }
 
     /** Every copy of a claim gets the same verdict, so neither a retry nor a retransmission can pass for new data. */
-    static OperationResult claimSequences(Mailbox mailbox, Operation.ClaimSequences claim) {
+    static OperationResult claimSequences(ShardState state, Mailbox mailbox, Operation.ClaimSequences claim) {
         SenderIdentity sender = claim.sender();
         Channel channel = mailbox.channels.findBySender(sender);
         if (channel != null && !Ownership.isOperator(sender.owner())) {
@@ -91,7 +91,8 @@ final class ChannelApplier {
         OperationResult.ClaimVerdict verdict = claims.compareHashes(baseSequence, claim.hashes());
         long lastSequence = baseSequence + claim.hashes().length / Integer.BYTES;
         if (verdict == OperationResult.ClaimVerdict.ACCEPTED && lastSequence > savedSequence) {
-            channel.storeClaims(claims.addRequest(baseSequence, claim.hashes(), BitSet.valueOf(claim.itemEnds())));
+            channel.storeClaims(claims.addRequest(
+                    baseSequence, claim.hashes(), BitSet.valueOf(claim.itemEnds()), state.getFormatVersion() >= 4));
             mailbox.recordChannelChange(channel.id);
         } else if (verdict != OperationResult.ClaimVerdict.ACCEPTED && claims.getLastSequence() > savedSequence) {
             channel.claims = claims.markConflict();

@@ -76,7 +76,7 @@ final class OperationApplier {
         }
         return switch (operation) {
             case Operation.OpenChannel open -> ChannelApplier.openChannel(mailbox, open, state.interner);
-            case Operation.ClaimSequences claim -> ChannelApplier.claimSequences(mailbox, claim);
+            case Operation.ClaimSequences claim -> ChannelApplier.claimSequences(state, mailbox, claim);
             case Operation.CloseChannel close -> ChannelApplier.closeChannel(mailbox, close);
             case Operation.AttachGroups attach -> groups.attach(mailbox, attach.groups(), attach.force());
             case Operation.ReplaceGroup replace ->

@@ -11,6 +11,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.OperationResult.Claimed;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SequenceClaimTest {
@@ -29,6 +30,37 @@ class SequenceClaimTest {
         assertThat(claimSequences(3, 13, 99, 15).verdict()).isEqualTo(DIFFERENT);
         assertThat(claimSequences(3, 13, 14, 15).verdict()).isEqualTo(ACCEPTED);
         assertThat(claimSequences(1, 11, 12, 13, 14).verdict()).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    void retryMayStartAndEndInsideTheLast32Requests() {
+        for (int sequence = 1; sequence < 120; sequence += 3) {
+            claimSequences(sequence, sequence, sequence + 1, sequence + 2);
+            shard.append(1, sequence, 3);
+        }
+        assertThat(claimSequences(24, 24, 25).verdict()).isEqualTo(UNVERIFIABLE);
+        assertThat(claimSequences(26, 26, 27, 28).verdict()).isEqualTo(ACCEPTED);
+        assertThat(claimSequences(117, 99, 118, 119, 120, 121).verdict()).isEqualTo(DIFFERENT);
+        assertThat(claimSequences(117, 117, 118, 119, 120, 121)).isEqualTo(new Claimed(ACCEPTED, 120, 0));
+        assertThat(claimSequences(116, 116, 117, 118, 119, 120, 121).verdict()).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    void retryMayStartUpTo1024BodiesBeforeTheLatestRequest() {
+        claimSequences(1, IntStream.rangeClosed(1, 2000).toArray());
+        shard.append(1, 1, 2000);
+        claimSequences(2001, 2001);
+        assertThat(claimSequences(976, 976, 977).verdict()).isEqualTo(UNVERIFIABLE);
+        assertThat(claimSequences(977, 977).verdict()).isEqualTo(ACCEPTED);
+    }
+
+    @Test
+    void entriesOfFormat3KeepOnlyTheHashesOfTheLatestRequest() {
+        shard.formatVersion = 3;
+        claimSequences(1, 1, 2, 3);
+        shard.append(1, 1, 3);
+        claimSequences(4, 4, 5, 6);
+        assertThat(claimSequences(3, 3, 4).verdict()).isEqualTo(UNVERIFIABLE);
     }
 
     @Test

@@ -118,8 +118,11 @@ class RepeatedRequestTest {
         String channel = openChannel("");
         sendBodies(channel, 1, "1, 2, 3");
         sendBodies(channel, 4, "4");
+        assertThat(sendBodies(channel, 2, "2, 3, 4, 5").text()).isEqualTo("{\"lastSequence\":5}");
+        sendItems(channel, 6, 40, 0);
+        sendBodies(channel, 41, "41");
         Result refusal = sendBodies(channel, 2, "2");
-        assertThat(refusal.text()).contains("SEQUENCE_UNVERIFIABLE", "unknown", "\"lastSequence\":4");
+        assertThat(refusal.text()).contains("SEQUENCE_UNVERIFIABLE", "unknown", "\"lastSequence\":41");
         assertThat(refusal.status()).isEqualTo(409);
     }
 
