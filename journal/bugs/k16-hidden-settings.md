@@ -1,5 +1,17 @@
 # A setting in a closure or a package's variable is lost
 
+**Current rule.** `defineGroup` compares every reported variable of a shipped package, and refuses any difference. The analysis of settings and of discarded calls
+that the rest of this entry describes is deleted, because each of its rules missed another form of setter. Sixteen real packages, each with one expression:
+
+| Before `defineGroup`, the script has | Refused by 0.6.0 | Refused now |
+|---|---|---|
+| Only imported the package | 0 | 0 |
+| Evaluated the handler's expression | 1 (`lodash-es`) | 8: also moment, zod, mustache, pako, d3-format, fraction.js and semver |
+| Then also configured it (9 packages) | 7; zod and d3-format passed | 9 |
+
+The second row is the cost: such a script must define its groups first. The `this` of a bound function is compared too.
+A closure that a package creates after it has loaded, or in a nested function, is still not reported.
+
 A known limitation, which a tester (a model) reproduced: after a script calls a package's `setLimit(50)`, handlers use the default. Nodes evaluate the package again, and `defineGroup` compared only what it exports.
 
 **Failed attempt.** Comparing the top-level variables of ES module packages refused 2 of 13 working scripts that had only called a package: `lodash-es` for `idCounter`, and `fraction.js` for the scratch variable `opN`.

@@ -35,3 +35,6 @@ Both now count as caches (`definitions/stored-schemas.js`). A rule for every nam
 **Still open.** A function or pattern that a run adds to such an instance is dropped as in 0.5.0, also if it is data, and so are strings under the names above. No copy can hold a pattern, and a refusal would fail each stored moment
 (`addedPatternOfAPrivatelyHeldPackageInstanceIsStoredOrRefused`, an expected failure). A stored cache of another shape that gains a function or regular expression fails the run,
 as does a stored moment after a format with an era (`N`), which rewrites the locale.
+
+**Refusal was not built.** The additions are found during a run, so refusing them would suspend stored groups that hold a moment or a zod schema. Exempting those needs a marker
+in new code, which changes every hash, and keeps all of the rules above.

@@ -1,4 +1,4 @@
-import { assertEqual, assertMatches, findProjectError, formatScript, runProject } from './support.js';
+import { assertMatches, assertUsableOnlyAfterDefinition, findProjectError, formatScript } from './support.js';
 
 for (const limit of ['const limit = (value) => (max = value ?? max)', 'function limit(value) { if (arguments.length > 0) max = value; return max; }']) {
   const files = {
@@ -14,6 +14,6 @@ const scratch = {
     export function measure(text) { first = text; return String(first).length; }
     export function count(text = '') { if (text !== null) second = text; return second.length; }
     export const measureNothing = () => measure() + count();`,
-  'main.js': formatScript(`import { count, measure, measureNothing } from 'texts'; const total = measure('a') + count('b')`, 'measureNothing()'),
+  'main.js': formatScript(`import { count, measure, measureNothing } from 'texts'`, 'measureNothing()'),
 };
-assertEqual(await runProject(scratch), [9, 9]);
+await assertUsableOnlyAfterDefinition(scratch, `const total = measure('a') + count('b')`, 9);

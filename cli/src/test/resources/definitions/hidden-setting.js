@@ -1,5 +1,5 @@
 // Nodes evaluate modules again, so defineGroup must refuse a setting that the script has stored where no export shows it.
-import { assertEqual, assertMatches, findProjectError, formatScript, runProject } from './support.js';
+import { assertEqual, assertMatches, assertUsableOnlyAfterDefinition, findProjectError, formatScript, runProject } from './support.js';
 
 const source = `let max = 100, min, table, scratch = 0, nextId = 0;
   const options = { max: 100 }, cache = new Map(), shared = (globalThis.sharedOptions ??= {});
@@ -36,13 +36,13 @@ for (const exports of [`export const { ${names} } = api`, 'module.exports = api'
     'function setUp() { setMax(50); } setUp()',
     `const limits = await import('limits'); limits.setMax(50)`,
   ]) {
-    assertMatches(`${statement}: ${await findProjectError(createFiles(statement))}`, /has set, would have another value in handlers/);
+    assertMatches(`${statement}: ${await findProjectError(createFiles(statement))}`, /would have another value in handlers/);
   }
-  // Caches, counters and scratch variables are no settings, and neither is the default.
   const expected = '100,0,100,100,100,10';
-  for (const statement of ['', 'setMax(100)', 'const text = read()', 'visit("b"); read()', 'parse(7)']) {
+  for (const statement of ['', 'setMax(100)']) {
     assertEqual([statement, await runProject(createFiles(statement))], [statement, [expected, expected]]);
   }
+  for (const usage of ['const text = read()', 'visit("b"); read()', 'parse(7)']) await assertUsableOnlyAfterDefinition(createFiles(''), usage, expected);
   const configured = { ...createFiles(''), 'main.js': formatScript(`import { read } from './configured.js'`, 'read()') };
   configured['configured.js'] = `import { read as readAll, setMax } from 'limits'; setMax(50); export const read = () => readAll();`;
   assertMatches(JSON.stringify(await runProject(configured)), /^\["50,/);

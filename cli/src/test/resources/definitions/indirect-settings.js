@@ -1,4 +1,4 @@
-import { assertEqual, assertMatches, findProjectError, formatScript, runProject } from './support.js';
+import { assertMatches, assertUsableOnlyAfterDefinition, findProjectError, formatScript } from './support.js';
 
 const source = `let isRounding = false, hasWarned = false;
   export const enableRounding = () => (isRounding = true), read = () => isRounding;
@@ -8,4 +8,4 @@ const createFiles = (/** @type {string} */ call) => ({
   'main.js': formatScript(`import { enableRounding, parse, read } from 'units'; const result = ${call}`, `parse('a') && read()`),
 });
 assertMatches(await findProjectError(createFiles('enableRounding()')), /\[true,true]|would have another value/);
-assertEqual(await runProject(createFiles(`parse('b')`)), [false, false]);
+await assertUsableOnlyAfterDefinition(createFiles('0'), `parse('b')`, false);

@@ -5,3 +5,11 @@ const files = {
   'main.js': formatScript(`import { addUnit, read } from 'units'; const result = addUnit('km')`, 'read()'),
 };
 assertMatches(await findProjectError(files), /\[true,true]|would have another value/);
+
+// Only the `this` of a bound function leads to this setting.
+const bound = {
+  'limits.js': `const bindTo = (state) => [function (max) { this.max = max; }.bind(state), function () { return this.max; }.bind(state)];
+    export const [setMax, getMax] = bindTo({ max: 100 });`,
+  'main.js': formatScript(`import { getMax, setMax } from './limits.js'; setMax(50)`, 'getMax()'),
+};
+assertMatches(await findProjectError(bound), /would have another value/);

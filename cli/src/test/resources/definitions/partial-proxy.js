@@ -5,4 +5,4 @@ const files = {
   'limits.js': `export const LIMITS = new Proxy({ oven: 250 }, { get: (limits, name) => limits[String(name).split('/')[0]] });`,
   'main.js': formatScript(`import { LIMITS } from './limits.js'`, `LIMITS['oven/7']`),
 };
-assertMatches(await findProjectError(files), /^\[250,250\]$|LIMITS is a Proxy/);
+assertMatches(await findProjectError(files), /^\[250,250\]$/);

@@ -7,12 +7,21 @@ assertEqual(await runProject({ 'limits.js': `export const LIMITS = ${proxy}, SIT
 assertMatches(await findProjectError({ 'main.js': formatScript(`const LIMITS = ${proxy}`, 'LIMITS.rig') }), /LIMITS is a Proxy/);
 
 const strict = `new Proxy({ oven: 250 }, { get(limits, name) { if (typeof name === 'string' && !(name in limits)) throw new Error(name); return limits[name]; } })`;
-assertEqual(await runProject({ 'main.js': formatScript(`const LIMITS = ${strict}`, 'LIMITS.oven') }), [250, 250]);
+assertMatches(await findProjectError({ 'main.js': formatScript(`const LIMITS = ${strict}`, 'LIMITS.oven') }), /LIMITS is a Proxy/);
+const strictUser = formatScript(`import { LIMITS } from './limits.js'`, 'LIMITS.rig');
+assertMatches(await findProjectError({ 'limits.js': `export const LIMITS = ${strict};`, 'main.js': strictUser }), /Error: rig/);
+
+// A copy is read-only, so it needs no trap that only checks writes.
+const checked = 'new Proxy({ oven: 250 }, { set: () => false })';
+assertEqual(await runProject({ 'main.js': formatScript(`const LIMITS = ${checked}`, 'LIMITS.oven') }), [250, 250]);
+for (const value of [`new Proxy(${proxy}, {})`, 'Proxy.revocable({}, { has: () => true }).proxy', `new Map([[1, [${proxy}]]])`]) {
+  assertMatches(await findProjectError({ 'main.js': formatScript(`const LIMITS = ${value}`, 'LIMITS') }), /is a Proxy/);
+  const attached = `createTestMailbox('m', { groups: defineGroup('g', {}), params: { limits: ${value} } })`;
+  assertMatches(await findProjectError({ 'main.js': attached }), /params contain a Proxy/);
+}
 
 const filling = 'new Proxy({}, { get: (table, name) => (table[name] ??= 0) })';
 assertMatches(await findProjectError({ 'main.js': formatScript(`const COUNTS = ${filling}`, 'Object.keys(COUNTS)') }), /COUNTS is a Proxy/);
-const inspected = `const COUNTS = ${filling}; try { defineGroup('g', { createBriefcase: () => COUNTS.oven }); } catch {} throw new Error('has probe: ' + Object.hasOwn(COUNTS, '__postriderProbe'));`;
-assertEqual(await findProjectError({ 'main.js': inspected }), 'has probe: false');
 
 const storing = `export const LIMITS = new Proxy({ oven: 250 }, { get: (limits, name) => (limits[name] ??= 85) });`;
 const storingUser = formatScript(`import { LIMITS } from './limits.js'`, 'LIMITS.oven');

@@ -1,4 +1,4 @@
-import { assertEqual, assertMatches, compileGroup, findProjectError, formatScript, runProject, runTwice } from './support.js';
+import { assertEqual, assertMatches, assertUsableOnlyAfterDefinition, compileGroup, findProjectError, formatScript, runProject, runTwice } from './support.js';
 
 const files = {
   'node_modules/limits/index.js': 'let max = 100; export const setMax = (value) => (max = value), getMax = () => max;',
@@ -23,26 +23,26 @@ for (const statement of ['setMax(50)', '[50].map(setMax)', 'const result = confi
   assertMatches(`${statement}: ${await findProjectError(createFiles(statement))}`, /would have another value/);
 }
 assertMatches(await findProjectError(createFiles('setMax(50)', 'message.body > 5 ? setMax(70) : read()')), /would have another value/);
-assertEqual(await runProject(createFiles(`const lengths = [parse('abc'), measure('abcd'), setMax(100)]`)), [201, 201]);
+await assertUsableOnlyAfterDefinition(createFiles(''), `const lengths = [parse('abc'), measure('abcd'), setMax(100)]`, 201);
 const members = 'createBriefcase: () => [], onMessage(message, ctx) { setMax(50); ctx.briefcase.push(read()); }';
-assertEqual(runTwice(await compileGroup(`${imports}; setMax(50)`, members, library)), [150, 150]);
+assertEqual(runTwice(await compileGroup(imports, members, library)), [150, 150]);
 
-// A cache inside a setting, as in mustache, and a table that another entry point fills, as in pako, are no changes of a setting.
+// A cache inside a setting, as in mustache, and a table that another entry point fills, as in pako.
 const caches = {
   'node_modules/views/index.js': `class Writer { templates = { entries: {} }; render(text) { return (this.templates.entries[text] ??= text); } }
     const writer = new Writer(), table = [0];
     export const setTemplates = (templates) => (writer.templates = templates), render = (text) => writer.render(text);
     export function initialize() { table[0] = 1; return true; }
     export const lookUp = () => table[0];`,
-  'main.js': formatScript(`import { initialize, lookUp, render } from 'views'; const results = [render('b'), initialize()]`, `initialize() && render('a') + lookUp()`),
+  'main.js': formatScript(`import { initialize, lookUp, render } from 'views'`, `initialize() && render('a') + lookUp()`),
 };
-assertEqual(await runProject(caches), ['a1', 'a1']);
+await assertUsableOnlyAfterDefinition(caches, `const results = [render('b'), initialize()]`, 'a1');
 const parsed = {
   'node_modules/views/index.js': `const writer = { _cache: {} };
     export const parse = (text) => (writer._cache[text] ??= text);`,
-  'main.js': formatScript(`import { parse } from 'views'; parse('b')`, `['a', 'b'].map(parse).join('')`),
+  'main.js': formatScript(`import { parse } from 'views'`, `['a', 'b'].map(parse).join('')`),
 };
-assertEqual(await runProject(parsed), ['ab', 'ab']);
+await assertUsableOnlyAfterDefinition(parsed, `parse('b')`, 'ab');
 
 // As in d3-format, the reader of a scratch variable calls its writer through a table.
 const table = {
@@ -50,9 +50,9 @@ const table = {
     function scale(value) { exponent = Math.floor(Math.log10(value) / 3); return value / 1000 ** exponent; }
     const types = { s: scale };
     export const format = (type, value) => types[type](value) + ' kM'[exponent];`,
-  'main.js': formatScript(`import { format } from 'formats'; const text = format('s', 2000)`, `format('s', 5e6)`),
+  'main.js': formatScript(`import { format } from 'formats'`, `format('s', 5e6)`),
 };
-assertEqual(await runProject(table), ['5M', '5M']);
+await assertUsableOnlyAfterDefinition(table, `const text = format('s', 2000)`, '5M');
 
 // Copying the functions of a table does not call them.
 const copied = {
@@ -73,4 +73,4 @@ const selected = {
     const types = { s: scale };
     export function format(type, value) { const copy = {}; copy[type] = types[type]; return copy[type](value) + ' kM'[exponent]; }`,
 };
-assertEqual(await runProject(selected), ['5M', '5M']);
+await assertUsableOnlyAfterDefinition(selected, `const text = format('s', 2000)`, '5M');

@@ -1,3 +1,5 @@
+import { assertEqual, assertMatches } from '../scenarios/support/assertions.js';
+
 export * from '../scenarios/support/assertions.js';
 
 let projectCount = 0;
@@ -39,6 +41,16 @@ export const runProject = async (files) => runTwice((await importProject(files))
 
 /** @param {Record<string, string>} files @returns {Promise<string>} */
 export const findProjectError = (files) => runProject(files).then(JSON.stringify, (error) => error.message);
+
+/**
+ * Nothing tells a package's cache from a setting, so `usage` must be refused before the definition, and harmless after it.
+ * @param {Record<string, string>} files @param {string} usage @param {unknown} expected
+ */
+export async function assertUsableOnlyAfterDefinition(files, usage, expected) {
+  const before = await findProjectError({ ...files, 'main.js': `${usage}; ${files['main.js']}` });
+  assertMatches(`${usage}: ${before}`, /would have another value in handlers.*call defineGroup before/);
+  assertEqual(await runProject({ ...files, 'main.js': `${files['main.js']}; ${usage}` }), [expected, expected]);
+}
 
 /** @param {string} expression @param {string} previousItems @param {string} items */
 export async function replaceItems(expression, previousItems, items) {

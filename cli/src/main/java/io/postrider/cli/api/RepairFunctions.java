@@ -81,12 +81,12 @@ final class RepairFunctions {
                 }
             } else if (name.contains("*")
                     || item.getMember("params").isNull()
-                    || ownParams.put(name, call.getBridge().encode(item.getMember("params"))) != null) {
+                    || ownParams.put(name, call.getBridge().encodeParams(item.getMember("params"))) != null) {
                 throw new IllegalArgumentException(
                         "the item '" + name + "' must have params and a name that is unique and not a glob");
             }
         }
-        byte[] defaultParams = defaults == null ? new byte[0] : call.getBridge().encode(defaults);
+        byte[] defaultParams = defaults == null ? new byte[0] : call.getBridge().encodeParams(defaults);
         call.runOperation(
                 options,
                 client -> client.setParams(

@@ -1,11 +1,6 @@
 package io.postrider.cli.definition;
 
-import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
-import com.google.javascript.jscomp.parsing.parser.trees.ExpressionStatementTree;
-import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
-import com.google.javascript.jscomp.parsing.parser.trees.ParseTree;
 import io.postrider.cli.module.Bundle;
-import io.postrider.cli.module.DiscardedCall;
 import io.postrider.cli.module.LoadedModule;
 import io.postrider.cli.module.MappedText;
 import io.postrider.cli.module.ModuleLoader;
@@ -13,7 +8,6 @@ import io.postrider.cli.module.SourceEditor;
 import io.postrider.cli.module.StateTracker;
 import io.postrider.protocol.model.Limits;
 import io.postrider.script.definition.DefinitionChecker;
-import io.postrider.script.definition.ParsedSource;
 import io.postrider.script.definition.Reference;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -46,10 +40,6 @@ final class BundlePrinter extends DefinitionPrinter {
     private final Map<Object, Declaration> declarations = new LinkedHashMap<>();
 
     private final Set<String> usedNames = new HashSet<>(DefinitionChecker.GLOBAL_NAMES);
-    private final Set<String> calleeTexts = new HashSet<>();
-    /** The callees of the statements directly in the body of a shipped function. */
-    private final Set<String> unconditionalCalleeTexts = new HashSet<>();
-
     private final Queue<Declaration> unprinted = new ArrayDeque<>();
     private ObjectIndex<LoadedModule.Root> shippedObjects;
 
@@ -162,15 +152,7 @@ final class BundlePrinter extends DefinitionPrinter {
         }
     }
 
-    /** A function that handlers call too is no setter, and may leave scratch variables behind. */
     private void checkHiddenState(HiddenStateCheck hiddenState, Value evaluated) {
-        for (DiscardedCall call : loader.listDiscardedCalls()) {
-            if (!calleeTexts.contains(call.text())) {
-                hiddenState.addCall(call);
-            } else if (unconditionalCalleeTexts.contains(call.text())) {
-                hiddenState.addHandlerCall(call);
-            }
-        }
         List<Path> files = bundle.listFiles();
         for (int index = 0; index < files.size(); index++) {
             HiddenStateCheck.Difference difference = hiddenState.findDifference(files.get(index), evaluated, index);
@@ -202,18 +184,6 @@ final class BundlePrinter extends DefinitionPrinter {
     String formatFunction(FunctionReader.FunctionCode code) {
         SourceEditor editor = new SourceEditor(code.source().text());
         StateTracker.instrumentSource(code.source(), editor);
-        for (ParseTree call : code.source().scopes().calls) {
-            calleeTexts.add(
-                    code.source().getText(ParsedSource.listChildren(call).getFirst().location));
-        }
-        if (code.source().scopes().scopes.get(1).tree instanceof FunctionDeclarationTree function) {
-            for (ParseTree statement : ParsedSource.listChildren(function.functionBody)) {
-                if (statement instanceof ExpressionStatementTree wrapper
-                        && wrapper.expression instanceof CallExpressionTree call) {
-                    unconditionalCalleeTexts.add(code.source().getText(call.operand.location));
-                }
-            }
-        }
         code.captures().forEach((reference, value) -> {
             String memberName = reference.findMemberName();
             if (memberName != null && inspector.getType(value).equals("namespace")) {
@@ -235,7 +205,8 @@ final class BundlePrinter extends DefinitionPrinter {
             throw new IllegalArgumentException(subject + ": "
                     + difference.asString().replaceFirst("\\$", Matcher.quoteReplacement(name))
                     + location + " would have another value in handlers, because nodes evaluate its source again;"
-                    + " set it in an imported module without the clock or random numbers, or pass it in params");
+                    + " call defineGroup before the script uses that code, set the value in an imported module"
+                    + " without the clock or random numbers, or pass it in params");
         }
     }
 
@@ -250,8 +221,7 @@ final class BundlePrinter extends DefinitionPrinter {
         if (builtIns.hasObject(value)) {
             return builtIns.formatPath(value, name -> name);
         }
-        if (moduleObjects.hasObject(value)
-                && (!inspector.getFlag("isData", value) || inspector.getFlag("hasComputedMembers", value))) {
+        if (moduleObjects.hasObject(value) && !inspector.getFlag("isData", value)) {
             return moduleObjects.formatPath(value, bundle::useRoot);
         }
         if (shippedObjects.hasObject(value)) {

@@ -90,7 +90,7 @@ public final class DefinitionCompiler {
         }
         SourceMap sourceMap = new SourceMap(subject, literal.getOrigin());
         Value evaluated = evaluateText(literal.getText(), sourceMap);
-        if (!createComparison(sourceMap, true, false)
+        if (!createComparison(sourceMap, true)
                 .execute(definition, evaluated, false)
                 .isNull()) {
             return compileBundle(kind, subject, definition);
@@ -118,7 +118,7 @@ public final class DefinitionCompiler {
     }
 
     /** Returns {@code findDifference} of {@code comparison.js}. Its calls share one table of the objects that correspond. */
-    private Value createComparison(SourceMap sourceMap, boolean isLiteral, boolean ignoresCaches) {
+    private Value createComparison(SourceMap sourceMap, boolean isLiteral) {
         Set<LoadedModule> modules = Set.copyOf(loader.listShippableModules());
         ProxyExecutable hasOtherLocation = arguments -> {
             // A class without a constructor has no location of its own.
@@ -137,7 +137,7 @@ public final class DefinitionCompiler {
                             .endsWith(":" + live.getStartLine());
         };
         return evaluateResource("comparison.js")
-                .execute(inspector.functions(), hasOtherLocation, isLiteral, ignoresCaches, (ProxyExecutable)
+                .execute(inspector.functions(), hasOtherLocation, isLiteral, (ProxyExecutable)
                         arguments -> functions.isPackageFunction(arguments[0]));
     }
 
@@ -162,8 +162,8 @@ public final class DefinitionCompiler {
         Value evaluated = evaluateText(modules.getText(), sourceMap);
         printer.checkEquivalence(
                 evaluated,
-                createComparison(sourceMap, false, false),
-                new HiddenStateCheck(inspector, functions, loader, () -> createComparison(sourceMap, false, true)));
+                createComparison(sourceMap, false),
+                new HiddenStateCheck(inspector, functions, loader, () -> createComparison(sourceMap, false)));
         TimeZoneCheck.checkBundle(subject, inspector, modules.getText(), evaluated);
         return new Definition(Bundle.addStateGuard(modules.getText(), entryPoints), sourceMap.origin(), entryPoints);
     }
@@ -193,8 +193,9 @@ public final class DefinitionCompiler {
 
     private Value evaluateText(String text, SourceMap sourceMap) {
         try {
-            return context.eval(Source.newBuilder("js", "'use strict';(" + text + "\n)", FILE_NAME)
-                    .buildLiteral());
+            return context.eval(Source.newBuilder("js", "'use strict';(globalThis)=>(" + text + "\n)", FILE_NAME)
+                            .buildLiteral())
+                    .execute(inspector.getValue("createGlobalView"));
         } catch (PolyglotException exception) {
             if (exception.isInterrupted()) {
                 throw exception;

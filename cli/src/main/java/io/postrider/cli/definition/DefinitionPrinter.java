@@ -81,8 +81,8 @@ class DefinitionPrinter {
             printFunction(output, path, key, inferredName, value);
             return;
         }
-        if (inspector.getFlag("hasComputedMembers", value)) {
-            throw createError(path, "a Proxy");
+        if (inspector.getFlag("hasReadTraps", value)) {
+            throw createError(path, "a Proxy outside an imported module");
         }
         int maxDepth = Math.min(limits.maxNestingDepth(), Values.MAX_DEPTH);
         if (depth > maxDepth) {

@@ -68,8 +68,7 @@ final class LoadScopes {
                 : Stream.of(function.functionBody);
         return results.anyMatch(result -> holdsFunction(file.getSource(), result, scope, new HashSet<>()))
                 && scope.variables.values().stream()
-                        .anyMatch(variable ->
-                                file.getSettings().contains(variable) || (variable.isState && !file.isPackage()));
+                        .anyMatch(variable -> file.getWrittenVariables().contains(variable));
     }
 
     /** Returns whether the value of {@code tree} holds a function that {@code scope} creates. A callback does not count. */

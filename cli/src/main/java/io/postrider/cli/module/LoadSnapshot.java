@@ -2,7 +2,6 @@ package io.postrider.cli.module;
 
 import io.postrider.cli.io.TextFiles;
 import io.postrider.script.definition.Scope;
-import java.util.List;
 import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.Source;
 import org.graalvm.polyglot.Value;
@@ -45,8 +44,8 @@ public final class LoadSnapshot {
         functions.invokeMember("endLoading");
     }
 
-    void watchVariables(Value getters, List<String> names) {
-        names.stream()
+    void watchVariables(Value getters) {
+        getters.getMemberKeys().stream()
                 .map(getters::getMember)
                 .forEach(getter -> functions.invokeMember("watchValue", getter, getter, true));
     }

@@ -30,7 +30,7 @@ final class ModuleFile {
     final List<Dependency> dependencies = new ArrayList<>();
 
     private @Nullable ParsedSource source;
-    private @Nullable Set<Scope.Variable> settings;
+    private @Nullable Set<Scope.Variable> writtenVariables;
 
     enum Format {
         ES,
@@ -79,11 +79,11 @@ final class ModuleFile {
         return source;
     }
 
-    Set<Scope.Variable> getSettings() {
-        if (settings == null) {
-            settings = isParsed() ? SettingAnalysis.findSettings(getSource()) : Set.of();
+    Set<Scope.Variable> getWrittenVariables() {
+        if (writtenVariables == null) {
+            writtenVariables = WriteAnalysis.findWrittenVariables(getSource());
         }
-        return settings;
+        return writtenVariables;
     }
 
     boolean isPackage() {

@@ -76,12 +76,7 @@ public final class ModuleLoader {
                     LoadedScope scope = new LoadedScope(
                             file.isPackage(), arguments[1].asInt(), arguments[2], arguments[3].asBoolean());
                     if (scope.isForeign) {
-                        getSnapshot()
-                                .watchVariables(
-                                        scope.getters,
-                                        scope.getters.getMemberKeys().stream()
-                                                .filter(name -> !scope.isPackage || isSetting(file.path, scope, name))
-                                                .toList());
+                        getSnapshot().watchVariables(scope.getters);
                     }
                     return scopesByPath
                             .computeIfAbsent(file.path, _ -> new ArrayList<>())
@@ -91,12 +86,6 @@ public final class ModuleLoader {
 
     public LoadSnapshot getSnapshot() {
         return Objects.requireNonNull(snapshot);
-    }
-
-    /** Returns whether {@link SettingAnalysis} has found the variable {@code name} of {@code scope}. */
-    public boolean isSetting(Path realPath, LoadedScope scope, String name) {
-        return getFile(realPath).getSettings().stream()
-                .anyMatch(variable -> variable.name.equals(name) && LoadScopes.getScopeId(variable.scope) == scope.id);
     }
 
     /** A module that uses one of {@code names} is never shipped whole. Libraries mention timers without needing them. */
@@ -154,38 +143,6 @@ public final class ModuleLoader {
 
     public List<LoadedScope> listLoadedScopes(Path realPath) {
         return scopesByPath.getOrDefault(realPath, List.of());
-    }
-
-    /** Returns those of the scripts and of the console's inputs. */
-    public List<DiscardedCall> listDiscardedCalls() {
-        Set<LoadedModule> shippable = Set.copyOf(listShippableModules());
-        List<DiscardedCall> calls = new ArrayList<>();
-        for (LoadedModule module : loadedModules.values()) {
-            if (!shippable.contains(module)) {
-                calls.addAll(DiscardedCall.listCalls(module.file.getSource(), module::findVariable));
-            }
-        }
-        for (Object input : evaluationIndexes.keySet()) {
-            if (input instanceof String text) {
-                ModuleFile file = new ModuleFile(Path.of("console").toAbsolutePath(), text);
-                calls.addAll(
-                        file.isParsed()
-                                ? DiscardedCall.listCalls(file.getSource(), this::findConsoleVariable)
-                                : List.of());
-            }
-        }
-        return calls;
-    }
-
-    private @Nullable Value findConsoleVariable(String name) {
-        try {
-            return getSupport().getContext().eval("js", name);
-        } catch (PolyglotException exception) {
-            if (exception.isInterrupted()) {
-                throw exception;
-            }
-            return null;
-        }
     }
 
     /** Returns the {@code file:line} of each {@code throw} statement in the user's files whose operand matches. */

@@ -40,7 +40,12 @@ public final class ScriptBridge {
         this.createCompiler = createCompiler;
     }
 
-    /** Encodes a message body or params. */
+    public byte[] encodeParams(Value params) {
+        support.invokeMember("checkParams", params);
+        return encode(params);
+    }
+
+    /** Encodes a message body. */
     public byte[] encode(Value value) {
         return codec.encode("value", value);
     }
@@ -67,7 +72,7 @@ public final class ScriptBridge {
 
     /** Reads a group value or an array of them, with the params, onError and timeoutMs of {@code options}. */
     public List<GroupSpec> readGroups(Value groups, Value options) {
-        Value parts = support.invokeMember("extractSources", groups);
+        Value parts = support.invokeMember("extractSources", groups, options);
         return readEntries(parts.getMember("entries"), options).stream()
                 .map(spec -> new GroupSpec(
                         spec.name(),

@@ -36,7 +36,7 @@ public final class ScriptValues {
     ScriptValues(Context context, ModuleLoader modules, Limits limits) {
         codec = new ScriptCodec(context, limits);
         support = ControlRuntime.evaluateResource(context, "support.js");
-        ControlRuntime.evaluateResource(context, "bound-functions.js");
+        ControlRuntime.evaluateResource(context, "hidden-references.js");
         bridge = new ScriptBridge(codec, support, () -> new DefinitionCompiler(context, modules, limits));
         undefined = context.eval("js", "undefined");
     }

@@ -1,13 +1,13 @@
 // Compares the objects of a script with those that the printed text of its definition creates.
-/** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral @param {boolean} ignoresCaches Whether a `_` property may have been added. @param {(value: unknown) => boolean} isPackageFunction */
-({ getType, listMembers, nestExpression, getSourceText, formatKey }, hasOtherLocation, isLiteral, ignoresCaches, isPackageFunction) => {
+/** @param {any} inspection The value of inspection.js. @param {(live: Function, shipped: Function, isInModule: boolean) => boolean} hasOtherLocation @param {boolean} isLiteral @param {(value: unknown) => boolean} isPackageFunction */
+({ getType, listMembers, nestExpression, getSourceText, formatKey }, hasOtherLocation, isLiteral, isPackageFunction) => {
   /** The names that the printed text gives to default exports, handlers and hooks. An instrumented field initializer gives none. */
   const INFERRED_NAME = /^((bound )?__default|__shared|on[A-Z]|allow[A-Z]|\w+Briefcase$|$)/;
   const isObject = (value) => Object(value) === value;
   /** @type {Map<object | symbol, object | symbol>} */
   const shippedByLive = new Map();
   const shippedObjects = new Set();
-  const bindings = Function.prototype.bind[Symbol.for('postrider.bindings')];
+  const { bindings, proxies } = __postriderReferences;
 
   /** StateTracker.java adds the method. @param {any} object @returns {unknown} */
   function readPrivateFields(object) {
@@ -65,15 +65,12 @@
   /** A bundle edits the text of its functions, so their names and locations are compared. @type {typeof hasOtherLocation} */
   function isOtherFunction(live, shipped, isInModule) {
     if (typeof live.name === 'string' && live.name !== shipped.name && !INFERRED_NAME.test(shipped.name)) return true;
-    if (findDifference(bindings?.get(live), bindings?.get(shipped), isInModule) !== null) return true;
+    if (findDifference(bindings.get(live), bindings.get(shipped), isInModule) !== null) return true;
     return hasReplacedMethod(live, shipped) || (getSourceText(live) !== getSourceText(shipped) && hasOtherLocation(live, shipped, isInModule));
   }
 
-  /**
-   * @param {any} live @param {any} shipped @param {boolean} isInModule @returns {string | null} An expression for a member that differs.
-   * @param {number} additionDepth The number of levels at which a member that only `live` has is a difference.
-   */
-  function findDifference(live, shipped, isInModule, additionDepth = Number.POSITIVE_INFINITY) {
+  /** @param {any} live @param {any} shipped @param {boolean} isInModule @returns {string | null} An expression for a member that differs. */
+  function findDifference(live, shipped, isInModule) {
     if (Object.is(live, shipped) || live === globalThis) return null;
     if (typeof live !== typeof shipped || (typeof live !== 'symbol' && !(isObject(live) && isObject(shipped)))) return '$';
     const type = getType(live);
@@ -83,16 +80,13 @@
     shippedByLive.set(live, shipped);
     shippedObjects.add(shipped);
     if (type === 'symbol') return formatKey(live) === formatKey(shipped) ? null : '$';
+    if (proxies.has(live) && proxies.has(shipped)) return findDifference(proxies.get(live), proxies.get(shipped), isInModule) && '$';
     if (formatBytes(live) !== formatBytes(shipped)) return '$';
     if (['Date', 'TypedArray', 'RegExp'].includes(type) && String(live.valueOf()) !== String(shipped.valueOf())) return '$';
     if (type === 'function' && isOtherFunction(live, shipped, isInModule)) return '$';
     const [liveMembers, shippedMembers] = [live, shipped].map((object) => new Map(listComparableMembers(object, shipped)));
     for (const expression of new Set([...liveMembers.keys(), ...shippedMembers.keys()])) {
-      const mayBeCache = ignoresCaches && expression.startsWith('$["_');
-      if (mayBeCache && !shippedMembers.has(expression)) continue;
-      const hasGrown = Array.isArray(live) && expression === '$["length"]' && live.length > shipped.length;
-      if (additionDepth <= 0 && (hasGrown || !shippedMembers.has(expression))) continue;
-      const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule, mayBeCache ? 0 : additionDepth - 1);
+      const difference = findDifference(liveMembers.get(expression), shippedMembers.get(expression), isInModule);
       if (difference !== null) return nestExpression(difference, expression);
     }
     const inherited = findDifference(Object.getPrototypeOf(live), Object.getPrototypeOf(shipped), isInModule);

@@ -3,6 +3,7 @@
   const { getOwnPropertyDescriptor, getPrototypeOf } = Object;
   /** @type {(value: unknown) => boolean} */
   const isObject = (value) => Object(value) === value;
+  const { hasReadTraps } = __postriderReferences;
   const TypedArray = getPrototypeOf(Uint8Array);
   const TYPES = new Map([Object, Array, Map, Set, Date, RegExp, ArrayBuffer].map((type) => [type.prototype, type.name]));
 
@@ -44,26 +45,14 @@
   function isData(value, ancestors = [], dataObjects = new Set()) {
     const type = getType(value);
     if (['function', 'symbol', 'namespace', 'instance'].includes(type) || ancestors.includes(value)) return false;
+    // The owner of a proxy is copied, and refers to the proxy in its module.
+    if (hasReadTraps(value)) return ancestors.length > 0;
     if (type === 'primitive' || dataObjects.has(value)) return true;
     const members = listMembers(value);
     if (type === 'Object' && members.length !== Reflect.ownKeys(value).length) return false;
     if (!members.every(([, member]) => isData(member, [...ancestors, value], dataObjects))) return false;
     dataObjects.add(value);
     return true;
-  }
-
-  /** Returns whether `object` is a proxy with a value for a key that it does not list, which no copy has. @param {any} object */
-  function hasComputedMembers(object) {
-    function answersKey(key) {
-      if (Object.hasOwn(object, key) || object[key] === undefined) return false;
-      if (Object.hasOwn(object, key)) Reflect.deleteProperty(object, key); // Its trap has stored the answer.
-      return true;
-    }
-    try {
-      return ['Object', 'Array'].includes(getType(object)) && ['__postriderProbe', -1].some(answersKey);
-    } catch {
-      return false; // It only refuses unknown keys.
-    }
   }
 
   /** Returns the keys that a literal of `object` omits. @param {any} object */
@@ -117,31 +106,23 @@
     return functions;
   }
 
-  /** Returns the function or setter at `path`. Calls only the getters of exports. @param {any} root @param {string} path @param {boolean} isSetter */
-  function findCallee(root, path, isSetter) {
-    const keys = path === '' ? [] : path.split('.');
-    return keys.reduce((object, key, index) => {
-      let owner = isObject(object) ? object : null;
-      while (owner !== null && !Object.hasOwn(owner, key)) owner = getPrototypeOf(owner);
-      if (owner === null) return undefined;
-      if (isSetter && index === keys.length - 1) return getOwnPropertyDescriptor(owner, key).set;
-      return Object.hasOwn(owner, '__esModule') ? owner[key] : getOwnPropertyDescriptor(owner, key).value;
-    }, root);
+  /** Returns a view of the global object without the records that packages have added, in which zod keeps its settings. */
+  function createGlobalView() {
+    const names = Object.keys(globalThis).filter((name) => getType(globalThis[name]) === 'Object');
+    return Object.create(globalThis, Object.fromEntries(names.map((name) => [name, { value: undefined, writable: true }])));
   }
 
   return {
-    isObject,
-    isAddedGlobal: (value) => getType(value) === 'Object' && value !== globalThis && Object.values(globalThis).includes(value),
+    createGlobalView,
     readVariable,
     listScopeGetters: ({ modules, scopes }, index) => scopes.filter(({ module }) => module === modules[index]).map(({ getters }) => getters),
-    findCallee,
     listFunctions,
     areEqualPrimitives: (first, second) => !isObject(first) && Object.is(first, second),
     createSet: () => new Set(),
     getType,
     getPrototypeOf,
     isData,
-    hasComputedMembers,
+    hasReadTraps,
     listMembers,
     listExtraKeys,
     nestExpression,

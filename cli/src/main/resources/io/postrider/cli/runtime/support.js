@@ -24,8 +24,16 @@
   // The host recognizes each array by identity, and so reads a group's text once.
   textsByGroup: new WeakMap(),
 
+  checkParams(params) {
+    if (__postriderReferences.containsReadTraps(params)) {
+      const message = 'params contain a Proxy, whose traps cannot be shipped; import it from a module instead';
+      throw this.createError(message, { code: 'INVALID_ARGUMENT', retryable: false, outcome: 'notApplied' });
+    }
+  },
+
   // Replaces the source text of each group by an index, so that it is not encoded once per mailbox.
-  extractSources(groups) {
+  extractSources(groups, options) {
+    this.checkParams([groups, options]);
     const sources = [];
     const { textsByGroup } = this;
     function replaceSources(entry, depth) {

@@ -93,13 +93,11 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
     void settingInANestedObjectIsRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("nested-setting", directory);
     }
 
     @Test
-    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
     void settingOfAPackageThatFiltersItsExportsIsRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("guarded-export-setting", directory);
     }
@@ -127,7 +125,6 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N142", withExceptions = AssertionError.class)
     void proxyThatAnswersSomeUnknownKeysIsShippedOrRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("partial-proxy", directory);
     }
