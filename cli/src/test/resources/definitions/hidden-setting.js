@@ -38,6 +38,7 @@ for (const exports of [`export const { ${names} } = api`, 'module.exports = api'
   ]) {
     assertMatches(`${statement}: ${await findProjectError(createFiles(statement))}`, /would have another value in handlers/);
   }
+  Reflect.deleteProperty(globalThis, 'sharedOptions');
   const expected = '100,0,100,100,100,10';
   for (const statement of ['', 'setMax(100)']) {
     assertEqual([statement, await runProject(createFiles(statement))], [statement, [expected, expected]]);

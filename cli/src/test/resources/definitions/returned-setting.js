@@ -1,4 +1,4 @@
-import { assertEqual, assertMatches, assertUsableOnlyAfterDefinition, compileGroup, findProjectError, formatScript, runProject, runTwice } from './support.js';
+import { assertEqual, assertMatches, assertUsableOnlyAfterDefinition, compileGroup, findProjectError, formatScript, runTwice } from './support.js';
 
 const files = {
   'node_modules/limits/index.js': 'let max = 100; export const setMax = (value) => (max = value), getMax = () => max;',

@@ -5,6 +5,7 @@ import io.postrider.bench.command.DevicesCommand;
 import io.postrider.cli.cluster.ClusterCommand;
 import io.postrider.cli.cluster.InitCommand;
 import io.postrider.cli.cluster.NodeCommand;
+import io.postrider.cli.command.ConfigCommand;
 import io.postrider.cli.command.DrainCommand;
 import io.postrider.cli.command.LogsCommand;
 import io.postrider.cli.command.PrepareCommand;
@@ -56,6 +57,7 @@ public final class Main {
             TailCommand.class,
             LogsCommand.class,
             StatusCommand.class,
+            ConfigCommand.class,
             DrainCommand.class,
             RecoverCommand.class,
             TokenCommand.class,

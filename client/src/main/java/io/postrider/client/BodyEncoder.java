@@ -10,16 +10,17 @@ import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.Values;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes message bodies and checks them against the cluster's limits. It is thread-safe. */
 final class BodyEncoder {
     private static final ThreadLocal<ValueReader> READERS = ThreadLocal.withInitial(ValueReader::new);
 
-    private final Limits limits;
+    private final Supplier<Limits> currentLimits;
 
-    BodyEncoder(Limits limits) {
-        this.limits = limits;
+    BodyEncoder(Supplier<Limits> currentLimits) {
+        this.currentLimits = currentLimits;
     }
 
     /** Encodes {@code value} without checking limits. An {@link EncodedValue} is returned as it is. */
@@ -33,6 +34,7 @@ final class BodyEncoder {
 
     void checkBody(byte[] body, int offset, int length) {
         Objects.checkFromIndexSize(offset, length, body.length);
+        Limits limits = currentLimits.get();
         Arguments.checkMessageSize("message body", length, limits);
         ValueReader reader = READERS.get();
         try {

@@ -7,6 +7,7 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -129,7 +130,8 @@ public final class DeviceTokens {
     }
 
     private Issued createToken(TokenSpec spec, TokenSigner signer) {
-        Arguments.checkName("token", spec.name(), cluster.limits());
+        Limits limits = router.getTopology().getSnapshot().getLimits();
+        Arguments.checkName("token", spec.name(), limits);
         if (spec.name().equals(Principal.OPERATOR_NAME) || spec.name().equals(DeviceToken.SHARED.name())) {
             throw new PostriderException(ErrorCode.INVALID_ARGUMENT, "token name '" + spec.name() + "' is reserved");
         }
@@ -137,8 +139,8 @@ public final class DeviceTokens {
             throw new PostriderException(
                     ErrorCode.INVALID_ARGUMENT, "token '" + spec.name() + "' needs a pattern in send or subscribe");
         }
-        spec.send().forEach(pattern -> Arguments.checkName("mailbox", pattern, cluster.limits()));
-        spec.subscribe().forEach(pattern -> Arguments.checkName("mailbox", pattern, cluster.limits()));
+        spec.send().forEach(pattern -> Arguments.checkName("mailbox", pattern, limits));
+        spec.subscribe().forEach(pattern -> Arguments.checkName("mailbox", pattern, limits));
         DeviceToken token = new DeviceToken(
                 router.getLoop().getRandom().nextLong(1, Long.MAX_VALUE),
                 spec.name(),

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
 
     private PostriderClient(Transport transport, Router router, ClusterFile cluster) {
         super(router);
-        Limits limits = cluster.limits();
+        Supplier<Limits> limits = () -> router.getTopology().getSnapshot().getLimits();
         tokens = new DeviceTokens(cluster, router, getRunner(), CallOptions.DEFAULT);
         this.transport = transport;
         this.router = router;
@@ -133,8 +134,9 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         return tokens;
     }
 
+    /** Returns the limits that the client got with its last copy of the topology. */
     public Limits getLimits() {
-        return services.limits();
+        return services.limits().get();
     }
 
     /** Completes once the message is saved. Messages of one thread to one mailbox keep their order unless one fails. */

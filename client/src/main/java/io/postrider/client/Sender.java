@@ -73,7 +73,7 @@ public final class Sender {
         if (channel != null) {
             return channel;
         }
-        Arguments.checkMailboxName(mailbox, services.limits());
+        Arguments.checkMailboxName(mailbox, services.limits().get());
         return channels.computeIfAbsent(
                 mailbox,
                 _ -> Objects.requireNonNullElseGet(takeReleasedChannel(mailbox), () -> new Channel(this, mailbox)));
@@ -121,7 +121,7 @@ public final class Sender {
     public CompletableFuture<Long> getLastSequence(String mailbox) {
         return services.runner().runCall("getLastSequence", options, call -> {
             checkOpen();
-            Arguments.checkMailboxName(mailbox, services.limits());
+            Arguments.checkMailboxName(mailbox, services.limits().get());
             call.setStep(session.getLastSequence(mailbox, (_, result) -> {
                 if (result instanceof OperationResult.ChannelState state) {
                     call.complete(state.lastSequence());
@@ -136,7 +136,7 @@ public final class Sender {
     public CompletableFuture<OperationResult.SavedDigest> getSavedDigest(String mailbox) {
         return services.runner().runCall("getSavedDigest", options, call -> {
             checkOpen();
-            Arguments.checkMailboxName(mailbox, services.limits());
+            Arguments.checkMailboxName(mailbox, services.limits().get());
             call.setStep(session.getSavedDigest(mailbox, (_, result) -> {
                 if (result instanceof OperationResult.SavedDigest digest) {
                     call.complete(digest);

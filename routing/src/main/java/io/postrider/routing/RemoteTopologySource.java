@@ -29,7 +29,9 @@ public final class RemoteTopologySource implements TopologySource {
     private final EventLoop loop;
     private final RpcCaller caller;
     private final List<NodeInfo> seeds;
-    private TopologySnapshot snapshot = TopologySnapshot.EMPTY;
+    /** Senders read its limits on their own threads. */
+    private volatile TopologySnapshot snapshot = TopologySnapshot.EMPTY;
+
     private @Nullable NodeInfo lastResponder;
     private List<Runnable> queuedCallbacks = new ArrayList<>();
     private boolean fetching;

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the user code of one node in worker processes. */
 public final class ScriptRuntime implements AutoCloseable {
-    private final Limits limits;
     private final boolean sharesIsolate;
+    private volatile Limits limits;
     private final JavaScriptEngines javaScript;
     private final JavaEngines java;
     private final RecentCache<String, Boolean> warmCodeHashes = new RecentCache<>(256);
@@ -44,6 +44,12 @@ public final class ScriptRuntime implements AutoCloseable {
         this.limits = limits;
         javaScript = new JavaScriptEngines(limits);
         java = new JavaEngines(limits);
+    }
+
+    public void setLimits(Limits next) {
+        limits = next;
+        javaScript.setLimits(next);
+        java.setLimits(next);
     }
 
     /** Returns an engine for use on {@code loop}, whose handlers see {@code node} as {@code ctx.location}. */

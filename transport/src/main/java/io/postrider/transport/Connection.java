@@ -9,7 +9,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
@@ -51,7 +50,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     private final FrameDecoder fragmentDecoder = new FrameDecoder(new FrameDecoder.Listener() {
         @Override
         public int getMaxFrameBytes() {
-            return maxFrameBytes;
+            return Connection.this.getMaxFrameBytes();
         }
 
         @Override
@@ -88,7 +87,6 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     private @Nullable Channel channel;
     private @Nullable SslHandler tlsHandler;
     private @Nullable RemotePeer authenticatedPeer;
-    private int maxFrameBytes = MAX_HANDSHAKE_BYTES;
     private int idleSweepCount;
     private boolean flushRequested;
     private boolean writingFragments;
@@ -148,13 +146,6 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
         } else {
             loop.getTransport().countClient(channel);
         }
-        Limits limits = loop.getTransport().getCluster().limits();
-        long limit = switch (peer.getRole()) {
-            case DEVICE -> limits.maxMessageBytes() + (8L << 20);
-            case OPERATOR -> 4L * limits.maxMessageBytes() + (64L << 20);
-            case NODE -> Long.MAX_VALUE;
-        };
-        maxFrameBytes = (int) Math.min(limit, Integer.MAX_VALUE - 16);
         requestFlush();
     }
 
@@ -234,7 +225,6 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
     final void discardInput() {
         discardingInput = true;
-        maxFrameBytes = MAX_HANDSHAKE_BYTES;
     }
 
     final void closeIfIdle() {
@@ -267,7 +257,14 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
     @Override
     public final int getMaxFrameBytes() {
-        return maxFrameBytes;
+        if (authenticatedPeer == null || discardingInput) {
+            return MAX_HANDSHAKE_BYTES;
+        }
+        return switch (authenticatedPeer.getRole()) {
+            case DEVICE -> loop.getTransport().getMaxMessageBytes() + (8 << 20);
+            case OPERATOR -> 4 * loop.getTransport().getMaxMessageBytes() + (64 << 20);
+            case NODE -> Integer.MAX_VALUE - 16;
+        };
     }
 
     @Override

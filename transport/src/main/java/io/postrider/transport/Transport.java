@@ -40,6 +40,7 @@ public final class Transport implements AutoCloseable {
     final CpuPressure cpuPressure =
             new CpuPressure(new IdleTimeReader(Path.of("/proc"))::readIdleNs, System.nanoTime());
     private final ClusterFile cluster;
+    private volatile int maxMessageBytes;
     private final long nodeId;
     private final Consumer<Throwable> failureHandler;
     private final TlsContexts tlsContexts;
@@ -75,6 +76,7 @@ public final class Transport implements AutoCloseable {
 
     private Transport(ClusterFile cluster, long nodeId, int loopCount, Consumer<Throwable> failureHandler) {
         this.cluster = cluster;
+        maxMessageBytes = cluster.limits().maxMessageBytes();
         this.nodeId = nodeId;
         this.failureHandler = failureHandler;
         cluster.routes().values().forEach(route -> Addresses.parseAddress(route, Addresses.DEFAULT_PORT));
@@ -178,6 +180,15 @@ public final class Transport implements AutoCloseable {
         if (loops.stream().noneMatch(TransportLoop::isCurrentThread)) {
             terminations.forEach(termination -> termination.awaitUninterruptibly(5, TimeUnit.SECONDS));
         }
+    }
+
+    /** Replaces the cluster file's limit, from which the frame limits of clients follow. */
+    public void setMaxMessageBytes(int byteCount) {
+        maxMessageBytes = byteCount;
+    }
+
+    int getMaxMessageBytes() {
+        return maxMessageBytes;
     }
 
     ClusterFile getCluster() {

@@ -45,9 +45,18 @@ public final class ClusterConnection implements AutoCloseable {
         return Output.of(spec);
     }
 
-    /** Returns the default limits if no cluster is selected. */
+    /** Returns the limits of the cluster file, or the defaults if no cluster is selected. */
     public Limits getLimits() {
         return file == null ? Limits.DEFAULT : ClusterFile.read(file).limits();
+    }
+
+    /** Returns the limits of the running cluster, or those of {@link #getLimits} if it cannot be reached. */
+    public Limits fetchLimits() {
+        try {
+            return file == null ? getLimits() : getClient().getLimits();
+        } catch (PostriderException _) {
+            return getLimits();
+        }
     }
 
     /** Connects in the background, if a cluster is selected, so that the script engine can start meanwhile. */

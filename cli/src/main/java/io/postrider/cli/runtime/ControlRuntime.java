@@ -51,7 +51,7 @@ public final class ControlRuntime implements AutoCloseable {
                 .option("js.unhandled-rejections", "throw")
                 .build();
         modules.attachContext(context);
-        values = new ScriptValues(context, modules, connection.getLimits());
+        values = new ScriptValues(context, modules, connection);
         globals = new Namespace(this, context.eval("js", "globalThis"));
         timers.defineFunctions(globals);
         defineConsole();

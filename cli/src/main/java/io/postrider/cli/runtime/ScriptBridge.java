@@ -5,12 +5,14 @@ import io.postrider.cli.value.ScriptCodec;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Limits;
 import io.postrider.script.effect.Argument;
 import io.postrider.script.effect.GroupArguments;
 import io.postrider.script.worker.LimitExceededException;
 import io.postrider.script.worker.RecentCache;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.graalvm.polyglot.Value;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +25,24 @@ public final class ScriptBridge {
     /** The containers around the params in {@code [[group, {params}]]}. */
     private static final int MAX_WRAPPER_DEPTH = 3;
 
-    private final ScriptCodec codec;
     private final Value support;
-    private final Supplier<DefinitionCompiler> createCompiler;
+    private final Function<Limits, DefinitionCompiler> createCompiler;
+    private final Supplier<Limits> fetchLimits;
     /** Equal code stays one object, so that a call with params for each mailbox holds it once. */
     private final RecentCache<CodeKey, GroupCode> codes = new RecentCache<>(64);
 
     private final RecentCache<List<Object>, GroupCode> codesByIdentity = new RecentCache<>(64);
+    private ScriptCodec codec;
     private @Nullable DefinitionCompiler compiler;
 
     private record CodeKey(String source, String origin, String className, int handlerMask) {}
 
-    ScriptBridge(ScriptCodec codec, Value support, Supplier<DefinitionCompiler> createCompiler) {
+    ScriptBridge(
+            ScriptCodec codec,
+            Value support,
+            Function<Limits, DefinitionCompiler> createCompiler,
+            Supplier<Limits> fetchLimits) {
+        this.fetchLimits = fetchLimits;
         this.codec = codec;
         this.support = support;
         this.createCompiler = createCompiler;
@@ -47,12 +55,12 @@ public final class ScriptBridge {
 
     /** Encodes a message body. */
     public byte[] encode(Value value) {
-        return codec.encode("value", value);
+        return runWithinLimits(() -> codec.encode("value", value));
     }
 
     /** Checks a group definition, which is an object or its source text, and returns its code. */
     public GroupCode defineGroup(String name, Value definition) {
-        return getCompiler().compileGroup(name, definition);
+        return runWithinLimits(() -> getCompiler().compileGroup(name, definition));
     }
 
     /** Returns what {@code defineGroup} returns to a script. */
@@ -67,13 +75,13 @@ public final class ScriptBridge {
 
     /** Checks a controller definition, which is an object or its source text, and returns its source text. */
     public String defineController(Value definition) {
-        return getCompiler().compileController(definition);
+        return runWithinLimits(() -> getCompiler().compileController(definition));
     }
 
     /** Reads a group value or an array of them, with the params, onError and timeoutMs of {@code options}. */
     public List<GroupSpec> readGroups(Value groups, Value options) {
         Value parts = support.invokeMember("extractSources", groups, options);
-        return readEntries(parts.getMember("entries"), options).stream()
+        return runWithinLimits(() -> readEntries(parts.getMember("entries"), options)).stream()
                 .map(spec -> new GroupSpec(
                         spec.name(),
                         restoreSource(spec.code(), parts.getMember("sources")),
@@ -132,9 +140,24 @@ public final class ScriptBridge {
                 groups, new Argument("options", Slice.of(entryCodec.encode("options", options))));
     }
 
+    /** A script starts with the limits of the cluster file, so that it need not wait for the connection. They may have risen. */
+    private <T> T runWithinLimits(Supplier<T> conversion) {
+        try {
+            return conversion.get();
+        } catch (LimitExceededException refusal) {
+            Limits current = fetchLimits.get();
+            if (current.equals(codec.getLimits())) {
+                throw refusal;
+            }
+            codec = codec.withLimits(current);
+            compiler = null;
+            return conversion.get();
+        }
+    }
+
     private DefinitionCompiler getCompiler() {
         if (compiler == null) {
-            compiler = createCompiler.get();
+            compiler = createCompiler.apply(codec.getLimits());
         }
         return compiler;
     }

@@ -1,6 +1,7 @@
 package io.postrider.cli.runtime;
 
 import io.postrider.cli.definition.DefinitionCompiler;
+import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.module.ModuleLoader;
 import io.postrider.cli.value.ScriptCodec;
 import io.postrider.protocol.client.BulkException;
@@ -10,7 +11,6 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.PostriderException.Outcome;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.Values;
 import io.postrider.script.worker.LimitExceededException;
 import io.postrider.server.view.Trees;
@@ -33,11 +33,12 @@ public final class ScriptValues {
     private final Value support;
     private final Value undefined;
 
-    ScriptValues(Context context, ModuleLoader modules, Limits limits) {
-        codec = new ScriptCodec(context, limits);
+    ScriptValues(Context context, ModuleLoader modules, ClusterConnection connection) {
+        codec = new ScriptCodec(context, connection.getLimits());
         support = ControlRuntime.evaluateResource(context, "support.js");
         ControlRuntime.evaluateResource(context, "hidden-references.js");
-        bridge = new ScriptBridge(codec, support, () -> new DefinitionCompiler(context, modules, limits));
+        bridge = new ScriptBridge(
+                codec, support, limits -> new DefinitionCompiler(context, modules, limits), connection::fetchLimits);
         undefined = context.eval("js", "undefined");
     }
 

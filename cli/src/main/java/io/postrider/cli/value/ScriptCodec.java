@@ -8,6 +8,7 @@ import io.postrider.protocol.value.Values;
 import io.postrider.script.worker.LimitExceededException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.graalvm.polyglot.Context;
 import org.graalvm.polyglot.HostAccess;
 import org.graalvm.polyglot.PolyglotException;
@@ -56,19 +57,18 @@ public final class ScriptCodec {
         }
     }
 
+    public Limits getLimits() {
+        return limits;
+    }
+
+    public ScriptCodec withLimits(Limits otherLimits) {
+        return new ScriptCodec(context, otherLimits);
+    }
+
     /** Returns a codec for values in {@code depth} levels of containers, which do not count toward {@code maxNestingDepth}. */
     public ScriptCodec createWrapperCodec(int depth) {
-        return new ScriptCodec(
-                context,
-                new Limits(
-                        limits.maxMessageBytes(),
-                        Math.min(limits.maxNestingDepth() + depth, Values.MAX_DEPTH),
-                        limits.maxNameBytes(),
-                        limits.maxBriefcaseBytes(),
-                        limits.handlerTimeoutMs(),
-                        limits.maxBacklogBytes(),
-                        limits.maxOutboxBytes(),
-                        limits.idleChannelMinutes()));
+        return withLimits(limits.withValues(
+                Map.of("maxNestingDepth", (long) Math.min(limits.maxNestingDepth() + depth, Values.MAX_DEPTH))));
     }
 
     /** Throws {@link MalformedDataException} for an invalid value. */

@@ -3,7 +3,8 @@
   const { getOwnPropertyDescriptor, getPrototypeOf } = Object;
   /** @type {(value: unknown) => boolean} */
   const isObject = (value) => Object(value) === value;
-  const { hasReadTraps } = __postriderReferences;
+  /** @type {(value: unknown) => boolean} */
+  const hasReadTraps = (value) => __postriderReferences.hasReadTraps(value);
   const TypedArray = getPrototypeOf(Uint8Array);
   const TYPES = new Map([Object, Array, Map, Set, Date, RegExp, ArrayBuffer].map((type) => [type.prototype, type.name]));
 

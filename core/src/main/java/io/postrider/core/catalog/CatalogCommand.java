@@ -2,7 +2,9 @@ package io.postrider.core.catalog;
 
 import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Topology;
@@ -33,9 +35,14 @@ public sealed interface CatalogCommand {
      * The first command of each leader.
      *
      * @param shardIdGap a random number of shard ids, which are skipped if {@code recoveryCount} is new
+     * @param initialLimits those of the leader's cluster file, which apply if the catalog has none
      */
     @Tag(5)
-    record RaiseVersion(long minVersion, int recoveryCount, int shardIdGap) implements CatalogCommand {}
+    record RaiseVersion(
+            long minVersion,
+            int recoveryCount,
+            int shardIdGap,
+            @Field(3) @Nullable Limits initialLimits) implements CatalogCommand {}
 
     record Delivery(long nodeId, long assignmentVersion) {}
 }

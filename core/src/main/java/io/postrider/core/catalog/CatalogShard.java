@@ -10,6 +10,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterRequest.CatalogRequest;
@@ -125,6 +126,13 @@ public final class CatalogShard implements ShardService {
                                 ? rebalancer.getStatus()
                                 : new ClusterResponse.Rebalancing(
                                         null, state.getRebalancing().version(), 0, 0, null)));
+            // The log orders this after the leader's first command, which gives the catalog its limits.
+            case ClusterRequest.GetLimits get ->
+                enqueueUpdate(
+                        get,
+                        () -> responder.accept(new ClusterResponse.CurrentLimits(
+                                Objects.requireNonNull(state.findLimits()), List.of())));
+            case ClusterRequest.PutLimits put -> putLimits(put, responder);
             case ClusterRequest.PutRebalancing put -> putRebalancing(put, responder);
             case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
             case ClusterRequest.ReportMembership report
@@ -243,7 +251,41 @@ public final class CatalogShard implements ShardService {
     /** Accepts unlisted ids too, because a token stays valid when a restore or a forced recovery loses its entry. */
     private void revokeTokens(ClusterRequest.RevokeTokens request, Consumer<Response> responder) {
         AssignmentPublisher termPublisher = Objects.requireNonNull(publisher);
-        enqueueUpdate(request, () -> new RevocationRollout(context.loop(), state, termPublisher, responder).start());
+        enqueueUpdate(
+                request,
+                () -> new NodeRollout(
+                                context.loop(),
+                                state,
+                                termPublisher,
+                                unconfirmed -> responder.accept(new ClusterResponse.Revoked(unconfirmed)))
+                        .start());
+    }
+
+    private void putLimits(ClusterRequest.PutLimits request, Consumer<Response> responder) {
+        LimitsRevision base = state.findLimits();
+        if (base == null || base.version() < request.baseVersion()) {
+            responder.accept(
+                    new Failure(ErrorCode.UNAVAILABLE, "the catalog's leader has not applied its first command"));
+            return;
+        }
+        try {
+            if (base.version() == request.baseVersion()) {
+                base.limits().checkChange(request.limits());
+            }
+        } catch (IllegalArgumentException exception) {
+            responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, String.valueOf(exception.getMessage())));
+            return;
+        }
+        AssignmentPublisher termPublisher = Objects.requireNonNull(publisher);
+        enqueueUpdate(request, () -> {
+            LimitsRevision revision = Objects.requireNonNull(state.findLimits());
+            new NodeRollout(
+                            context.loop(),
+                            state,
+                            termPublisher,
+                            unconfirmed -> responder.accept(new ClusterResponse.CurrentLimits(revision, unconfirmed)))
+                    .start();
+        });
     }
 
     private void putRebalancing(ClusterRequest.PutRebalancing request, Consumer<Response> responder) {
@@ -359,7 +401,8 @@ public final class CatalogShard implements ShardService {
                         getLog().getRecoveryCount(),
                         getLog().hasAcceptedDataLoss()
                                 ? context.loop().getRandom().nextInt(MAX_SHARD_ID_GAP / 8, MAX_SHARD_ID_GAP)
-                                : 0),
+                                : 0,
+                        context.getLimits()),
                 null);
         publisher = new AssignmentPublisher(context.loop(), router, state, command -> proposeCommand(command, null));
         publisher.start();

@@ -7,6 +7,8 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.log.StateMachine;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.topology.ControllerSet;
@@ -53,11 +55,21 @@ final class CatalogState {
     private long topologyVersion;
     private long controllerVersion;
     private RebalancingPart rebalancing = new RebalancingPart(null, 0);
+    /** Null until the first leader of format 4. */
+    private @Nullable LimitsRevision limits;
+
     private int nextShardId = ShardIds.FIRST_DATA_SHARD;
     private int recoveryCount;
 
     sealed interface Part
-            permits Header, RebalancingPart, ControllerPart, TokenPart, Revocations, NodeRecord, ShardRecord {}
+            permits Header,
+                    LimitsPart,
+                    RebalancingPart,
+                    ControllerPart,
+                    TokenPart,
+                    Revocations,
+                    NodeRecord,
+                    ShardRecord {}
 
     @Tag(1)
     record Header(
@@ -78,6 +90,9 @@ final class CatalogState {
     @Tag(22)
     record RebalancingPart(@Nullable RebalancingPolicy policy, long version) implements Part {}
 
+    @Tag(210)
+    record LimitsPart(LimitsRevision revision) implements Part {}
+
     @Tag(20)
     record TokenPart(DeviceToken token) implements Part {}
 
@@ -97,6 +112,10 @@ final class CatalogState {
     /** After a forced recovery every entry gets a new version, so that it replaces what caches hold of the lost history. */
     void raiseVersion(CatalogCommand.RaiseVersion command) {
         version = Math.max(version, command.minVersion());
+        Limits current = limits == null ? command.initialLimits() : limits.limits();
+        if (current != null && (limits == null || command.recoveryCount() > recoveryCount)) {
+            publishLimits(current);
+        }
         if (command.recoveryCount() <= recoveryCount) {
             return;
         }
@@ -300,6 +319,29 @@ final class CatalogState {
         }
     }
 
+    @Nullable
+    LimitsRevision findLimits() {
+        return limits;
+    }
+
+    void putLimits(Limits next, long baseVersion) {
+        // A second change in one command would get the version of the first.
+        if (limits != null
+                && limits.version() == baseVersion
+                && baseVersion < version
+                && !limits.limits().equals(next)) {
+            publishLimits(next);
+            // Nodes confirm this version with their assignment.
+            controllerVersion = version;
+        }
+    }
+
+    private void publishLimits(Limits next) {
+        limits = new LimitsRevision(version, next);
+        topologyVersion = nodes.isEmpty() ? 0 : version;
+        invalidateAllAssignments();
+    }
+
     RebalancingPart getRebalancing() {
         return rebalancing;
     }
@@ -340,6 +382,9 @@ final class CatalogState {
         Consumer<Part> addPart = part -> sampler.addBytes(PART_CODEC.encode(part));
         addPart.accept(createHeader());
         addPart.accept(rebalancing);
+        if (limits != null) {
+            addPart.accept(new LimitsPart(limits));
+        }
         sampler.addItems(controllers.values(), controller -> addPart.accept(new ControllerPart(controller)));
         sampler.addItems(tokens.listTokens(), token -> addPart.accept(new TokenPart(token)));
         sampler.addItems(tokens.copyRevokedIds(), sampler::addNumber);
@@ -367,6 +412,9 @@ final class CatalogState {
         tokens.listTokens().forEach(token -> parts.add(new TokenPart(token)));
         parts.add(new Revocations(tokens.copyRevokedIds(), controllerVersion));
         parts.add(rebalancing);
+        if (limits != null) {
+            parts.add(new LimitsPart(limits));
+        }
         parts.addAll(nodes.values());
         parts.addAll(shards.values());
         return RecordSnapshots.createSource(PART_CODEC, parts.iterator(), chunkBytes, () -> {});
@@ -378,6 +426,7 @@ final class CatalogState {
             switch (part) {
                 case NodeRecord node -> nodes.put(node.getInfo().id(), node);
                 case ShardRecord shard -> insertShard(shard);
+                case LimitsPart(LimitsRevision revision) -> limits = revision;
                 case RebalancingPart restored -> rebalancing = restored;
                 case ControllerPart(Controller controller) -> {
                     controllers.put(controller.site(), controller);

@@ -107,7 +107,9 @@ final class CatalogUpdater {
             case ClusterRequest.DrainNodes drain -> drainNodes(drain.nodeIds());
             case ClusterRequest.PutRebalancing put ->
                 state.putRebalancing(put.policy(), put.baseVersion(), put.ticket());
+            case ClusterRequest.PutLimits put -> state.putLimits(put.limits(), put.baseVersion());
             case ClusterRequest.GetPlan _,
+                    ClusterRequest.GetLimits _,
                     ClusterRequest.AllocateVersion _,
                     ClusterRequest.GetRebalancing _,
                     ClusterRequest.ListTokens _,

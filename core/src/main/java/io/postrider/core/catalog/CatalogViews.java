@@ -1,6 +1,7 @@
 package io.postrider.core.catalog;
 
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
@@ -11,7 +12,9 @@ import java.util.List;
 final class CatalogViews {
     private CatalogViews() {}
 
-    static Topology listChanges(CatalogState state, long afterVersion, Limits limits) {
+    static Topology listChanges(CatalogState state, long afterVersion, Limits fileLimits) {
+        LimitsRevision revision = state.findLimits();
+        Limits limits = revision == null ? fileLimits : revision.limits();
         if (afterVersion >= state.getTopologyVersion()) {
             return new Topology(state.getTopologyVersion(), limits, List.of(), List.of());
         }
@@ -42,7 +45,8 @@ final class CatalogViews {
                         .map(shard -> buildMembership(state, shard))
                         .toList(),
                 state.isMirror(nodeId) ? state.getTopologyVersion() : 0,
-                state.getControllerVersion());
+                state.getControllerVersion(),
+                state.findLimits());
     }
 
     static ShardPlan buildPlan(CatalogState state, ShardRecord shard) {

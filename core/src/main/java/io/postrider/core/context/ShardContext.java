@@ -2,6 +2,7 @@ package io.postrider.core.context;
 
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.log.PageAllocator;
+import io.postrider.core.policy.NodeLimits;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -25,6 +26,10 @@ public record ShardContext(
     }
 
     public Limits getLimits() {
-        return validator.limits();
+        return validator.getLimits();
+    }
+
+    public NodeLimits getNodeLimits() {
+        return validator.nodeLimits();
     }
 }

@@ -15,9 +15,17 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks names and handler groups before they reach a log. Each method returns null for valid input. */
-public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
+public record RequestValidator(NodeLimits nodeLimits, boolean allowJavaHandlers) {
+    public RequestValidator(Limits limits, boolean allowJavaHandlers) {
+        this(new NodeLimits(limits), allowJavaHandlers);
+    }
+
+    public Limits getLimits() {
+        return nodeLimits.getLimits();
+    }
+
     public @Nullable Failure validateName(String kind, String name) {
-        return Refusals.checkName(kind, name, limits);
+        return Refusals.checkName(kind, name, getLimits());
     }
 
     public @Nullable Failure validateMailboxName(String name) {
@@ -48,7 +56,7 @@ public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
 
     public @Nullable Failure validateParams(byte[] params) {
         try {
-            Values.validate(Slice.of(params), limits.maxNestingDepth());
+            Values.validate(Slice.of(params), getLimits().maxNestingDepth());
         } catch (MalformedDataException exception) {
             return new Failure(ErrorCode.INVALID_ARGUMENT, "params are invalid: " + exception.getMessage());
         }
@@ -56,7 +64,7 @@ public record RequestValidator(Limits limits, boolean allowJavaHandlers) {
     }
 
     public @Nullable Failure validateMessageSize(String subject, long byteCount) {
-        return Refusals.checkMessageSize(subject, byteCount, limits);
+        return Refusals.checkMessageSize(subject, byteCount, getLimits());
     }
 
     private @Nullable Failure validateGroup(GroupSpec group) {

@@ -14,6 +14,7 @@ import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DataRequest;
@@ -53,13 +54,17 @@ public sealed interface Command {
     }
 
     /**
-     * The first command of each leader. It carries the limits so that all replicas apply the same ones.
+     * The first command of each leader. Its limits apply until the first {@link SetLimits}.
      *
      * @param mayFollowRestore whether no leader has continued the log since this replica started
      */
     @Tag(1)
     record TakeOwnership(NodeInfo node, Limits limits, boolean isRestarted, boolean mayFollowRestore)
             implements Command {}
+
+    /** Replaces the limits if {@code revision} is newer. It precedes all runs that had these limits. */
+    @Tag(210)
+    record SetLimits(LimitsRevision revision) implements Command {}
 
     /**
      * Offers messages to their mailboxes.

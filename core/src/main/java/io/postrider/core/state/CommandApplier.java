@@ -98,6 +98,7 @@ public final class CommandApplier {
             case Command.RecordDownstreamTimeout timeout -> TimerApplier.recordDownstreamTimeout(state, timeout);
             case Command.RecordTimeout timeout -> TimerApplier.recordTimeout(state, timeout);
             case Command.InstallMailboxes install -> installMailboxes(install.request());
+            case Command.SetLimits change -> state.adoptLimits(change.revision());
             case Command.ChangeCodes codes -> state.codes.applyChange(codes.change());
             case Command.TakeOwnership ownership -> takeOwnership(ownership);
             case Command.Sweep sweep -> sweepListener.accept(sweep, Sweeper.sweep(state, sweep));
@@ -124,7 +125,9 @@ public final class CommandApplier {
         boolean isFailover = state.owner != null
                 && (command.isRestarted() || state.owner.id() != command.node().id());
         state.owner = command.node();
-        state.limits = command.limits();
+        if (state.limitsVersion == 0) {
+            state.limits = command.limits();
+        }
         if (command.mayFollowRestore()) {
             RestartGuard.recordRestart(state);
         }

@@ -205,6 +205,7 @@ final class MoveApplier {
             assembler.applyPart(mailbox, MailboxPart.CODEC.read(reader));
         }
         if (chunk.last()) {
+            state.adoptLimits(chunk.limits());
             state.reservations.remove(mailbox.id);
             boolean isReservationLost = header.id() <= state.recovery.maxLostReservationId;
             if (isReservationLost) {

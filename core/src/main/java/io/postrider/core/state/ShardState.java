@@ -9,6 +9,7 @@ import io.postrider.core.mailbox.Route;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -45,6 +46,7 @@ public final class ShardState {
 
     public final long[] lastInstalledIds = new long[ShardIds.FIRST_DATA_SHARD];
     Limits limits = Limits.DEFAULT;
+    long limitsVersion;
 
     @Nullable
     NodeInfo owner;
@@ -239,5 +241,20 @@ public final class ShardState {
 
     public long getLastReservationId() {
         return lastReservationId;
+    }
+
+    public long getLimitsVersion() {
+        return limitsVersion;
+    }
+
+    public Limits getLimits() {
+        return limits;
+    }
+
+    void adoptLimits(@Nullable LimitsRevision revision) {
+        if (revision != null && revision.version() > limitsVersion) {
+            limits = revision.limits();
+            limitsVersion = revision.version();
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Limits;
@@ -23,7 +24,8 @@ sealed interface SnapshotItem {
             List<DirectoryRequest.NamedLocation> deletions,
             List<ChannelClosure> closures,
             long clockMs,
-            int recoveryCount)
+            int recoveryCount,
+            @Field(8) long limitsVersion)
             implements SnapshotItem {}
 
     /** Starts a served mailbox, or the copy of a reservation or departure if the respective component is present. */

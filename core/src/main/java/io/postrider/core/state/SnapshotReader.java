@@ -70,6 +70,7 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
         state.owner = shard.owner();
         state.clockMs = shard.clockMs();
         state.limits = shard.limits();
+        state.limitsVersion = shard.limitsVersion();
         state.recoveryCount = shard.recoveryCount();
         state.lastReservationId = shard.lastReservationId();
         Arrays.setAll(state.lastInstalledIds, shard.lastInstalledIds()::get);

@@ -66,7 +66,8 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 List.copyOf(state.deletions.values()),
                 List.copyOf(state.closures),
                 state.clockMs,
-                state.recoveryCount));
+                state.recoveryCount,
+                state.limitsVersion));
         if (state.recoveryCount > 0 || state.recovery.copyTimeMs > 0 || !state.recovery.unnamedMailboxIds.isEmpty()) {
             addItem(state.recovery.toSnapshotItem());
         }

@@ -5,6 +5,7 @@ import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
@@ -26,6 +27,7 @@ public sealed interface ClusterRequest extends Request {
                 Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _, AllocateVersion _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
+            case GetLimits _, PutLimits _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
     }
@@ -153,6 +155,14 @@ public sealed interface ClusterRequest extends Request {
             this(policy, 0, ticket);
         }
     }
+
+    /** Answered with {@code CurrentLimits}. */
+    @Tag(210)
+    record GetLimits() implements CatalogRequest {}
+
+    /** Replaces the limits if they have {@code baseVersion}. Answered with {@code CurrentLimits} once the nodes have those. */
+    @Tag(211)
+    record PutLimits(Limits limits, long baseVersion) implements CatalogRequest {}
 
     /** Asks a node to pass a request frame to {@code nodeId}. Only that node answers, with {@code Relayed}. */
     @Tag(110)

@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.topology.Assignment;
@@ -72,6 +73,9 @@ public sealed interface ClusterResponse extends Response {
             long failureCount,
             @Nullable String lastFailure)
             implements ClusterResponse {}
+
+    @Tag(210)
+    record CurrentLimits(LimitsRevision revision, List<String> unconfirmedNodes) implements ClusterResponse {}
 
     /** A response frame of {@code nodeId}, from the relay to the caller. */
     @Tag(110)

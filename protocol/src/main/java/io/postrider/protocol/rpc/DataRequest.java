@@ -6,6 +6,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Uncertainty;
@@ -164,6 +165,7 @@ public sealed interface DataRequest extends Request {
      * @param codes the code that the headers in {@code parts} omit
      * @param mayUseReserve whether a full disk accepts it, because the source can no longer abort
      * @param hasDeparted whether a full disk accepts it while half of its reserve remains
+     * @param limits those of the source, in the last chunk
      */
     @Tag(6)
     record CopyChunk(
@@ -175,11 +177,21 @@ public sealed interface DataRequest extends Request {
             Slice parts,
             List<GroupCode> codes,
             boolean mayUseReserve,
-            boolean hasDeparted)
+            boolean hasDeparted,
+            @Field(9) @Nullable LimitsRevision limits)
             implements DataRequest {
         CopyChunk withCodes(List<GroupCode> newCodes) {
             return new CopyChunk(
-                    mailboxId, reservationId, streamId, chunkIndex, last, parts, newCodes, mayUseReserve, hasDeparted);
+                    mailboxId,
+                    reservationId,
+                    streamId,
+                    chunkIndex,
+                    last,
+                    parts,
+                    newCodes,
+                    mayUseReserve,
+                    hasDeparted,
+                    limits);
         }
     }
 

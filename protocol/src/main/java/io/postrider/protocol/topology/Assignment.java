@@ -1,6 +1,9 @@
 package io.postrider.protocol.topology;
 
+import io.postrider.protocol.codec.Field;
+import io.postrider.protocol.model.LimitsRevision;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the catalog that concerns one node. Its size does not depend on the size of the cluster.
@@ -17,4 +20,5 @@ public record Assignment(
         List<ShardPlan> plans,
         List<Membership> systemShards,
         long mirrorVersion,
-        long controllerVersion) {}
+        long controllerVersion,
+        @Field(7) @Nullable LimitsRevision limits) {}

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -277,6 +278,17 @@ public class ClusterClient {
     /** Replaces the cluster's rebalancing policy, or removes it if {@code policy} is null. */
     public final CompletableFuture<Void> setRebalancing(@Nullable RebalancingPolicy policy) {
         return runner.runCall("setRebalancing", options, call -> placements.setRebalancing(call, policy));
+    }
+
+    /** Reads the limits from the catalog. */
+    public final CompletableFuture<Limits> readLimits() {
+        return runner.runCall("readLimits", options, call -> new LimitsChange(router, call, Map.of()).start());
+    }
+
+    /** Changes the limits with these names, and returns all limits once every node has them. */
+    public final CompletableFuture<Limits> setLimits(Map<String, Long> valuesByName) {
+        Map<String, Long> copy = new TreeMap<>(valuesByName);
+        return runner.runCall("setLimits", options, call -> new LimitsChange(router, call, copy).start());
     }
 
     public final CompletableFuture<ClusterResponse.Rebalancing> getRebalancing() {

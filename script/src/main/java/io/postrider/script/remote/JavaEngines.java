@@ -36,6 +36,10 @@ public final class JavaEngines implements AutoCloseable {
         return new Preparer(loop, new RemoteWorker(pool, loop, location, WorkerMode.AUXILIARY, _ -> true));
     }
 
+    public void setLimits(Limits limits) {
+        pool.setLimits(limits);
+    }
+
     public @Nullable String checkWorkerStart() {
         return pool.checkWorkerStart();
     }

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates each event loop's view of the node's worker processes. No process starts before JavaScript has to run. */
 public final class JavaScriptEngines implements AutoCloseable {
-    private final Limits limits;
     private final ProcessPool pool;
     private final RecentCache<String, Boolean> isAcceptedByCodeHash = new RecentCache<>(256);
     private final Executor analysisExecutor = new ThreadPoolExecutor(
@@ -28,7 +27,6 @@ public final class JavaScriptEngines implements AutoCloseable {
             Thread.ofPlatform().name("script-analysis").daemon().factory());
 
     public JavaScriptEngines(Limits limits) {
-        this.limits = limits;
         pool = new ProcessPool(WorkerKind.JAVASCRIPT, limits);
     }
 
@@ -44,7 +42,13 @@ public final class JavaScriptEngines implements AutoCloseable {
 
     public ControllerEvaluator createControllerEvaluator(TransportLoop loop, NodeInfo location) {
         return new RemoteControllers(
-                openAuxiliaryWorker(loop, location), createPreparer(loop, location), limits.handlerTimeoutMs());
+                openAuxiliaryWorker(loop, location),
+                createPreparer(loop, location),
+                () -> pool.getLimits().handlerTimeoutMs());
+    }
+
+    public void setLimits(Limits limits) {
+        pool.setLimits(limits);
     }
 
     public @Nullable String checkWorkerStart() {

@@ -1,6 +1,7 @@
 package io.postrider.script.remote;
 
 import io.postrider.protocol.model.Limits;
+import io.postrider.script.v8.WorkerOptions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,6 @@ final class ProcessPool implements WorkerProcess.Listener {
 
     final WorkerKind kind;
 
-    private final Limits limits;
     private final List<WorkerProcess> processes = new ArrayList<>();
     private final ArrayDeque<WorkerProcess> idleProcesses = new ArrayDeque<>();
     private @Nullable WorkerProcess sharedProcess;
@@ -24,6 +24,7 @@ final class ProcessPool implements WorkerProcess.Listener {
     /** The next shared process. It ends by itself if it is not needed. */
     private @Nullable WorkerProcess spareProcess;
 
+    private Limits limits;
     private boolean isClosed;
     private boolean isProbing;
     private int startFailureCount;
@@ -34,6 +35,19 @@ final class ProcessPool implements WorkerProcess.Listener {
     ProcessPool(WorkerKind kind, Limits limits) {
         this.kind = kind;
         this.limits = limits;
+    }
+
+    synchronized Limits getLimits() {
+        return limits;
+    }
+
+    /** Ends the processes whose limits differ. As after any loss of a worker, their groups repeat their uncommitted runs. */
+    synchronized void setLimits(Limits next) {
+        boolean isChanged = !WorkerOptions.selectLimits(next).equals(WorkerOptions.selectLimits(limits));
+        limits = next;
+        if (isChanged) {
+            processes.forEach(WorkerProcess::kill);
+        }
     }
 
     synchronized WorkerProcess getOrStartShared() {

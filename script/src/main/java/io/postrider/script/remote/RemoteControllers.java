@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +36,10 @@ final class RemoteControllers implements ControllerEvaluator {
 
     private final RemoteWorker worker;
     private final CodePreparer preparer;
-    private final int timeoutMs;
+    private final IntSupplier timeoutMs;
     private final RecentCache<String, GroupDefinition> definitionsBySource = new RecentCache<>(64);
 
-    RemoteControllers(RemoteWorker worker, CodePreparer preparer, int timeoutMs) {
+    RemoteControllers(RemoteWorker worker, CodePreparer preparer, IntSupplier timeoutMs) {
         this.worker = worker;
         this.preparer = preparer;
         this.timeoutMs = timeoutMs;
@@ -68,7 +69,7 @@ final class RemoteControllers implements ControllerEvaluator {
                     code,
                     null,
                     GroupSpec.ErrorPolicy.SUSPEND,
-                    timeoutMs,
+                    timeoutMs.getAsInt(),
                     System.currentTimeMillis());
         });
     }

@@ -3,6 +3,7 @@ package io.postrider.script.v8;
 import io.postrider.protocol.model.Limits;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +38,11 @@ public record WorkerOptions(
                         spareIsolateCount)
                 .map(Object::toString)
                 .toList();
+    }
+
+    /** Returns the limits that a worker process enforces. */
+    public static Limits selectLimits(Limits limits) {
+        return limits.withValues(Map.of("maxBacklogBytes", 1L, "idleChannelMinutes", 1L));
     }
 
     static WorkerOptions parseArguments(String[] arguments) {

@@ -1,12 +1,12 @@
 package io.postrider.server.http;
 
+import io.postrider.core.policy.NodeLimits;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
@@ -22,17 +22,15 @@ import java.util.function.LongConsumer;
 /** The client through which HTTP requests reach the cluster. */
 final class Gateway extends ClusterClient {
     private final Router router;
-    private final Limits limits;
     private final RequestValidator validator;
     private final NodeSample nodes;
     private final GatewayClock clock;
 
-    Gateway(Router router, Limits limits) {
+    Gateway(Router router, NodeLimits limits) {
         super(router);
         router.getSendContext().reporter.isGateway = true;
         clock = new GatewayClock(router.getLoop());
         this.router = router;
-        this.limits = limits;
         validator = new RequestValidator(limits, false);
         nodes = new NodeSample(router);
     }
@@ -63,7 +61,7 @@ final class Gateway extends ClusterClient {
     /** Refuses a glob. */
     String getMailboxName(Parameters parameters) {
         String name = getName(parameters, "mailbox");
-        Arguments.checkMailboxName(name, limits);
+        Arguments.checkMailboxName(name, validator.getLimits());
         return name;
     }
 

@@ -67,13 +67,13 @@ public final class HttpServer implements Transport.HttpService {
             List<NodeInfo> seeds = new ArrayList<>(cluster.listSeedNodes());
             seeds.addFirst(self);
             Gateway gateway = CompletableFuture.supplyAsync(
-                            () -> new Gateway(Router.createForClient(loop, loop, seeds), cluster.limits()),
+                            () -> new Gateway(Router.createForClient(loop, loop, seeds), monitor.getLimits()),
                             loop::execute)
                     .join();
             RequestMemory memory =
-                    new RequestMemory(cluster.limits(), Runtime.getRuntime().maxMemory());
+                    new RequestMemory(monitor.getLimits(), Runtime.getRuntime().maxMemory());
             components =
-                    new Components(loop, new Routes(cluster, gateway, monitor, memory.getMaxRequestBytes()), memory);
+                    new Components(loop, new Routes(cluster, gateway, monitor, memory::getMaxRequestBytes), memory);
         }
         return components;
     }

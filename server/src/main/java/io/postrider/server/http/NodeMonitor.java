@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import io.postrider.core.policy.NodeLimits;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Principal;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** What {@code /healthz} and {@code /metrics} read from the node that serves them. Any thread may call it. */
 public interface NodeMonitor {
     boolean isServing();
+
+    NodeLimits getLimits();
 
     /** Returns the Prometheus text format, and may block. */
     byte[] formatMetrics();

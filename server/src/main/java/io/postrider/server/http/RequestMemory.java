@@ -3,11 +3,11 @@ package io.postrider.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.postrider.core.policy.NodeLimits;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.script.worker.HeapGuard;
 import java.io.ByteArrayOutputStream;
@@ -31,7 +31,8 @@ final class RequestMemory {
     /** A listing holds pages of all directory shards, whatever its limit. For 200,000 names that is about a sixth of this. */
     private static final int HEAP_BYTES_PER_LISTING = 256 << 20;
 
-    private final int maxRequestBytes;
+    private final NodeLimits limits;
+    private final int bodyBudgetBytes;
     private final int treeBudgetBytes;
     private final Semaphore bodyBudget;
     private final Semaphore treeBudget;
@@ -45,10 +46,9 @@ final class RequestMemory {
     private final ReplyPool smallReplies;
     private final ReplyPool largeReplies;
 
-    RequestMemory(Limits limits, long heapBytes) {
-        int bodyBudgetBytes = (int) Math.min(heapBytes / 8, 1 << 30);
-        // Escapes and base64 make JSON longer than the encoded message.
-        maxRequestBytes = (int) Math.min(bodyBudgetBytes, 3L * limits.maxMessageBytes() + (8 << 20));
+    RequestMemory(NodeLimits limits, long heapBytes) {
+        this.limits = limits;
+        bodyBudgetBytes = (int) Math.min(heapBytes / 8, 1 << 30);
         treeBudgetBytes = (int) Math.min(heapBytes / 4, 1 << 30);
         smallReplies = new ReplyPool(heapBytes / 32);
         largeReplies = new ReplyPool(heapBytes / 8);
@@ -61,10 +61,12 @@ final class RequestMemory {
     }
 
     int getMaxRequestBytes() {
-        return maxRequestBytes;
+        // Escapes and base64 make JSON longer than the encoded message.
+        return (int) Math.min(bodyBudgetBytes, 3L * limits.getLimits().maxMessageBytes() + (8 << 20));
     }
 
     void checkRequestSize(long byteCount) {
+        int maxRequestBytes = getMaxRequestBytes();
         if (byteCount > maxRequestBytes) {
             throw new PostriderException(
                     ErrorCode.LIMIT_EXCEEDED,

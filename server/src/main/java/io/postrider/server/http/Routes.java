@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Maps each method and path to its endpoint and to the token that it needs. */
@@ -43,7 +44,7 @@ final class Routes {
 
     private record Route(Access access, Endpoint endpoint) {}
 
-    Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, int maxRequestBytes) {
+    Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, IntSupplier maxRequestBytes) {
         authenticator = new Authenticator(cluster, monitor);
         nodes = gateway.getNodes();
         clock = gateway.getClock();

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 
 /** Opens senders and channels, and appends messages. */
@@ -39,7 +40,7 @@ final class SendingEndpoints {
     private final Gateway gateway;
     private final ClientHandles clients;
     private final LocationHandles locations;
-    private final int maxRequestBytes;
+    private final IntSupplier maxRequestBytes;
     private final PendingAppends appends = new PendingAppends();
 
     /** The highest generation that each directory shard has given to this node. Only the gateway's loop uses it. */
@@ -50,7 +51,7 @@ final class SendingEndpoints {
     record OpenedChannel(
             String channel, long lastSequence, long generation, String channelId, String clientId, String location) {}
 
-    SendingEndpoints(Gateway gateway, TokenSigner signer, int maxRequestBytes) {
+    SendingEndpoints(Gateway gateway, TokenSigner signer, IntSupplier maxRequestBytes) {
         this.gateway = gateway;
         locations = new LocationHandles(signer, gateway.getRouter().getLocator());
         clients = new ClientHandles(signer);
@@ -67,7 +68,7 @@ final class SendingEndpoints {
                         sender,
                         generation -> call.complete(new OpenedSender(
                                 generation,
-                                maxRequestBytes,
+                                maxRequestBytes.getAsInt(),
                                 parameters.principal().token() == null))));
     }
 
@@ -255,11 +256,11 @@ final class SendingEndpoints {
         for (JsonNode element : array) {
             try {
                 byte[] body = JsonValues.fromJson(element);
-                if (body.length > validator.limits().maxMessageBytes()) {
+                if (body.length > validator.getLimits().maxMessageBytes()) {
                     Arguments.throwIfFailed(
                             validator.validateMessageSize("bodies[" + bodies.size() + "]", body.length));
                 }
-                Values.validate(Slice.of(body), validator.limits().maxNestingDepth());
+                Values.validate(Slice.of(body), validator.getLimits().maxNestingDepth());
                 bodies.add(body);
             } catch (IllegalArgumentException | MalformedDataException exception) {
                 ErrorCode code = exception instanceof MalformedDataException

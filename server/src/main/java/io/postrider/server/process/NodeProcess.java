@@ -1,10 +1,12 @@
 package io.postrider.server.process;
 
 import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.policy.NodeLimits;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ProcessInfo;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.SupersededException;
@@ -53,6 +55,7 @@ final class NodeProcess implements NodeMonitor {
     private final Transport transport;
     private final NodeRuntime runtime;
     private final NodeWarmUp warmUp;
+    private final NodeLimits limits;
     private final CpuLoad cpuLoad = new CpuLoad(Path.of("/proc"), System::nanoTime, ProcessTreeTime::readCpuTimeNs);
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
@@ -84,12 +87,13 @@ final class NodeProcess implements NodeMonitor {
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
         transport = Transport.openNode(cluster, self, failureHandler);
         transport.setResponseListener(HeapGuard.BUDGET::addResponseBytes);
+        limits = new NodeLimits(cluster.limits());
         NodeConfig config = new NodeConfig(
                 self,
                 new ProcessInfo(ProcessHandle.current().pid(), options.dataDirectory(), Addresses.formatHttpUrl(self)),
                 cluster.listSeedNodes(),
                 cluster.failureDomain(),
-                new RequestValidator(cluster.limits(), cluster.allowJavaHandlers()),
+                new RequestValidator(limits, cluster.allowJavaHandlers()),
                 settings.fitToHeap(Runtime.getRuntime().maxMemory()
                         / directory.getIdentity().loopCount()),
                 this::readMachineLoad);
@@ -99,6 +103,7 @@ final class NodeProcess implements NodeMonitor {
                 .toList();
         warmUp = new NodeWarmUp(transport.getLoop(self.loopCount() - 1), engines.getLast(), self);
         runtime = new NodeRuntime(config, createEnvironments(self, scripts, engines), ServiceFactory.DEFAULT);
+        limits.addListener(() -> applyLimits(cluster.limits(), scripts));
         // A copy that cannot bind the port of its original must exit before its replicas fence that process.
         InetSocketAddress bind = Addresses.parseAddress(options.bindAddress(), Addresses.DEFAULT_PORT);
         transport.listen(
@@ -143,6 +148,23 @@ final class NodeProcess implements NodeMonitor {
                         transport.getStatistics(),
                         pages)
                 .formatText();
+    }
+
+    @Override
+    public NodeLimits getLimits() {
+        return limits;
+    }
+
+    private void applyLimits(Limits fileLimits, ScriptRuntime scripts) {
+        Limits current = limits.getLimits();
+        transport.setMaxMessageBytes(current.maxMessageBytes());
+        scripts.setLimits(current);
+        if (!current.equals(fileLimits)) {
+            LOGGER.info(
+                    "The cluster's limits {} replace {} of the cluster file",
+                    current.listDifferences(fileLimits),
+                    fileLimits.listDifferences(current));
+        }
     }
 
     void handOverLeadership() {

@@ -3,6 +3,7 @@ package io.postrider.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.postrider.core.policy.NodeLimits;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
@@ -93,7 +94,7 @@ class UnreachableDirectoryTest {
         gateway = CompletableFuture.supplyAsync(
                         () -> new Gateway(
                                 Router.createForClient(loop, network, cluster.file.listSeedNodes()),
-                                cluster.file.limits()),
+                                new NodeLimits(cluster.file.limits())),
                         loop::execute)
                 .join();
     }
@@ -121,7 +122,7 @@ class UnreachableDirectoryTest {
                 + opened.readField("/channel").asText();
         sendRequest("POST /v1/messages?firstSequence=1&channel="
                 + opened.readField("/channel").asText());
-        SendingEndpoints endpoints = new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0);
+        SendingEndpoints endpoints = new SendingEndpoints(gateway, new TokenSigner(cluster.file), () -> 0);
         assertThat(endpoints.openChannel(createParameters(query)).join().lastSequence())
                 .isOne();
     }
@@ -197,7 +198,7 @@ class UnreachableDirectoryTest {
     }
 
     private long sendMessage(String query) throws Exception {
-        Object saved = new SendingEndpoints(gateway, new TokenSigner(cluster.file), 0)
+        Object saved = new SendingEndpoints(gateway, new TokenSigner(cluster.file), () -> 0)
                 .sendMessages(List.of(createParameters(query)))
                 .getFirst()
                 .join();
@@ -210,6 +211,6 @@ class UnreachableDirectoryTest {
                 Reply.MAPPER.readTree(BODY),
                 Principal.SHARED_DEVICE,
                 () -> true,
-                new RequestMemory(Limits.DEFAULT, 1 << 30).createLease());
+                new RequestMemory(new NodeLimits(Limits.DEFAULT), 1 << 30).createLease());
     }
 }

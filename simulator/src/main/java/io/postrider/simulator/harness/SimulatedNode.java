@@ -2,10 +2,12 @@ package io.postrider.simulator.harness;
 
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.ShardService;
+import io.postrider.core.policy.NodeLimits;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.api.SupersededException;
 import io.postrider.server.node.NodeRuntime;
@@ -45,6 +47,8 @@ public final class SimulatedNode {
     private @Nullable NodeRuntime runtime;
     private SimulatedPages pages;
     private NodeInfo info;
+    private @Nullable Limits fileLimits;
+    private NodeLimits limits = new NodeLimits(Limits.DEFAULT);
     private long liveHeapBytes;
 
     SimulatedNode(SimulatedCluster cluster, SimulatedMachine machine, NodeInfo info, String label) {
@@ -97,6 +101,15 @@ public final class SimulatedNode {
         info = new NodeInfo(info.id(), info.host(), info.port(), info.loopCount(), info.region(), info.site(), name);
     }
 
+    /** Edits the node's cluster file, which it reads at its next start. */
+    public void changeFileLimits(Limits newLimits) {
+        fileLimits = newLimits;
+    }
+
+    public NodeLimits getLimits() {
+        return limits;
+    }
+
     public List<SimulatedEngine> getEngines() {
         return engines;
     }
@@ -140,12 +153,13 @@ public final class SimulatedNode {
         List<LoopEnvironment> loops =
                 disks.stream().map(disk -> createLoop(started, disk)).toList();
         cluster.getNetwork().listen(info, List.copyOf(endpoints));
+        limits = new NodeLimits(Objects.requireNonNullElse(fileLimits, spec.limits()));
         NodeConfig config = new NodeConfig(
                 info,
                 new ProcessInfo(1, label, ""),
                 List.copyOf(cluster.getSeeds()),
                 cluster.failureDomain,
-                new RequestValidator(spec.limits(), true),
+                new RequestValidator(limits, true),
                 spec.settings(),
                 machine::getLoad);
         runtime = new NodeRuntime(config, loops, new ServiceFactory() {

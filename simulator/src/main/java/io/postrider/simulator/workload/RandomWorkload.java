@@ -11,6 +11,7 @@ import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The clients and handlers of one seed. */
 public final class RandomWorkload {
@@ -105,6 +106,7 @@ public final class RandomWorkload {
                 4,
                 () -> drawOperator().replayDeadLetters(drawSelector(), scheduler.drawChance(0.5)));
         actions.addOptionalAction("setRebalancing", 1, () -> setRebalancing(scheduler.drawChance(0.8)));
+        actions.addOptionalAction("setLimits", 2, this::changeLimits);
         actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDeadLetters(drawSelector()));
         actions.addOptionalAction(
                 "setController",
@@ -122,6 +124,14 @@ public final class RandomWorkload {
         RebalancingPolicy policy = new RebalancingPolicy(
                 List.of(ALL_MAILBOXES), RebalancingPolicy.DEFAULT_MAX_MOVES_PER_MINUTE, MoveGain.DEFAULT_MIN_GAIN);
         calls.trackCall("setRebalancing", "", drawOperator().client.setRebalancing(isEnabled ? policy : null));
+    }
+
+    private void changeLimits() {
+        String name = profile.allowsCycles() || scheduler.drawChance(0.5) ? "maxBacklogBytes" : "maxOutboxBytes";
+        long value = scheduler.drawChance(0.3)
+                ? scheduler.drawLogUniform(300, 8000)
+                : scheduler.drawLogUniform(1 << 20, 1 << 30);
+        calls.trackCall("setLimits", "", drawOperator().client.setLimits(Map.of(name, value)));
     }
 
     private void addReadActions() {

@@ -183,7 +183,10 @@ final class MailboxTransfer {
                     content,
                     codes,
                     onRefused == null && roundBytes <= MAX_RESERVE_BYTES,
-                    onRefused == null));
+                    onRefused == null,
+                    onRefused == null && !hasUnsentData
+                            ? leadership.context.getNodeLimits().getRevision()
+                            : null));
             unconfirmed.add(chunk);
             send(chunk);
         }

@@ -33,7 +33,6 @@ public final class ShardReporter {
     private final Leadership leadership;
     private final MoveDriver moves;
     private final LagScanner lags;
-    private final long backlogWarningBytes;
     private final GrowthControl growth;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> suspects = new Long2ObjectLinkedOpenHashMap<>();
     private final RateTracker rates;
@@ -47,7 +46,7 @@ public final class ShardReporter {
         this.leadership = leadership;
         this.moves = moves;
         lags = new LagScanner(leadership, scheduler, readers);
-        backlogWarningBytes = leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
+        lags = new LagScanner(leadership, scheduler);
         growth = leadership.growth;
         rates = leadership.rates;
         outboxLags = new OutboxLagTracker(leadership);
@@ -56,7 +55,7 @@ public final class ShardReporter {
 
     public void countMessages(Mailbox mailbox, int messageCount) {
         leadership.counters.acceptedMessages += messageCount;
-        if (mailbox.inbox.getByteCount() >= backlogWarningBytes) {
+        if (mailbox.inbox.getByteCount() >= getBacklogWarningBytes()) {
             suspects.put(mailbox.id, mailbox);
         }
         rates.countMessages(mailbox, messageCount);
@@ -182,7 +181,7 @@ public final class ShardReporter {
             }
         }
         return !mailbox.getDeadLetters().isEmpty()
-                || mailbox.inbox.getByteCount() >= backlogWarningBytes
+                || mailbox.inbox.getByteCount() >= getBacklogWarningBytes()
                 || isBacklogAboveShare(mailbox)
                 || growth.hasPausedGroup(mailbox);
     }
@@ -217,7 +216,7 @@ public final class ShardReporter {
                     () -> letters.size() + " dead letters; the last: "
                             + letters.getLast().error().message());
         }
-        if (mailbox.inbox.getByteCount() >= backlogWarningBytes) {
+        if (mailbox.inbox.getByteCount() >= getBacklogWarningBytes()) {
             problems.addProblem(new Problem(
                     Problem.Kind.BACKLOG_NEAR_LIMIT,
                     mailbox.name,
@@ -262,5 +261,9 @@ public final class ShardReporter {
                 "",
                 "handlers are paused: " + growth.describePause(group) + refusal,
                 refusingMailbox);
+    }
+
+    private long getBacklogWarningBytes() {
+        return leadership.context.getLimits().maxBacklogBytes() / 5 * 4;
     }
 }

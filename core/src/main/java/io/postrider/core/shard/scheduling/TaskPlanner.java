@@ -1,5 +1,6 @@
 package io.postrider.core.shard.scheduling;
 
+import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Event;
@@ -28,7 +29,7 @@ final class TaskPlanner {
     private final EventLoop loop;
     private final MessageStore store;
     private final int commitEventCount;
-    private final long commitBytes;
+    private final ShardContext context;
     private final GrowthControl growth;
     private final ShardClock clock;
     private final TimerStarts timerStarts;
@@ -44,8 +45,7 @@ final class TaskPlanner {
         loop = leadership.context.loop();
         store = leadership.state.store;
         commitEventCount = leadership.context.settings().commitEventCount();
-        commitBytes =
-                Math.min(MAX_UNCOMMITTED_BYTES, leadership.context.getLimits().maxBacklogBytes() / 2);
+        context = leadership.context;
         growth = leadership.growth;
         clock = leadership.clock;
         timerStarts = leadership.timerStarts;
@@ -218,9 +218,11 @@ final class TaskPlanner {
     /** Estimates the size of the range from the mean size of the retained events. */
     private boolean hasLargeUncommittedRange(Group group, long endOffset) {
         Inbox inbox = group.mailbox.inbox;
-        return inbox.getPredictedByteCount() >= commitBytes
+        return inbox.getPredictedByteCount()
+                        >= Math.min(MAX_UNCOMMITTED_BYTES, context.getLimits().maxBacklogBytes() / 2)
                 && inbox.getPredictedByteCount() * (endOffset - group.proposedOffset)
-                        >= commitBytes * (inbox.getPredictedOffset() - inbox.getFirstOffset());
+                        >= Math.min(MAX_UNCOMMITTED_BYTES, context.getLimits().maxBacklogBytes() / 2)
+                                * (inbox.getPredictedOffset() - inbox.getFirstOffset());
     }
 
     private void copyMessages(Mailbox mailbox, long firstOffset, int maxCount) {

@@ -44,14 +44,12 @@ public final class GrowthControl {
     public final HeapBudget budget;
 
     private final Leadership leadership;
-    private final long maxOutboxBytes;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> pausedMailboxes = new Long2ObjectLinkedOpenHashMap<>();
     private final DeferredTask pauseCheck;
 
     GrowthControl(Leadership leadership) {
         this.leadership = leadership;
         budget = leadership.context.pages().getHeapBudget();
-        maxOutboxBytes = leadership.context.getLimits().maxOutboxBytes();
         pauseCheck = new DeferredTask(leadership, PAUSE_CHECK_INTERVAL_MS, this::checkPausedMailboxes);
     }
 
@@ -228,7 +226,7 @@ public final class GrowthControl {
 
     /** Schedules a paused group again later, because its limit rises when the outboxes of other mailboxes drain. */
     public void recordPause(Group group) {
-        if (group.getOutboxBytes() <= maxOutboxBytes) {
+        if (group.getOutboxBytes() <= leadership.context.getLimits().maxOutboxBytes()) {
             pausedMailboxes.put(group.mailbox.id, group.mailbox);
             pauseCheck.request();
         }
@@ -307,13 +305,16 @@ public final class GrowthControl {
     }
 
     private long getLimitBytes(long shareBytes) {
-        return Math.min(maxOutboxBytes, Math.max(MIN_OUTBOX_BYTES, shareBytes));
+        return Math.min(leadership.context.getLimits().maxOutboxBytes(), Math.max(MIN_OUTBOX_BYTES, shareBytes));
     }
 
     private String describeExcess(long byteCount, long shareBytes) {
         long limitBytes = getLimitBytes(shareBytes);
         return byteCount + " bytes; "
-                + (limitBytes == maxOutboxBytes ? "maxOutboxBytes is " : "the node's heap allows ") + limitBytes;
+                + (limitBytes == leadership.context.getLimits().maxOutboxBytes()
+                        ? "maxOutboxBytes is "
+                        : "the node's heap allows ")
+                + limitBytes;
     }
 
     private void checkPausedMailboxes() {

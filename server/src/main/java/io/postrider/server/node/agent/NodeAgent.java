@@ -142,6 +142,7 @@ public final class NodeAgent {
     }
 
     private void onAssignmentChanged(Assignment assignment) {
+        config.validator().nodeLimits().adoptRevision(assignment.limits());
         topology.requireVersion(assignment.mirrorVersion());
         Membership catalogMembership = assignment.systemShards().getFirst();
         discovery.learnCatalog(catalogMembership);

@@ -155,7 +155,7 @@ public final class TopologyCache {
                     node.state(),
                     new ProcessInfo(0, "", node.process().httpUrl())));
         }
-        return new Topology(snapshot.getVersion(), config.validator().limits(), nodes, changes.shards());
+        return new Topology(snapshot.getVersion(), changes.limits(), nodes, changes.shards());
     }
 
     private void fetchChanges(Consumer<Boolean> callback) {

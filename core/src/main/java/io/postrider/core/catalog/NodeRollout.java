@@ -1,30 +1,28 @@
 package io.postrider.core.catalog;
 
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.rpc.ClusterResponse;
-import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Answers a revocation once every node has saved it, or once no more nodes confirm it. */
-final class RevocationRollout {
+/** Waits until every node has a revocation or new limits, or no more nodes confirm that. Reports the names of the others. */
+final class NodeRollout {
     private static final int POLL_INTERVAL_MS = 20;
     private static final int PROGRESS_TIMEOUT_MS = 5000;
 
     private final EventLoop loop;
     private final AssignmentPublisher publisher;
-    private final Consumer<Response> responder;
+    private final Consumer<List<String>> callback;
     private final long version;
     private final List<NodeInfo> unconfirmedNodes = new ArrayList<>();
 
-    /** Call it after the revocation was applied to {@code state}. */
-    RevocationRollout(EventLoop loop, CatalogState state, AssignmentPublisher publisher, Consumer<Response> responder) {
+    /** Call it after the change was applied to {@code state}. */
+    NodeRollout(EventLoop loop, CatalogState state, AssignmentPublisher publisher, Consumer<List<String>> callback) {
         this.loop = loop;
         this.publisher = publisher;
-        this.responder = responder;
+        this.callback = callback;
         version = state.getControllerVersion();
         state.listNodes().stream()
                 .filter(node -> !node.hasLeft())
@@ -39,8 +37,7 @@ final class RevocationRollout {
     private void pollNodes(int stalledMs) {
         boolean hasProgress = unconfirmedNodes.removeIf(node -> publisher.hasSavedControllers(node.id(), version));
         if (unconfirmedNodes.isEmpty() || stalledMs >= PROGRESS_TIMEOUT_MS) {
-            responder.accept(new ClusterResponse.Revoked(
-                    unconfirmedNodes.stream().map(NodeInfo::getName).toList()));
+            callback.accept(unconfirmedNodes.stream().map(NodeInfo::getName).toList());
         } else {
             loop.schedule(
                     POLL_INTERVAL_MS,
