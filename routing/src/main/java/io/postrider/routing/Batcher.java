@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +47,9 @@ public abstract class Batcher<K, T> {
 
     abstract int getShardId(K key);
 
-    /** Returns whether {@code item} may join the request that starts with {@code first}. */
-    boolean canJoin(T first, T item) {
-        return true;
+    /** Returns the test of whether a further item may join the request that starts with {@code first}. It is called until it fails. */
+    Predicate<T> createJoinCondition(T first) {
+        return _ -> true;
     }
 
     /** Returns the request for {@code entries}, which it may reorder. */
@@ -149,10 +150,13 @@ public abstract class Batcher<K, T> {
 
         private List<Entry> pollEntries() {
             List<Entry> entries = new ArrayList<>();
+            Predicate<T> canJoin = null;
             while (!queue.isEmpty() && entries.size() < MAX_BATCH_ITEMS) {
                 Entry entry = queue.getFirst();
                 if (!entry.finished) {
-                    if (!entries.isEmpty() && !canJoin(entries.getFirst().item, entry.item)) {
+                    if (canJoin == null) {
+                        canJoin = createJoinCondition(entry.item);
+                    } else if (!canJoin.test(entry.item)) {
                         break;
                     }
                     entries.add(entry);

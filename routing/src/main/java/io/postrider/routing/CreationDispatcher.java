@@ -2,7 +2,9 @@ package io.postrider.routing;
 
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -15,14 +17,20 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates mailboxes in batches. If a name is in use, its mailbox decides whether the creation succeeds. */
 public final class CreationDispatcher {
     private static final long MIN_LEASE_MS = 1000;
+
+    /** The directory hashes the params of a request in one task. */
+    private static final long MAX_OWN_PARAMS_BYTES = 64 << 10;
 
     private final EventLoop loop;
     private final Locator locator;
@@ -48,7 +56,8 @@ public final class CreationDispatcher {
                                 shardId,
                                 requestId,
                                 doubtMs,
-                                !spec.target().namesMachine()),
+                                !spec.target().namesMachine(),
+                                null),
                         null,
                         callback)
                 .startAttempt();
@@ -66,6 +75,7 @@ public final class CreationDispatcher {
 
     private final class Creation implements PendingItem {
         private final MailboxSpec spec;
+        private final CreationShape shape;
         /** Reported if the name does not exist, by an item that only waits. */
         private @Nullable Failure targetFailure;
 
@@ -85,6 +95,7 @@ public final class CreationDispatcher {
                 @Nullable Failure targetFailure,
                 Consumer<@Nullable Failure> callback) {
             this.spec = spec;
+            shape = CreationShape.of(spec);
             this.item = item;
             this.targetFailure = targetFailure;
             this.callback = callback;
@@ -183,18 +194,47 @@ public final class CreationDispatcher {
         }
 
         @Override
-        boolean canJoin(Creation first, Creation item) {
-            return first.spec.groups().equals(item.spec.groups())
-                    && Objects.equals(first.spec.controller(), item.spec.controller());
+        Predicate<Creation> createJoinCondition(Creation first) {
+            return new Predicate<>() {
+                private long paramsBytes = MailboxParams.of(first.spec.groups()).getByteCount();
+                private boolean sharesParams = true;
+
+                @Override
+                public boolean test(Creation item) {
+                    paramsBytes += MailboxParams.of(item.spec.groups()).getByteCount();
+                    sharesParams &= haveEqualParams(first, item);
+                    return first.shape.equals(item.shape) && (sharesParams || paramsBytes <= MAX_OWN_PARAMS_BYTES);
+                }
+            };
+        }
+
+        private static boolean haveEqualParams(Creation first, Creation item) {
+            List<GroupSpec> expected = first.spec.groups();
+            List<GroupSpec> actual = item.spec.groups();
+            return expected.equals(actual)
+                    || (expected.size() == actual.size()
+                            && IntStream.range(0, actual.size())
+                                    .allMatch(index -> Arrays.equals(
+                                                    expected.get(index).params(),
+                                                    actual.get(index).params())
+                                            && expected.get(index).hasOrderedParams()
+                                                    == actual.get(index).hasOrderedParams()));
         }
 
         @Override
         Request buildRequest(List<Entry> entries) {
             MailboxSpec first = entries.getFirst().item.spec;
+            // Invalid params in the request's groups would refuse all of its mailboxes.
+            boolean sharesParams =
+                    entries.stream().allMatch(entry -> haveEqualParams(entries.getFirst().item, entry.item));
             return new DirectoryRequest.Create(
                     loop.getRandom().nextLong(),
-                    entries.stream().map(entry -> entry.item.item).toList(),
-                    first.groups(),
+                    entries.stream()
+                            .map(entry -> sharesParams
+                                    ? entry.item.item
+                                    : entry.item.item.withParams(MailboxParams.of(entry.item.spec.groups())))
+                            .toList(),
+                    sharesParams ? first.groups() : MailboxParams.removeParams(first.groups()),
                     first.controller(),
                     entries.getFirst().item.ticket,
                     entries.stream()

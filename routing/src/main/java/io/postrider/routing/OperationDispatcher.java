@@ -15,6 +15,7 @@ import io.postrider.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs operations wherever their mailboxes are, batched per shard and kind of operation. */
@@ -102,8 +103,8 @@ public final class OperationDispatcher {
 
         /** A request carries at most one operation that contains code, which bounds its size. */
         @Override
-        boolean canJoin(OperationCall first, OperationCall item) {
-            return switch (first.getOperation()) {
+        Predicate<OperationCall> createJoinCondition(OperationCall first) {
+            return item -> switch (first.getOperation()) {
                 case Operation.AttachGroups _,
                         Operation.ReplaceGroup _,
                         Operation.SetController _,

@@ -9,6 +9,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.rpc.DirectoryRequest.Create;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
 import io.postrider.protocol.rpc.Failure;
@@ -77,7 +78,7 @@ final class CreationAdmission {
             NodeInfo owner = findOwner(mailbox.shardId());
             failures[index] = owner == null
                     ? createUnknownShardFailure(mailbox.shardId())
-                    : context.validator().validateMailboxName(mailbox.name());
+                    : validateMailbox(mailbox, request.groups());
             if (owner != null && failures[index] == null) {
                 checkedIndexes.add(index);
                 addChecks(request, mailbox.name(), owner, checks);
@@ -93,6 +94,26 @@ final class CreationAdmission {
             }
             callback.onChecked(failures);
         });
+    }
+
+    private @Nullable Failure validateMailbox(NewMailbox mailbox, List<GroupSpec> groups) {
+        Failure failure = context.validator().validateMailboxName(mailbox.name());
+        MailboxParams own = mailbox.params();
+        if (failure != null || own == null) {
+            return failure;
+        }
+        if (own.groups().size() != groups.size()) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "the mailbox has params for " + own.groups().size() + " groups; expected " + groups.size());
+        }
+        failure = context.validator().validateGroups(own.completeGroups(groups));
+        for (MailboxParams.GroupParams group : own.groups()) {
+            if (failure == null && group.params() != null) {
+                failure = context.validator().validateParams(group.params());
+            }
+        }
+        return failure;
     }
 
     private static void addChecks(Create request, String name, NodeInfo owner, List<PolicyService.Check> checks) {

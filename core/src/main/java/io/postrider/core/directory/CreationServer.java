@@ -6,6 +6,7 @@ import io.postrider.core.name.Glob;
 import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,7 +203,9 @@ final class CreationServer {
         proposer.accept(
                 new DirectoryCommand.ReserveNames(
                         request.token(),
-                        request.mailboxes(),
+                        IntStream.range(0, failures.length)
+                                .mapToObj(index -> hashParams(request, index, failures[index] == null))
+                                .toList(),
                         groups,
                         controller,
                         refusals.buildOutcome(),
@@ -210,6 +214,18 @@ final class CreationServer {
                     respondToCreate(request, Objects.requireNonNull(state.findOutcome(request.token())));
                     fencesByProposal.remove().forEach(Runnable::run);
                 });
+    }
+
+    /** Returns the mailbox at {@code index} for the log: with the hash of its own params, or without them if it is refused. */
+    private DirectoryRequest.NewMailbox hashParams(DirectoryRequest.Create request, int index, boolean isAdmitted) {
+        DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
+        MailboxParams params = mailbox.params();
+        if (params == null || !isAdmitted) {
+            return mailbox.withParams(null);
+        }
+        long specHash = SpecHash.computeHash(
+                params.completeGroups(request.groups()), request.controller(), context.getLimits());
+        return mailbox.withParams(new MailboxParams(params.groups(), specHash));
     }
 
     private void respondToCreate(DirectoryRequest.Create request, List<DirectoryCommand.Omission> outcome) {

@@ -282,7 +282,8 @@ final class DirectoryState {
         }
         createdByShard
                 .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
-                .add(new NamedId(mailbox.name(), mailboxId, mailbox.doubtMs(), mailbox.isRelocatable()));
+                .add(new NamedId(
+                        mailbox.name(), mailboxId, mailbox.doubtMs(), mailbox.isRelocatable(), mailbox.params()));
         return List.of();
     }
 

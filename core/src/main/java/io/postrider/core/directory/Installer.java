@@ -177,7 +177,9 @@ final class Installer {
     private static long estimateBytes(Installation installation) {
         long byteCount = CommitSizes.measureSpec(installation.groups(), installation.controller());
         for (DataRequest.NamedId mailbox : installation.mailboxes()) {
-            byteCount += mailbox.name().length() + 64L;
+            byteCount += mailbox.name().length()
+                    + 64L
+                    + (mailbox.params() == null ? 0 : mailbox.params().getByteCount());
         }
         return byteCount;
     }

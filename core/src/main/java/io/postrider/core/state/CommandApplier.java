@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Response;
 import java.util.Arrays;
@@ -157,14 +158,17 @@ public final class CommandApplier {
                     highestId = Math.max(highestId, item.mailboxId());
                     Mailbox mailbox = new Mailbox(item.mailboxId(), item.name(), state.store);
                     mailbox.controller = state.interner.internController(installation.controller());
-                    mailbox.specHash = installation.specHash();
+                    MailboxParams params = item.params();
+                    mailbox.specHash = params == null ? installation.specHash() : params.specHash();
                     mailbox.isRelocatable = item.isRelocatable();
                     mailbox.formatVersion = state.formatVersion >= 3 ? state.formatVersion : 0;
                     if (item.doubtMs() != 0) {
                         RecoveryApplier.recordRepeatedCreation(mailbox, item.doubtMs());
                     }
                     state.addMailbox(mailbox);
-                    groups.attach(mailbox, installation.groups());
+                    groups.attach(
+                            mailbox,
+                            params == null ? installation.groups() : params.completeGroups(installation.groups()));
                     migration.migrateMailbox(mailbox);
                     state.finishUpdate(mailbox);
                 }

@@ -7,6 +7,7 @@ import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.LimitsRevision;
+import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Uncertainty;
@@ -273,14 +274,15 @@ public sealed interface DataRequest extends Request {
         }
     }
 
-    /** {@code doubtMs} and {@code isRelocatable} are those of {@link DirectoryRequest.NewMailbox}. */
+    /** The components after {@code mailboxId} are those of {@link DirectoryRequest.NewMailbox}. */
     record NamedId(
             String name,
             long mailboxId,
             long doubtMs,
-            @Field(3) boolean isRelocatable) {
+            @Field(3) boolean isRelocatable,
+            @Field(4) @Nullable MailboxParams params) {
         public NamedId(String name, long mailboxId) {
-            this(name, mailboxId, 0, false);
+            this(name, mailboxId, 0, false, null);
         }
     }
 }

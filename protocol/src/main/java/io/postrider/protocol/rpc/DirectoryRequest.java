@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
@@ -129,15 +130,21 @@ public sealed interface DirectoryRequest extends Request {
      *
      * @param doubtMs if not 0, a history that a forced recovery has lost may have created the mailbox too, and run it for that long
      * @param isRelocatable whether the target leaves the choice of the machine to the cluster
+     * @param params null if the mailbox has those of the request's groups
      */
     record NewMailbox(
             String name,
             int shardId,
             RequestId requestId,
             long doubtMs,
-            @Field(4) boolean isRelocatable) {
+            @Field(4) boolean isRelocatable,
+            @Field(5) @Nullable MailboxParams params) {
         public NewMailbox(String name, int shardId, RequestId requestId) {
-            this(name, shardId, requestId, 0, false);
+            this(name, shardId, requestId, 0, false, null);
+        }
+
+        public NewMailbox withParams(@Nullable MailboxParams newParams) {
+            return new NewMailbox(name, shardId, requestId, doubtMs, isRelocatable, newParams);
         }
 
         /**

@@ -7,7 +7,6 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.MoveGain;
@@ -20,6 +19,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.routing.CreationDispatcher;
+import io.postrider.routing.CreationShape;
 import io.postrider.routing.access.Router;
 import io.postrider.routing.placement.TargetResolver;
 import java.util.ArrayList;
@@ -61,7 +61,7 @@ final class PlacementCalls {
         Map<String, MailboxSpec> specsByName = HashMap.newHashMap(specs.size());
         SharedResolutions resolutions = new SharedResolutions(router.getTargets(), 1);
         // One request carries one set of code, so mailboxes with equal code are made adjacent.
-        Map<InitialCode, List<SelectedMailbox>> mailboxesByCode = new LinkedHashMap<>();
+        Map<CreationShape, List<SelectedMailbox>> mailboxesByCode = new LinkedHashMap<>();
         for (MailboxSpec spec : specs) {
             MailboxSpec previous = specsByName.putIfAbsent(spec.name(), spec);
             if (previous != null && !Arrays.equals(encodeCode(previous), encodeCode(spec))) {
@@ -72,12 +72,12 @@ final class PlacementCalls {
             if (previous == null) {
                 resolutions.countItem(spec.target());
                 mailboxesByCode
-                        .computeIfAbsent(new InitialCode(spec.groups(), spec.controller()), _ -> new ArrayList<>())
+                        .computeIfAbsent(CreationShape.of(spec), _ -> new ArrayList<>())
                         .add(new SelectedMailbox(spec.name(), null, false));
             }
         }
         Limits limits = router.getTopology().getSnapshot().getLimits();
-        mailboxesByCode.keySet().forEach(code -> Arguments.checkCode(code.groups(), code.controller(), limits));
+        specs.forEach(spec -> Arguments.checkCode(spec.groups(), spec.controller(), limits));
         List<SelectedMailbox> mailboxes = mailboxesByCode.values().stream()
                 .flatMap(sameCode -> orderByTarget(sameCode, specsByName).stream())
                 .toList();
@@ -190,9 +190,6 @@ final class PlacementCalls {
                 .encode(new MailboxSpec("", Target.ANY, spec.groups(), spec.controller()))
                 .copyBytes();
     }
-
-    private record InitialCode(
-            List<GroupSpec> groups, @Nullable String controller) {}
 
     /** Moves one mailbox at most once. It chooses another shard only if the move was aborted. */
     private final class ItemMove {

@@ -2,14 +2,19 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.harness.SimulatedMachine;
-import io.postrider.simulator.harness.SimulatedNode;
+import io.postrider.simulator.history.HistoryListener;
+import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,22 +44,24 @@ class LiveLimitsTest {
 
     @Test
     void movingMailboxBringsItsLimits() {
-        int shardId = scenario.createMailbox("rig", scenario.getMachine(0), "log").shardId;
-        changeLimitsOnlyOn(scenario.getMachine(0));
-        assertThat(scenario.getLeaderMachine(shardId)).isSameAs(scenario.getMachine(0));
-        SimulatedNode destination = scenario.cluster.getNodes().stream()
-                .filter(node -> node.getLimits().getLimits().equals(Limits.DEFAULT))
-                .findFirst()
-                .orElseThrow();
-        SendStream stream = scenario.openStream("rig");
-        scenario.sendMessages(stream, 3);
-        scenario.waitUntilHandled("rig");
+        scenario.createMailbox("rig", scenario.getMachine(0), "log");
+        // Limits also spread through shared replicas, but not before this arrival.
+        LimitsRevision revision = new LimitsRevision(Long.MAX_VALUE, CHANGED);
+        var _ = scenario.runAtStep(
+                "Depart",
+                () -> scenario.getMachine(0).getNodes().getFirst().getLimits().adoptRevision(revision));
+        List<Limits> limitsAtArrival = new ArrayList<>();
+        scenario.history.addListener(new HistoryListener() {
+            @Override
+            public void onMailboxArrived(MailboxHistory mailbox, Mailbox arrived, int shardId) {
+                limitsAtArrival.add(
+                        scenario.history.getShadow(shardId).getState().getLimits());
+            }
+        });
 
-        scenario.moveMailbox("rig", destination.getMachine());
+        scenario.moveMailbox("rig", scenario.getMachine(3));
 
-        assertThat(destination.getLimits().getLimits()).isEqualTo(CHANGED);
-        scenario.sendMessages(stream, 3);
-        scenario.waitUntilHandled("rig");
+        assertThat(limitsAtArrival).containsExactly(CHANGED);
     }
 
     @Test

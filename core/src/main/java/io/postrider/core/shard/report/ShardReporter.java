@@ -46,7 +46,6 @@ public final class ShardReporter {
         this.leadership = leadership;
         this.moves = moves;
         lags = new LagScanner(leadership, scheduler, readers);
-        lags = new LagScanner(leadership, scheduler);
         growth = leadership.growth;
         rates = leadership.rates;
         outboxLags = new OutboxLagTracker(leadership);
