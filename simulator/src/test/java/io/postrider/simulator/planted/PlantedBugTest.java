@@ -32,7 +32,10 @@ class PlantedBugTest {
     private static final List<Patch> WRONG_PREDICTIONS = List.of(
             new Patch("core.shard.scheduling.MessagePredictor", "suspendPredictions(item.mailboxId())", "{}"),
             new Patch("core.shard.scheduling.MessagePredictor", "suspendPredictions(tick.mailboxId());", "{}"),
-            new Patch("core.shard.scheduling.MessagePredictor", "+ byteCount < maxBacklogBytes", "< maxBacklogBytes"));
+            new Patch(
+                    "core.shard.scheduling.MessagePredictor",
+                    "getPredictedByteCount() + byteCount",
+                    "getPredictedByteCount()"));
 
     @TempDir
     Path directory;
