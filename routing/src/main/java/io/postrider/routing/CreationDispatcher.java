@@ -32,6 +32,9 @@ public final class CreationDispatcher {
     /** The directory hashes the params of a request in one task. */
     private static final long MAX_OWN_PARAMS_BYTES = 64 << 10;
 
+    /** Counts toward that limit. With 1,000 small params in each request, other sends waited 0.5 s for the loop. */
+    private static final long CREATION_OVERHEAD_BYTES = 2 << 10;
+
     private final EventLoop loop;
     private final Locator locator;
     private final OperationDispatcher operations;
@@ -201,7 +204,8 @@ public final class CreationDispatcher {
 
                 @Override
                 public boolean test(Creation item) {
-                    paramsBytes += MailboxParams.of(item.spec.groups()).getByteCount();
+                    paramsBytes += CREATION_OVERHEAD_BYTES
+                            + MailboxParams.of(item.spec.groups()).getByteCount();
                     sharesParams &= haveEqualParams(first, item);
                     return first.shape.equals(item.shape) && (sharesParams || paramsBytes <= MAX_OWN_PARAMS_BYTES);
                 }
