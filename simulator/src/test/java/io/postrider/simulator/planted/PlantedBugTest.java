@@ -150,6 +150,12 @@ class PlantedBugTest {
                 .contains("no mailbox accepted it");
     }
 
+    @Test
+    void limitsThatReachANodeOnlyFromItsAssignmentAreOlderAfterAFault() throws Exception {
+        Patch patch = new Patch("core.shard.DataShard", "state.getLimitsVersion() > adoptedLimitsVersion", "false");
+        assertThat(findViolation("random seeds", "OPERATIONS", List.of(patch))).contains("had the limits of version");
+    }
+
     private String findViolation(String script, String property, List<Patch> patches) throws Exception {
         return (String) new PatchedClassLoader(directory, patches)
                 .loadClass(Probe.class.getName())
