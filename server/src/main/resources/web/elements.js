@@ -49,6 +49,13 @@ export function createBarColumn(items, field) {
     );
 }
 
+/** A long name may break anywhere, so that the figures beside it stay in view. @param {string} tag @param {Content} content */
+function createCell(tag, content) {
+  const cell = createElement(tag, {}, content);
+  cell.classList.toggle('long', /\S{20}/.test(cell.textContent));
+  return cell;
+}
+
 /**
  * `columns` maps each heading to the function that renders its cell. The first cell identifies a row.
  * @param {string} title @param {any[]} items @param {Record<string, (item: any) => Content>} columns
@@ -56,7 +63,7 @@ export function createBarColumn(items, field) {
  */
 export function createTable(title, items, columns, { className = '', totalCount = 0, emptyText = 'None' } = {}) {
   /** @param {string} tag @param {Content[]} cells */
-  const createRow = (tag, cells) => createElement('tr', {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const createRow = (tag, cells) => createElement('tr', {}, ...cells.map((cell) => createCell(tag, cell)));
   const rows = items.map((item) =>
     createRow(
       'td',

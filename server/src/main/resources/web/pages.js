@@ -58,6 +58,11 @@ export function renderOverview(status, isStale) {
   const lastSample = status.history.at(-1);
   /** @param {string} total */
   const markPartial = (total) => (status.partial ? `≥ ${total}` : total);
+  /** The shards without a leader may be those of a site's or machine's nodes that are down. @param {any} owner */
+  const formatMailboxCount = (owner) => {
+    if (!status.partial || countDownNodes(owner) === 0) return formatCount(owner.mailboxCount);
+    return owner.mailboxCount === 0 ? 'unknown' : markPartial(formatCount(owner.mailboxCount));
+  };
   const partialNote = 'The totals are partial: shards without a leader do not report their mailboxes.';
   return [
     createSummary(
@@ -100,13 +105,13 @@ export function renderOverview(status, isStale) {
       State: ({ state }) => createState(state, { up: 'good', draining: 'warning' }[state] ?? 'bad'),
       Site: (machine) => machine.site,
       'Nodes up': (machine) => formatFraction(machine.upNodeCount, machine.nodeCount),
-      Mailboxes: (machine) => formatCount(machine.mailboxCount),
+      Mailboxes: formatMailboxCount,
     }),
     createTable(`Sites (${formatCount(sites.length)})`, sortSites(sites), {
       Site: (site) => site.name,
       'Nodes up': (site) =>
         createState(formatFraction(site.upNodeCount, site.nodeCount), countDownNodes(site) ? 'bad' : 'good'),
-      Mailboxes: (site) => formatCount(site.mailboxCount),
+      Mailboxes: formatMailboxCount,
       'Accepted messages/s': lastSample ? createBarColumn(sites, 'messagesPerSecond') : () => '–',
     }),
     createTable(

@@ -18,6 +18,11 @@ final class StatusHistory {
     private Map<Integer, ShardReport> previousReports = Map.of();
     private long previousNanos;
 
+    /** Each replica counts only its own work, so a shard keeps its last rates for an interval in which its leader changes. */
+    private final Map<Integer, Rates> ratesByShard = new HashMap<>();
+
+    private record Rates(double messagesPerSecond, double runsPerSecond) {}
+
     /** Covers the time since the previous sample. {@code p99Ms} has the stages that had any work. */
     record Sample(
             long timeMs,
@@ -36,33 +41,16 @@ final class StatusHistory {
         Map<Long, Double> ratesByNode = new HashMap<>();
         Map<String, StageLatency> stages = new TreeMap<>();
         Map<Integer, ShardReport> reports = new HashMap<>();
-        long runCount = 0;
+        double runsPerSecond = 0;
         for (ShardReport report : status.reports()) {
             reports.put(report.shardId(), report);
             ShardReport previous = previousReports.get(report.shardId());
-            if (previous == null || previous.leaderId() != report.leaderId()) {
-                continue;
+            if (previous != null && previous.leaderId() == report.leaderId()) {
+                measureShard(report.shardId(), previous.totals(), report.totals(), elapsedSeconds, stages);
             }
-            ShardReport.Totals start = previous.totals();
-            ShardReport.Totals end = report.totals();
-            List<StageLatency> differences = IntStream.range(0, end.stages().size())
-                    .mapToObj(index ->
-                            end.stages().get(index).addSamples(start.stages().get(index), -1))
-                    .toList();
-            boolean hasRestarted = end.acceptedMessages() < start.acceptedMessages()
-                    || end.handlerRuns() < start.handlerRuns()
-                    || differences.stream()
-                            .flatMap(stage -> stage.bucketCounts().stream())
-                            .anyMatch(count -> count < 0);
-            if (!hasRestarted) {
-                ratesByNode.merge(
-                        report.leaderId(),
-                        (end.acceptedMessages() - start.acceptedMessages()) / elapsedSeconds,
-                        Double::sum);
-                runCount += end.handlerRuns() - start.handlerRuns();
-                differences.forEach(stage ->
-                        stages.merge(stage.stage().getLabel(), stage, (first, second) -> first.addSamples(second, 1)));
-            }
+            Rates rates = ratesByShard.getOrDefault(report.shardId(), new Rates(0, 0));
+            ratesByNode.merge(report.leaderId(), rates.messagesPerSecond(), Double::sum);
+            runsPerSecond += rates.runsPerSecond();
         }
         if (!previousReports.isEmpty() || !samples.isEmpty()) {
             Map<String, Float> p99Ms = new TreeMap<>();
@@ -75,7 +63,7 @@ final class StatusHistory {
                     ratesByNode.values().stream()
                             .mapToDouble(Double::doubleValue)
                             .sum(),
-                    runCount / elapsedSeconds,
+                    runsPerSecond,
                     p99Ms,
                     status.listLagging().stream()
                             .mapToLong(ShardReport.LaggingMailbox::oldestUnhandledAgeMs)
@@ -88,5 +76,32 @@ final class StatusHistory {
         previousReports = reports;
         previousNanos = nowNanos;
         return ratesByNode;
+    }
+
+    /** Updates the shard's rates and adds its samples to {@code stages}, unless its leader has restarted. */
+    private void measureShard(
+            int shardId,
+            ShardReport.Totals start,
+            ShardReport.Totals end,
+            double elapsedSeconds,
+            Map<String, StageLatency> stages) {
+        List<StageLatency> differences = IntStream.range(0, end.stages().size())
+                .mapToObj(index ->
+                        end.stages().get(index).addSamples(start.stages().get(index), -1))
+                .toList();
+        boolean hasRestarted = end.acceptedMessages() < start.acceptedMessages()
+                || end.handlerRuns() < start.handlerRuns()
+                || differences.stream()
+                        .flatMap(stage -> stage.bucketCounts().stream())
+                        .anyMatch(count -> count < 0);
+        if (!hasRestarted) {
+            ratesByShard.put(
+                    shardId,
+                    new Rates(
+                            (end.acceptedMessages() - start.acceptedMessages()) / elapsedSeconds,
+                            (end.handlerRuns() - start.handlerRuns()) / elapsedSeconds));
+            differences.forEach(stage ->
+                    stages.merge(stage.stage().getLabel(), stage, (first, second) -> first.addSamples(second, 1)));
+        }
     }
 }

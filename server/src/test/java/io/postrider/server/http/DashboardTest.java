@@ -160,7 +160,20 @@ class DashboardTest {
         serveOverview(417, true);
         page.clock().runFor(2100);
         assertThat(findValue("Mailboxes")).hasText("≥ 6,000");
+        assertThat(findSection("Machines").locator("tr").nth(1)).containsText("0 of 1unknown");
+        assertThat(findSection("Sites").locator("tr").nth(1)).containsText("lost0 of 3unknown");
         assertThat(findSection("Cluster")).containsText("The totals are partial");
+    }
+
+    @Test
+    void longNameLeavesTheFiguresInView() {
+        serveOverview(-1, false);
+        page.navigate(url + "/#token=" + token);
+        Locator rows = findSection("Hottest").locator(".rows");
+
+        assertThat(rows).containsText("1,234");
+        Assertions.assertThat(rows.evaluate("rows => rows.scrollWidth - rows.clientWidth"))
+                .isEqualTo(0);
     }
 
     @Test
@@ -231,7 +244,7 @@ class DashboardTest {
                         new NodeInfo(index + 1, "127.0.0.1", 1, 1, "region", "site", "machine-" + index),
                         index == downMachineIndex ? "down" : "up",
                         new ProcessInfo(1, "", ""),
-                        10))
+                        index == downMachineIndex ? 0 : 10))
                 .toList();
         List<ShardReport.Problem> problems = IntStream.range(0, 100)
                 .mapToObj(index -> new ShardReport.Problem(
@@ -244,8 +257,10 @@ class DashboardTest {
                 0,
                 0,
                 0,
-                List.of(new StatusEndpoint.Site("site", MACHINE_COUNT, MACHINE_COUNT, 10 * MACHINE_COUNT, 0)),
-                List.of(),
+                List.of(
+                        new StatusEndpoint.Site("site", MACHINE_COUNT, MACHINE_COUNT, 10 * MACHINE_COUNT, 0),
+                        new StatusEndpoint.Site("lost", 3, 0, 0, 0)),
+                List.of(new StatusEndpoint.Hot("x".repeat(256), 1234, "site", List.of())),
                 List.of(),
                 problems,
                 151,

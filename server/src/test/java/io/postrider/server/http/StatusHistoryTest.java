@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class StatusHistoryTest {
     private final StatusHistory history = new StatusHistory();
+    private long leaderId = 1;
 
     @Test
     void sampleCoversOnlyItsIntervalAndIgnoresARestart() {
@@ -19,9 +20,22 @@ class StatusHistoryTest {
         addTotals(4, 10, List.of(1L));
 
         List<StatusHistory.Sample> samples = history.listSamples();
-        assertThat(samples).extracting(StatusHistory.Sample::messagesPerSecond).containsExactly(300.0, 0.0);
+        assertThat(samples).extracting(StatusHistory.Sample::messagesPerSecond).containsExactly(300.0, 300.0);
         assertThat(samples.getFirst().p99Ms().get("replication")).isBetween(0.25f, 0.256f);
         assertThat(samples.getLast().p99Ms()).isEmpty();
+    }
+
+    @Test
+    void rateDoesNotFallWhenTheLeaderChanges() {
+        addTotals(0, 1000, List.of());
+        addTotals(2, 1600, List.of());
+        leaderId = 2;
+        addTotals(4, 9000, List.of());
+        addTotals(6, 9200, List.of());
+
+        assertThat(history.listSamples())
+                .extracting(StatusHistory.Sample::messagesPerSecond)
+                .containsExactly(300.0, 300.0, 100.0);
     }
 
     @Test
@@ -44,7 +58,7 @@ class StatusHistoryTest {
                 TimeUnit.SECONDS.toNanos(second));
     }
 
-    private static ClusterStatus createStatus(long messageCount, List<Long> bucketCounts) {
+    private ClusterStatus createStatus(long messageCount, List<Long> bucketCounts) {
         ShardReport.Totals totals = new ShardReport.Totals(
                 messageCount,
                 0,
@@ -56,7 +70,7 @@ class StatusHistoryTest {
                 0);
         ShardReport report = new ShardReport(
                 9,
-                1,
+                leaderId,
                 0,
                 0,
                 0,

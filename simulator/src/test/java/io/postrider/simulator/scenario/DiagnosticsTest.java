@@ -53,6 +53,28 @@ class DiagnosticsTest {
     }
 
     @Test
+    void hottestMailboxStaysFirstAcrossMovesAndAFailover() {
+        SenderHistory sender = scenario.openSender(null);
+        for (int index = 0; index < 30; index++) {
+            scenario.createMailbox("rig/" + index, scenario.getMachine(index % 3));
+            scenario.startTraffic(sender.getStream("rig/" + index), index == 0 ? 20_000 : 1_000_000);
+        }
+        for (int step = 1; step <= 7; step++) {
+            if (step < 7) {
+                scenario.moveMailbox("rig/0", scenario.getMachine(step % 3));
+            } else {
+                scenario.getMachine(0).kill();
+            }
+            for (int second = 0; second < 7; second++) {
+                scenario.scheduler.runFor(1000);
+                assertThat(getStatus().listHottest())
+                        .extracting(ShardReport.HotMailbox::mailbox)
+                        .startsWith("rig/0");
+            }
+        }
+    }
+
+    @Test
     void laggingListStartsWithTheOldestUnhandledMessage() {
         List<String> names = List.of("first", "second");
         names.forEach(name -> scenario.createMailbox(name, scenario.getMachine(names.indexOf(name)), "check"));

@@ -4,9 +4,12 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.cluster.ShardReport.HotMailbox;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Counts each mailbox's messages and handler time in consecutive windows, and keeps the busiest without a scan. See journal/design/diagnostics.md. */
 public final class RateTracker {
@@ -23,6 +26,9 @@ public final class RateTracker {
     private final List<Mailbox> candidates = new ArrayList<>();
     private Long2LongOpenHashMap arrivalTimesMs = new Long2LongOpenHashMap();
     private List<HotMailbox> hottest = List.of();
+
+    /** The mailboxes that arrived in the last {@link #MIN_OBSERVED_MS} of the previous window. */
+    private LongSet lateArrivalIds = LongSet.of();
 
     /** The costs of the previous window's hottest mailboxes, and those that arriving mailboxes had at their source. */
     private Long2DoubleOpenHashMap priorCostsPercent = new Long2DoubleOpenHashMap();
@@ -42,8 +48,17 @@ public final class RateTracker {
         this.leadership = leadership;
     }
 
+    /** Adds the present rates of the mailboxes that the previous window could not measure. A mailbox may be listed twice. */
     public List<HotMailbox> getHottest() {
-        return hottest;
+        return Stream.concat(
+                        hottest.stream(),
+                        candidates.stream()
+                                .filter(mailbox -> hottest.isEmpty()
+                                        || arrivalTimesMs.containsKey(mailbox.id)
+                                        || lateArrivalIds.contains(mailbox.id))
+                                .filter(mailbox -> leadership.state.findMailbox(mailbox.id) == mailbox)
+                                .map(this::computeRate))
+                .toList();
     }
 
     /** Returns the part of a core that {@code mailbox} takes on its leader's machine. */
@@ -163,6 +178,9 @@ public final class RateTracker {
             openWindow();
         }
         candidates.clear();
+        long lateMs = leadership.getMonotonicMs() - MIN_OBSERVED_MS;
+        arrivalTimesMs.values().removeIf((long timeMs) -> timeMs < lateMs);
+        lateArrivalIds = new LongOpenHashSet(arrivalTimesMs.keySet());
         arrivalTimesMs = new Long2LongOpenHashMap();
         thresholdCount = 0;
     }
