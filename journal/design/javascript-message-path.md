@@ -26,3 +26,24 @@ briefcase takes the traversal, and a code adopts a new layout after 32, 64, 128 
 - Primitive values are immutable, so groups can share them without any analysis of their code. A task copies each body for the next task of the same
   records before its own handler sees it. A body with an object among its values is decoded for each group.
   Freezing a shared body was rejected, because a handler may change its body or keep it in its briefcase.
+
+## Results
+
+The campaign's two groups ran on batches of 850 messages of one mailbox, in a worker on one core (Maglev only), with 1% sends. These are ns of the worker
+process's CPU time per message: the median of 6 to 14 intervals of one run each, on a host so busy that the unchanged build took 1,760 to 2,311 ns, against 1,200 in its profile.
+Each row adds one change.
+
+| Change | Senders | Before | After |
+|---|--:|--:|--:|
+| The compiled bound | 4 | 2,228 | 1,292 |
+| That, and the compiled check of the keys | 100 | 1,881 | 1,070 |
+| Shared bodies | 100 | 1,070 | 714 to 787 |
+| All, at the same time on two cores | 100 | 1,760 | 785 |
+
+With 100 senders, the second group's briefcase has more than 16 values and is not checked.
+
+The handlers are now a quarter of the profile. The rest is flat: the loop and the message object 13%, reading the body 12%, its two strings 9%, the checks after a run 12%,
+calls 5%, and the hand-off and V8's collections 15%. The disassembly shows straight-line code with Maglev's checks of bounds and hidden classes.
+
+**TurboFan** gave 628 instead of 785 ns in the same run, and 2,084 instead of 1,465 in the first half second. It stays off on one core, where that
+half second is when a mailbox arrives.

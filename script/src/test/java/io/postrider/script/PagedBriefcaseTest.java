@@ -68,6 +68,47 @@ class PagedBriefcaseTest {
         }
     }
 
+    /** Between two commits, runs decode only the entries that they use, until an operation needs the whole page. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            new Map(entries)            | table.get(key) | table.set(key, value) | table.delete(key)
+            Object.fromEntries(entries) | table[key]     | table[key] = value    | delete table[key]
+            entries.map(([, v]) => v)   | table[index]   | table[index] = value  | delete table[index]
+            entries.map(([, v]) => v)   | table[index]   | table[index] = value  | table.splice(index, 1)
+            """)
+    void partlyDecodedPagesBehaveLikeOrdinaryObjects(String creation, String read, String write, String removal) {
+        String source = """
+                { onMessage({ body: seed }, { briefcase }) {
+                    const keys = [NaN, 0, 1.5, 2n, null, true, 'é€'], entries = [];
+                    const getKey = (index) => (index < keys.length ? keys[index] : `key${index}`);
+                    for (let index = 0; !briefcase.table && index < 900; index++) entries.push([getKey(index), { count: index, text: 'initial' }]);
+                    const table = (briefcase.table ??= %s);
+                    const index = (seed >> 8) %% (seed & 64 ? 50 : 900), key = getKey(index), entry = %s;
+                    briefcase.digest = (Math.imul(briefcase.digest ?? 0, 31) + (entry?.count ?? -1) + (entry === briefcase.alias)) | 0;
+                    const value = [{ count: seed }, { count: 1, text: 'x'.repeat(seed %% 5000) }, undefined, briefcase.alias][seed >> 4 & 3];
+                    if (seed %% 97 === 0) briefcase.alias = entry;
+                    else if (seed %% 31 === 0) %s;
+                    else if (seed %% 7 === 0) %s;
+                    else if (entry) entry.count += 1000;
+                  } }""".formatted(creation, read, removal, write);
+        GroupDefinition definition = Fixtures.defineGroup(source);
+        List<Integer> seeds =
+                new SplittableRandom(0).ints(600, 0, 1 << 30).boxed().toList();
+        try (TestGroup ordinary = new TestGroup(definition);
+                TestGroup paged = new TestGroup(definition)) {
+            seeds.forEach(seed -> assertThat(ordinary.handleOne(seed, false)).isNull());
+            for (int start = 0; start < seeds.size(); start += 6) {
+                paged.commit(seeds.subList(start, start + 6).toArray());
+                if (start % 60 == 0) {
+                    paged.simulateMove();
+                }
+            }
+            ordinary.commit(1);
+            paged.commit(1);
+            assertThat(paged.encodeBriefcase()).isEqualTo(ordinary.encodeBriefcase());
+        }
+    }
+
     @Test
     void commitMayReuseTheIdOfAPageThatItDeletes() {
         try (TestGroup group = new TestGroup("""

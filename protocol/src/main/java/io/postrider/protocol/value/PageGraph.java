@@ -37,10 +37,11 @@ public final class PageGraph {
             }
         }
         checkPageExists(ROOT_ID);
+        ValueReader reader = new ValueReader();
         for (KeyChange page : pages) {
             int id = Integer.parseInt(page.key());
             if (page.value() != null) {
-                PagedBriefcase.checkPage(page.value(), this::checkPageExists);
+                PagedBriefcase.checkPage(page.value(), reader, this::checkPageExists);
             }
             if (referenceCountsByPageId.containsKey(id)) {
                 checkPageExists(id);

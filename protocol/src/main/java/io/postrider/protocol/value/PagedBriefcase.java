@@ -102,14 +102,13 @@ public final class PagedBriefcase {
      * Throws {@link MalformedDataException} unless a page has its fields and the tags and lengths of its entries.
      * {@code checkReference} gets the id of each page reference in the entries.
      */
-    static void checkPage(byte[] bytes, IntConsumer checkReference) {
+    static void checkPage(byte[] bytes, ValueReader reader, IntConsumer checkReference) {
         Page page = parsePage(bytes);
         // A block of a buffer is one entry of any bytes, and only the first page of an object has its tag.
         boolean mayBeBlock = page.entryCount == 1
                 && (page.header.length() == 0 || new ByteReader(page.header).readByte() == ValueTag.TYPED_ARRAY);
         if (!mayBeBlock) {
-            checkValueCount(
-                    new ValueReader().reset(page.entries), page.entryCount, 2L * page.entryCount, checkReference);
+            checkValueCount(reader.reset(page.entries), page.entryCount, 2L * page.entryCount, checkReference);
         }
     }
 

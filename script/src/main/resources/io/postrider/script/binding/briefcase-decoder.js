@@ -14,6 +14,8 @@ export function applyIntegrity(object, integrity) {
 
 /** Restores what BriefcaseEncoder or PageEncoder wrote. */
 export class BriefcaseDecoder extends Decoder {
+  hasSkippedReference = false;
+
   /** @param {Uint8Array} bytes @param {IdResolver} resolver @param {PageStore | null} store */
   constructor(bytes, resolver, store) {
     super(bytes);
@@ -108,6 +110,7 @@ export class BriefcaseDecoder extends Decoder {
         return 1;
       case Tag.REFERENCE:
       case Tag.PAGE_REFERENCE:
+        this.hasSkippedReference = true;
         this.readVarInt();
         return 0;
       case Tag.TYPED_ARRAY:

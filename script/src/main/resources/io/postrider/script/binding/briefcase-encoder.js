@@ -51,12 +51,37 @@ export class BriefcaseEncoder extends Encoder {
   writeObject(object, depth) {
     const position = this.positions?.get(object);
     if (position === undefined) {
-      if (!this.writeConstant(object)) this.writeInline(object, depth);
+      if (this.isPlainObject(object)) this.writePlainObject(object, depth);
+      else if (!this.writeConstant(object)) this.writeInline(object, depth);
     } else if (position >= 0) this.writeReference(position);
     else {
       this.writeViewHeader(ArrayBuffer, 0, object.byteLength);
       this.writeReference(~position);
     }
+  }
+
+  /**
+   * Returns true only for an object that is no constant and has no attribute or irregular property. The general checks would
+   * call V8's runtime five times instead of twice.
+   * @param {object} object
+   */
+  isPlainObject(object) {
+    const { code } = this.definition;
+    return (
+      typeof object === 'object' &&
+      !opaqueObjects.has(object) &&
+      !Array.isArray(object) &&
+      !this.mayHaveIrregularProperty(object) &&
+      Object.getPrototypeOf(object) === Object.prototype &&
+      Object.isExtensible(object) &&
+      !code.moduleObjects?.has(object)
+    );
+  }
+
+  /** @param {object} object @param {number} depth */
+  writePlainObject(object, depth) {
+    this.positions?.set(object, this.output.position);
+    this.writeContent(object, Object.prototype, depth);
   }
 
   /** @param {any} object @param {string} key @param {number} depth */

@@ -52,9 +52,15 @@ export class Draft {
     }
     this.followsLargeEntry = isLarge;
     this.bufferBytes = encoder.bufferBytes;
+    this.endEntries(1);
+  }
+
+  /** Adds `count` entries to the current page, whatever its size. @param {number} count */
+  endEntries(count) {
+    const { end, encoder } = this;
     end.position = encoder.output.position;
     end.referenceCount = encoder.references.length;
-    end.entryCount++;
+    end.entryCount += count;
   }
 
   /** Returns the start of each page and the end of the last. A page that has grown slightly is not split. */
@@ -170,9 +176,10 @@ export class PageEncoder extends BriefcaseEncoder {
     let chain = this.store.chainsByValue.get(object);
     if (chain === undefined) {
       const isShared = this.positions?.has(object);
-      if (!isShared && this.writeConstant(object)) return;
+      const isPlain = !isShared && this.isPlainObject(object);
+      if (!isShared && !isPlain && this.writeConstant(object)) return;
       const isDeep = depth > MAX_INLINE_DEPTH && this.chooseTag(object) !== Tag.NULL;
-      if (!isShared && !isDeep && this.tryWriteInline(object, depth)) return;
+      if (!isShared && !isDeep && this.tryWriteInline(object, depth, isPlain)) return;
       const tag = this.chooseTag(object);
       // A single entry is decoded together with its referrer, so its depth continues.
       const chainDepth = tag === Tag.NULL ? depth : Math.min(depth, 2);
@@ -187,15 +194,16 @@ export class PageEncoder extends BriefcaseEncoder {
     else if (ArrayBuffer.isView(object)) this.bufferBytes += object.buffer.byteLength;
   }
 
-  /** Returns false, and writes nothing, if `object` is too large. @param {any} object @param {number} depth */
-  tryWriteInline(object, depth) {
+  /** Returns false, and writes nothing, if `object` is too large. @param {any} object @param {number} depth @param {boolean} isPlain */
+  tryWriteInline(object, depth, isPlain) {
     const isArray = Array.isArray(object);
     const maxBytes = isArray ? MAX_INLINE_ARRAY_BYTES : MAX_INLINE_BYTES;
-    const isCollection = object instanceof Map || object instanceof Set;
+    const isCollection = !isPlain && (object instanceof Map || object instanceof Set);
     if ((isArray && object.length > maxBytes) || (isCollection && object.size > maxBytes)) return false;
     const start = this.output.position;
     const { bufferBytes } = this;
-    this.writeInline(object, depth);
+    if (isPlain) this.writePlainObject(object, depth);
+    else this.writeInline(object, depth);
     if (ArrayBuffer.isView(object) || this.output.position - start + this.bufferBytes - bufferBytes <= maxBytes)
       return true;
     this.bufferBytes = bufferBytes;

@@ -2,6 +2,7 @@
 import { BriefcaseDecoder } from './briefcase-decoder.js';
 import { getIntegrity } from './briefcase-encoder.js';
 import { Integrity, Tag } from './format.js';
+import { ENCODED, PartialPage } from './partial-page.js';
 
 /** @import { Draft, PageEncoder } from './page-encoder.js' */
 /** @import { PageStore } from './page-store.js' */
@@ -38,6 +39,8 @@ export class Page {
   next = null;
   /** @type {any} The decoded entries, if a run has used the page since the last commit. */
   content = null;
+  /** @type {PartialPage | null} Takes the place of `content` while runs have used only some entries. */
+  partial = null;
   /** In a first page: how many committed entries refer to the object. */
   referenceCount = 0;
   /** @type {Chain | null} In a first page, once the object has been used. */
@@ -258,6 +261,8 @@ export class BufferChain extends Chain {
 export class LazyChain extends Chain {
   /** @type {Page[]} */
   loadedPages = [];
+  /** @type {PartialPage[]} Includes those whose pages have been loaded since. */
+  partialPages = [];
 
   /** @param {BriefcaseDecoder} decoder @param {Page} page @returns {any} */
   decodeEntries(decoder, page) {}
@@ -269,8 +274,41 @@ export class LazyChain extends Chain {
       const content = decoder.readWithReferences(() => this.decodeEntries(decoder, page));
       this.loadedPages.push(page);
       page.content = content;
+      const { partial } = page;
+      page.partial = null;
+      partial?.values.forEach((value, index) => {
+        if (value === ENCODED) return;
+        if (this.tag === Tag.ARRAY) content[index] = value;
+        else content.set(partial.keys[index], value);
+      });
     }
     return page.content;
+  }
+
+  /**
+   * Returns null if the caller must load all of `page`. That is cheaper once runs have used it as often as it has entries, and
+   * lets the commit split a page that has grown.
+   * @param {Page} page
+   */
+  findPartialPage(page) {
+    if (page.content !== null) return null;
+    if (page.partial !== null) return ++page.partial.useCount < page.entryCount ? page.partial : null;
+    const byteCount = page.bytes.length - page.entriesPosition;
+    if (
+      page.references.length > 0 ||
+      byteCount > 2 * PAGE_BYTES ||
+      byteCount < MIN_PARTIAL_ENTRY_BYTES * page.entryCount
+    )
+      return null;
+    const partial = new PartialPage(page, this.createDecoder(page));
+    if (page.entryCount < 2 || !partial.tryIndexEntries(this.tag !== Tag.ARRAY)) return null;
+    this.partialPages.push(partial);
+    page.partial = partial;
+    return partial;
+  }
+
+  listPartialPages() {
+    return this.partialPages.filter((partial) => partial.page.content === null);
   }
 
   listDecodedPages() {
@@ -300,10 +338,15 @@ export class LazyChain extends Chain {
 
   close() {
     for (const page of this.loadedPages) page.content = null;
+    for (const { page } of this.partialPages) page.partial = null;
     this.loadedPages = [];
+    this.partialPages = [];
     super.close();
   }
 }
+
+/** Skipping a number takes as long as decoding it. */
+const MIN_PARTIAL_ENTRY_BYTES = 10;
 
 /** The size at which a page is full. */
 export const PAGE_BYTES = 1024;

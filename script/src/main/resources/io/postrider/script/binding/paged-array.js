@@ -33,6 +33,7 @@ export class PagedArray extends LazyChain {
   readCount = 0;
   remainingOrdinaryCount = 0;
   nextOrdinaryCount = 1;
+  wasRarelyRead = false;
 
   createValue() {
     if (this.pages.length === 0) this.indexPages();
@@ -90,6 +91,14 @@ export class PagedArray extends LazyChain {
     return this.loadPage(this.pages[this.cachedPageIndex]);
   }
 
+  /** Returns an array that has at least the selected page's element at `offset`, and that takes a new value for it. @param {number} offset */
+  loadSelectedElement(offset) {
+    const page = this.pages[this.cachedPageIndex];
+    const partial = offset < page.entryCount ? this.findPartialPage(page) : null;
+    partial?.loadValue(offset);
+    return partial?.values ?? this.loadSelectedPage();
+  }
+
   /** Records that the selected page has grown by `count`, by moving the starts on its shorter side. @param {number} count */
   resizeSelectedPage(count) {
     const { starts, cachedPageIndex } = this;
@@ -102,7 +111,9 @@ export class PagedArray extends LazyChain {
   /** @param {PropertyKey} key */
   has(key) {
     const index = parseIndex(key);
-    return index >= 0 && index < this.length && this.seekElement(index) in this.loadSelectedPage();
+    if (index < 0 || index >= this.length) return false;
+    const offset = this.seekElement(index);
+    return offset in this.loadSelectedElement(offset);
   }
 
   /** @param {PropertyKey} key */
@@ -115,14 +126,14 @@ export class PagedArray extends LazyChain {
     if (index >= this.length) return undefined;
     this.readCount++;
     const offset = this.seekElement(index);
-    return this.loadSelectedPage()[offset];
+    return this.loadSelectedElement(offset)[offset];
   }
 
   /** @param {PropertyKey} key @param {unknown} value */
   set(key, value) {
     const index = parseIndex(key);
     const offset = this.seekElement(index);
-    this.loadSelectedPage()[offset] = value;
+    this.loadSelectedElement(offset)[offset] = value;
     this.length = Math.max(this.length, index + 1);
   }
 
@@ -169,6 +180,11 @@ export class PagedArray extends LazyChain {
   draftPages(encoder) {
     if (this.materialized === null) {
       for (const page of this.loadedPages) this.draftElements(encoder, encoder.beginDraft(this, [page]), page.content);
+      for (const partial of this.listPartialPages()) {
+        partial.draftEntries(encoder.beginDraft(this, [partial.page]), (index) =>
+          encoder.writeElement(partial.values, index, this.depth),
+        );
+      }
     } else if (this.pages.length === 0 || this.hasNewAttributes(encoder)) {
       this.draftElements(encoder, this.beginCompleteDraft(encoder), this.materialized);
     } else {
@@ -214,12 +230,22 @@ export class PagedArray extends LazyChain {
     this.pages = [];
   }
 
+  /** Such runs cost nearly as much decoding and encoding with the proxy as without it. */
+  hasLoadedMostPages() {
+    return this.pages.length > 0 && 2 * this.loadedPages.length > this.pages.length;
+  }
+
   close() {
     if (this.materialized !== null) this.pages = [];
-    else if (this.readCount > MAX_READS_PER_ELEMENT * this.length) {
+    else if (this.readCount > MAX_READS_PER_ELEMENT * this.length || this.hasLoadedMostPages()) {
       this.remainingOrdinaryCount = this.nextOrdinaryCount;
       this.nextOrdinaryCount = Math.min(2 * this.nextOrdinaryCount, MAX_ORDINARY_COUNT);
-    } else this.nextOrdinaryCount = 1;
+      this.wasRarelyRead = false;
+    } else {
+      // One such commit may be the size check after a single run.
+      if (this.wasRarelyRead) this.nextOrdinaryCount = 1;
+      this.wasRarelyRead = true;
+    }
     super.close();
   }
 }

@@ -93,14 +93,20 @@ export class PagedTable extends LazyChain {
   /** @param {unknown} key */
   get(key) {
     const page = this.index.get(this.getIndexKey(key));
-    return page === undefined ? undefined : this.loadPage(page).get(key);
+    if (page === undefined) return undefined;
+    const partial = this.findPartialPage(page);
+    const index = partial?.keys.indexOf(key) ?? -1;
+    return index < 0 ? this.loadPage(page).get(key) : partial?.loadValue(index);
   }
 
   /** @param {unknown} key @param {unknown} value */
   set(key, value) {
     const existingPage = this.index.get(this.getIndexKey(key));
     const page = existingPage ?? this.getAppendPage();
-    this.loadPage(page).set(key, value);
+    const partial = existingPage === undefined || this.tag === Tag.SET ? null : this.findPartialPage(page);
+    const index = partial?.keys.indexOf(key) ?? -1;
+    if (partial !== null && index >= 0) partial.values[index] = value;
+    else this.loadPage(page).set(key, value);
     if (existingPage === undefined) {
       this.index.set(this.getIndexKey(key), page);
       this.size++;
@@ -142,6 +148,11 @@ export class PagedTable extends LazyChain {
     if (this.isCollection() && this.hasNewAttributes(encoder)) this.materialized = value;
     if (this.materialized === null) {
       for (const page of this.loadedPages) this.draftEntries(encoder, encoder.beginDraft(this, [page]), page.content);
+      for (const partial of this.listPartialPages()) {
+        partial.draftEntries(encoder.beginDraft(this, [partial.page]), (index) =>
+          encoder.writeEntry(this.tag, partial.keys[index], partial.values[index], this.depth),
+        );
+      }
     } else {
       const draft = this.beginCompleteDraft(encoder);
       const { entries } = /** @type {any} */ (this.tag === Tag.MAP ? Map : Set).prototype;

@@ -67,8 +67,10 @@ export function boundBriefcaseBytes(slot) {
   for (const chain of slot.store?.openChains ?? NO_CHAINS) {
     if (!Number.isFinite(byteCount)) break;
     if (chain.materialized !== null) byteCount += boundObject(chain.materialized, slot);
-    else if (chain instanceof LazyChain)
+    else if (chain instanceof LazyChain) {
       for (const page of chain.loadedPages) byteCount += boundValue(page.content, slot);
+      for (const { values } of chain.partialPages) byteCount += boundValue(values, slot);
+    }
   }
   return byteCount;
 }

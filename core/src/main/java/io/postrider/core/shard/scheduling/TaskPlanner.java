@@ -1,6 +1,5 @@
 package io.postrider.core.shard.scheduling;
 
-import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Event;
@@ -23,13 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class TaskPlanner {
     private static final int MAX_TASK_BYTES = 1 << 20;
     private static final int MAX_SPECULATIVE_BRIEFCASE_BYTES = 64 << 10;
-    private static final long MAX_UNCOMMITTED_BYTES = 256 << 10;
 
     private final Lane lane;
     private final EventLoop loop;
     private final MessageStore store;
-    private final int commitEventCount;
-    private final ShardContext context;
+    private final CommitThreshold commitThreshold;
     private final GrowthControl growth;
     private final ShardClock clock;
     private final TimerStarts timerStarts;
@@ -44,8 +41,8 @@ final class TaskPlanner {
         this.lane = lane;
         loop = leadership.context.loop();
         store = leadership.state.store;
-        commitEventCount = leadership.context.settings().commitEventCount();
-        context = leadership.context;
+        commitThreshold =
+                new CommitThreshold(leadership.context.settings().commitEventCount(), leadership.context::getLimits);
         growth = leadership.growth;
         clock = leadership.clock;
         timerStarts = leadership.timerStarts;
@@ -132,10 +129,9 @@ final class TaskPlanner {
         return group.executedOffset < group.stepEndOffset
                 || lane.index != LanePolicy.SHARED_LANE
                 || group.proposedOffset < group.commitTargetOffset
-                || endOffset - group.proposedOffset >= commitEventCount
                 // A further leader could not date the runs that this one has repeated.
                 || (endOffset == group.inheritedOffset && group.mailbox.shortestTimeoutMs != 0)
-                || hasLargeUncommittedRange(group, endOffset);
+                || commitThreshold.isReached(group, endOffset);
     }
 
     /** Returns null if no timer of the group expires at {@code tick}. */
@@ -213,16 +209,6 @@ final class TaskPlanner {
         task.recordPosition = lane.batch.records.getSize();
         lane.batch.records.writeRaw(record, 0, record.length);
         return task;
-    }
-
-    /** Estimates the size of the range from the mean size of the retained events. */
-    private boolean hasLargeUncommittedRange(Group group, long endOffset) {
-        Inbox inbox = group.mailbox.inbox;
-        return inbox.getPredictedByteCount()
-                        >= Math.min(MAX_UNCOMMITTED_BYTES, context.getLimits().maxBacklogBytes() / 2)
-                && inbox.getPredictedByteCount() * (endOffset - group.proposedOffset)
-                        >= Math.min(MAX_UNCOMMITTED_BYTES, context.getLimits().maxBacklogBytes() / 2)
-                                * (inbox.getPredictedOffset() - inbox.getFirstOffset());
     }
 
     private void copyMessages(Mailbox mailbox, long firstOffset, int maxCount) {
