@@ -33,11 +33,13 @@ class SmallHeapTestCase(ClusterTestCase):
                createMailboxes(names, { ...target, ...options });
                sendNumbered(names, 100)"""
         )
-        # A shortage can end again while the briefcases still grow.
-        self.assert_converges(lambda: all(self.has_shortage("machine-0") for _ in range(5)), True)
+        self.assert_converges(lambda: self.has_shortage("machine-0"), True)
 
     def has_shortage(self, machine):
         return f"{machine} refuses new state" in str(self.cluster.get_status().get("reasons"))
+
+    def has_paused_group(self):
+        return "is paused" in str(self.cluster.get_status().get("reasons"))
 
     def assert_creations_refused(self, names):
         for name in names:
@@ -153,10 +155,36 @@ class HeapScenario(SmallHeapTestCase):
                sendNumbered(['huge', ...names], 1)"""
         )
         self.assert_suspended("huge")
-        suspended = self.run_script("waitUntilHandled(names, { onSuspended: 'report' })")
-        self.assertTrue(8 <= len(suspended) <= 16, suspended)
-        self.assertTrue(all("heap" in group["error"]["message"] for group in suspended), suspended)
+        self.assert_converges(self.has_paused_group, True)
         self.assert_other_mailboxes_serve()
+        # Each deletion makes space for a paused group.
+        self.run_script(
+            """var remaining = names;
+               while (remaining.length > 0) {
+                 const handled = remaining.filter((name) => describeMailbox(name).backlog === 0);
+                 if (handled.length > 10) throw new Error(`${handled.length} briefcases exceed the heap`);
+                 if (handled.length > 0) deleteMailbox(handled, { force: true });
+                 remaining = remaining.filter((name) => !handled.includes(name));
+                 sleep(200);
+               }"""
+        )
+
+    def test_many_small_briefcases_halt_no_node_before_or_after_a_reboot(self):
+        self.run_script(
+            """var groups = listNames('group', 12).map((name) => defineGroup(name.replace('/', '-'), {
+                 onMessage(message, { briefcase }) { briefcase.bytes = new Uint8Array(960); },
+               }));
+               var names = listNames('box', 16_000);
+               createMailboxes(names, { groups });
+               sendNumbered(names, 1)"""
+        )
+        self.assert_converges(self.has_paused_group, True)
+        self.assert_other_mailboxes_serve()
+        self.reboot_cluster()
+        self.assert_converges(self.has_paused_group, True)
+        self.assert_counted("unrelated", 100)
+        self.run_script("deleteMailbox(names.slice(2000), { force: true }); waitUntilHandled('box/*')")
+        self.assert_healthy()
 
 
 class OwnerShortageScenario(SmallHeapTestCase):

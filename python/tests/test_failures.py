@@ -308,7 +308,8 @@ if __name__ == "__main__":
         with intercept_sends(hold_request), self.client.open_sender("bodies") as sender:
             sender.send("python/failure/other", 0)
             held.wait()
-            sender.send("python/failure/body", {"k" * 60_000: 1})
+            with mock.patch("postrider.sender.encode_value", return_value="[" * 1001 + "]" * 1001):
+                sender.send("python/failure/body", "nested too deeply for the node's parser")
             sender.send("python/failure/other", 1 << 4096)
             released.set()
             self.assertRaisesRegex(postrider.PostriderError, "(?s)failure/body.*discarded$", sender.flush)

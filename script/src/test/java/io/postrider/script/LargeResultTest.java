@@ -8,11 +8,11 @@ import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.heap.HeapCharge;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
-import io.postrider.script.worker.HeapGuard;
-import java.lang.ref.Reference;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** Results stay in the worker process until the node's heap can hold them. */
 class LargeResultTest {
-    private static final HeapBudget BUDGET = HeapGuard.BUDGET;
+    private static final HeapBudget BUDGET = ProcessHeap.BUDGET;
     private static final int LARGE_BYTES = (int) BUDGET.getLargeResultBytes() + 1;
 
     private final HandlerWorker worker = Fixtures.ENGINE.openWorker(false);
@@ -34,10 +34,6 @@ class LargeResultTest {
         long reservedBytes = CompletableFuture.supplyAsync(BUDGET.largeResults::getUsedBytes, Fixtures.LOOP::execute)
                 .join();
         Fixtures.LOOP.execute(worker::close);
-        // A shortage must not affect the next test in this JVM.
-        for (int count = 0; count < 100 && BUDGET.checkSpace() != null; count++) {
-            System.gc();
-        }
         assertThat(reservedBytes).isZero();
     }
 
@@ -54,7 +50,6 @@ class LargeResultTest {
         assertThat(BUDGET.tryReserveLargeResult(earlierBytes, 0)).isTrue();
         try {
             assertThat(BUDGET.tryReserveLargeResult(LARGE_BYTES, 0)).isFalse();
-            System.gc();
             assertThat(attachGroups(LARGE_BYTES)).hasExactlyElementsOfTypes(TaskResult.Committed.class);
         } finally {
             BUDGET.largeResults.addUsedBytes(-earlierBytes);
@@ -80,12 +75,13 @@ class LargeResultTest {
     void resultThatExceedsTheFreeHeapFailsOnlyItsOwnRun() {
         int heapKib = (int) (Runtime.getRuntime().maxMemory() >> 10);
         int byteCount = heapKib / 9 * 1024;
-        byte[][] liveData = new byte[heapKib / 100 * 54][1024];
+        HeapCharge state = new HeapCharge(BUDGET);
+        state.setBytes(heapKib / 100 * 54L * 1024);
         List<TaskResult> results;
         try {
             results = attachGroups(byteCount, 1);
         } finally {
-            Reference.reachabilityFence(liveData);
+            state.setBytes(0);
         }
 
         assertThat(results).hasExactlyElementsOfTypes(TaskResult.Failed.class, TaskResult.Committed.class);

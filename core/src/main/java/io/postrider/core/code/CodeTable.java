@@ -18,6 +18,10 @@ public final class CodeTable {
         return List.copyOf(codesByKey.values());
     }
 
+    public long measureCodes() {
+        return codesByKey.values().stream().mapToLong(GroupCode::getByteCount).sum();
+    }
+
     boolean hasKey(String key) {
         return codesByKey.containsKey(key);
     }

@@ -1,6 +1,7 @@
 package io.postrider.core.directory;
 
 import io.postrider.core.context.ShardContext;
+import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.mailbox.SpecHash;
 import io.postrider.core.name.Glob;
 import io.postrider.protocol.log.ReplicatedLog;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -156,14 +158,22 @@ final class CreationServer {
 
     /** Adds the shortages of the mailboxes' future owners to {@code failures}. */
     private void checkOwnerHeaps(DirectoryRequest.Create request, @Nullable Failure[] failures, Runnable onChecked) {
-        Set<Integer> shardIds = new LinkedHashSet<>();
+        Map<Integer, Long> bytesByShardId = new LinkedHashMap<>();
+        long specBytes = MailboxSizes.measureSpecs(request.groups());
         for (int index = 0; index < failures.length; index++) {
             DirectoryRequest.NewMailbox mailbox = request.mailboxes().get(index);
             if (failures[index] == null) {
-                shardIds.add(mailbox.shardId());
+                long byteCount = state.getNames().getLocation(mailbox.name()) != null
+                        ? 0
+                        : MailboxSizes.measureNewMailbox(
+                                mailbox.name(), request.groups().size());
+                long previousBytes = bytesByShardId.getOrDefault(mailbox.shardId(), 0L);
+                bytesByShardId.put(
+                        mailbox.shardId(),
+                        previousBytes + byteCount + (previousBytes == 0 && byteCount > 0 ? specBytes : 0));
             }
         }
-        shortageProbe.findShortages(shardIds, shortages -> {
+        shortageProbe.findShortages(bytesByShardId, shortages -> {
             for (int index = 0; index < failures.length; index++) {
                 if (failures[index] == null) {
                     failures[index] =

@@ -2,6 +2,7 @@ package io.postrider.core.directory;
 
 import io.postrider.core.code.CodeServer;
 import io.postrider.core.context.ShardContext;
+import io.postrider.core.heap.HeapCharge;
 import io.postrider.core.log.DigestTimer;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.log.StateSampler;
@@ -44,6 +45,7 @@ public final class DirectoryShard implements ShardService {
     private static final int MAX_LOSS_QUERIES = 4096;
 
     private final ShardContext context;
+    private final HeapCharge heapCharge;
     private final TopologySource topology;
     private final CreationAdmission admission;
 
@@ -64,6 +66,7 @@ public final class DirectoryShard implements ShardService {
 
     public DirectoryShard(ShardContext context, TopologySource topology) {
         this.context = context;
+        heapCharge = new HeapCharge(context.pages().getHeapBudget());
         this.topology = topology;
         admission = new CreationAdmission(context, topology);
         state = new DirectoryState(context.shardId());
@@ -313,6 +316,7 @@ public final class DirectoryShard implements ShardService {
     public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
         DirectoryCommand command = DirectoryCommand.CODEC.decode(entry);
         state.applyCommand(term, command);
+        heapCharge.setBytes(state.getNames().getHeapBytes());
         if (command instanceof DirectoryCommand.CompareState comparison) {
             StateSampler sampler = new StateSampler(index);
             lastSampledName = state.sampleContent(comparison.afterName(), sampler);
@@ -385,9 +389,12 @@ public final class DirectoryShard implements ShardService {
     @Override
     public SnapshotSink beginRestore() {
         state = new DirectoryState(context.shardId());
-        return state.beginRestore();
+        return state.beginRestore()
+                .andThen(() -> heapCharge.setBytes(state.getNames().getHeapBytes()));
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        heapCharge.setBytes(0);
+    }
 }

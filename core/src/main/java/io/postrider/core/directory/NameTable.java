@@ -17,8 +17,15 @@ import org.jspecify.annotations.Nullable;
 final class NameTable {
     static final int MAX_SCANNED_NAMES = 8192;
 
+    private static final int ENTRY_HEAP_BYTES = 112;
+
     private final TreeMap<String, MailboxLocation> locations = new TreeMap<>();
     private @Nullable SnapshotCursor cursor;
+    private long heapBytes;
+
+    long getHeapBytes() {
+        return heapBytes;
+    }
 
     @Nullable
     MailboxLocation getLocation(String name) {
@@ -29,6 +36,7 @@ final class NameTable {
     boolean addName(String name, MailboxLocation location) {
         boolean isAdded = locations.putIfAbsent(name, location) == null;
         if (isAdded) {
+            heapBytes += ENTRY_HEAP_BYTES + name.length();
             preserveEntry(name, null);
         }
         return isAdded;
@@ -49,6 +57,7 @@ final class NameTable {
     void removeName(String name, long mailboxId) {
         MailboxLocation current = locations.get(name);
         if (current != null && current.mailboxId() == mailboxId) {
+            heapBytes -= ENTRY_HEAP_BYTES + name.length();
             preserveEntry(name, locations.remove(name));
         }
     }

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,14 +22,22 @@ final class ShortageProbe {
     /** Spares most requests of a bulk creation the round trip. */
     private static final long SPACE_VALIDITY_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** This part of a heap may be created within that time without a reservation, by each directory shard on each data shard. */
+    private static final int CREDIT_DIVISOR = 4096;
+
     private final ShardContext context;
     private final CallLimiter limiter;
     private final Map<Integer, Probe> probes = new TreeMap<>();
-    private final Map<Integer, Long> spaceFoundAtNs = new HashMap<>();
+    private final Map<Integer, Credit> credits = new HashMap<>();
     private final Map<Integer, Failure> lastShortages = new HashMap<>();
 
+    private record Credit(long byteCount, long grantedAtNs) {}
+
+    private record Waiter(long byteCount, Consumer<@Nullable Failure> callback) {}
+
     private static final class Probe {
-        final List<Consumer<@Nullable Failure>> callbacks = new ArrayList<>();
+        final List<Waiter> waiters = new ArrayList<>();
+        long reservedBytes;
         Cancellable call = Cancellable.NONE;
         Cancellable timer = Cancellable.NONE;
 
@@ -45,25 +52,26 @@ final class ShortageProbe {
         limiter = new CallLimiter(context.loop(), this::sendProbe);
     }
 
-    /** Passes the refusals of the shards that have a shortage, by shard id. */
-    void findShortages(Set<Integer> shardIds, Consumer<Map<Integer, Failure>> callback) {
+    /** Passes the refusals of the shards that have no space for their part of {@code bytesByShardId}, by shard id. */
+    void findShortages(Map<Integer, Long> bytesByShardId, Consumer<Map<Integer, Failure>> callback) {
         Map<Integer, Failure> shortages = new HashMap<>();
-        List<Integer> probedIds =
-                shardIds.stream().filter(shardId -> !hadSpaceRecently(shardId)).toList();
+        List<Integer> probedIds = bytesByShardId.keySet().stream()
+                .filter(shardId -> !tryTakeCredit(shardId, bytesByShardId.getOrDefault(shardId, 0L)))
+                .toList();
         if (probedIds.isEmpty()) {
             callback.accept(shortages);
             return;
         }
         int[] remainingCount = {probedIds.size()};
         for (int shardId : probedIds) {
-            probeShard(shardId, shortage -> {
+            probeShard(shardId, new Waiter(bytesByShardId.getOrDefault(shardId, 0L), shortage -> {
                 if (shortage != null) {
                     shortages.put(shardId, shortage);
                 }
                 if (--remainingCount[0] == 0) {
                     callback.accept(shortages);
                 }
-            });
+            }));
         }
     }
 
@@ -72,15 +80,21 @@ final class ShortageProbe {
         probes.values().forEach(Probe::cancel);
     }
 
-    private boolean hadSpaceRecently(int shardId) {
-        Long foundAtNs = spaceFoundAtNs.get(shardId);
-        return foundAtNs != null && context.loop().getNanoTime() - foundAtNs < SPACE_VALIDITY_NS;
+    private boolean tryTakeCredit(int shardId, long byteCount) {
+        Credit credit = credits.get(shardId);
+        if (credit == null
+                || byteCount > credit.byteCount()
+                || context.loop().getNanoTime() - credit.grantedAtNs() >= SPACE_VALIDITY_NS) {
+            return false;
+        }
+        credits.put(shardId, new Credit(credit.byteCount() - byteCount, credit.grantedAtNs()));
+        return true;
     }
 
-    private void probeShard(int shardId, Consumer<@Nullable Failure> callback) {
+    private void probeShard(int shardId, Waiter waiter) {
         Probe probe = probes.computeIfAbsent(shardId, _ -> new Probe());
-        probe.callbacks.add(callback);
-        if (probe.callbacks.size() == 1) {
+        probe.waiters.add(waiter);
+        if (probe.waiters.size() == 1) {
             if (probe.call == Cancellable.NONE) {
                 limiter.queueCall(shardId);
             } else {
@@ -92,10 +106,14 @@ final class ShortageProbe {
     private void sendProbe(int shardId) {
         Probe probe = Objects.requireNonNull(probes.get(shardId));
         startTimer(shardId, probe);
-        probe.call = context.cluster().callShard(shardId, new DataRequest.CheckHeapSpace(), response -> {
-            boolean isShortage = response instanceof Failure failure && failure.code() == ErrorCode.LIMIT_EXCEEDED;
-            finishProbe(shardId, isShortage ? (Failure) response : null);
-        });
+        // One request at a time, so that a shard with little space can admit it.
+        probe.reservedBytes = probe.waiters.getFirst().byteCount();
+        probe.call = context.cluster()
+                .callShard(shardId, new DataRequest.CheckHeapSpace(probe.reservedBytes), response -> {
+                    boolean isRefusal = response instanceof Failure failure
+                            && (failure.code() == ErrorCode.LIMIT_EXCEEDED || failure.code() == ErrorCode.UNAVAILABLE);
+                    finishProbe(shardId, isRefusal ? (Failure) response : null);
+                });
     }
 
     /** The call continues after the timeout, so that the answer of a slow shard serves the retry. */
@@ -104,9 +122,9 @@ final class ShortageProbe {
             Failure refusal = lastShortages.getOrDefault(
                     shardId,
                     new Failure(ErrorCode.UNAVAILABLE, "shard " + shardId + " has not confirmed that it has space"));
-            List<Consumer<@Nullable Failure>> callbacks = List.copyOf(probe.callbacks);
-            probe.callbacks.clear();
-            callbacks.forEach(callback -> callback.accept(refusal));
+            List<Waiter> waiters = List.copyOf(probe.waiters);
+            probe.waiters.clear();
+            waiters.forEach(waiter -> waiter.callback().accept(refusal));
         });
     }
 
@@ -115,11 +133,23 @@ final class ShortageProbe {
         probe.cancel();
         limiter.releaseSlot(shardId);
         if (shortage == null) {
-            spaceFoundAtNs.put(shardId, context.loop().getNanoTime());
+            credits.put(
+                    shardId,
+                    new Credit(
+                            probe.reservedBytes
+                                    + context.pages().getHeapBudget().getUsage().maxBytes() / CREDIT_DIVISOR,
+                            context.loop().getNanoTime()));
             lastShortages.remove(shardId);
         } else {
+            credits.remove(shardId);
             lastShortages.put(shardId, shortage);
         }
-        probe.callbacks.forEach(callback -> callback.accept(shortage));
+        for (Waiter waiter : probe.waiters) {
+            if (shortage != null || tryTakeCredit(shardId, waiter.byteCount())) {
+                waiter.callback().accept(shortage);
+            } else {
+                probeShard(shardId, waiter);
+            }
+        }
     }
 }

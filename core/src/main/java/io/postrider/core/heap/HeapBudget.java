@@ -1,16 +1,16 @@
 package io.postrider.core.heap;
 
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which state may grow on a node, before an exhausted heap halts one replica after another. It is thread-safe.
- * Only leaders consult it, before they propose, so it never affects how a log entry applies.
+ * The account of a node's heap, which decides what may grow. It is thread-safe. Every replica charges its state, so the account
+ * needs no garbage collection. Only leaders consult it, before they propose, so it never affects how a log entry applies.
  */
 public final class HeapBudget {
     /** A reference in an inbox, whose array is at least half full. */
@@ -24,16 +24,12 @@ public final class HeapBudget {
 
     private static final long MIN_BACKLOG_COUNT = 16;
     private static final long MIN_COMMIT_WINDOW_BYTES = 64 << 10;
-    private static final long UNLIMITED_HEAP_BYTES = 1L << 50;
 
-    /** During a shortage, state may grow only while it is this many times smaller than the remaining allowance. */
-    private static final int ALLOWANCE_FACTOR = 8;
+    /** A follower holds the fragments of a log entry, the joined entry and the decoded commit. */
+    private static final int RESULT_COPY_COUNT = 3;
 
     /** The retained events of all replicas. */
     public final SharedQuota backlogs = new SharedQuota();
-
-    /** The briefcases of all replicas, as last measured. */
-    public final SharedQuota briefcases = new SharedQuota();
 
     /** The outboxes of the mailboxes that this node leads. */
     public final SharedQuota outboxes = new SharedQuota();
@@ -52,91 +48,105 @@ public final class HeapBudget {
     private final AtomicLong movingBytes = new AtomicLong();
     private final AtomicLong oversizedMovingBytes = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
-    private final AtomicInteger endangeredShardCount = new AtomicInteger();
+    private final AtomicLong requestBytes = new AtomicLong();
+    private final AtomicLong stateBytes = new AtomicLong();
     private final long maxHeapBytes;
-    private final LongSupplier liveBytesEstimator;
+    private final LongSupplier otherBytesSupplier;
 
-    private volatile long liveBytes;
-    private volatile long backlogLimitBytes;
-    private long allowanceBytes;
+    private volatile long minUsedBytes;
 
-    /** {@code liveBytesEstimator} is called often, and must not count garbage. */
-    public HeapBudget(long maxHeapBytes, LongSupplier liveBytesEstimator) {
+    /** {@code otherBytesSupplier} returns the long-lived data that belongs to no replica. It is called often. */
+    public HeapBudget(long maxHeapBytes, LongSupplier otherBytesSupplier) {
         this.maxHeapBytes = maxHeapBytes;
-        this.liveBytesEstimator = liveBytesEstimator;
-        backlogLimitBytes = getMaxStateBytes();
-        allowanceBytes = getFullAllowanceBytes();
+        this.otherBytesSupplier = otherBytesSupplier;
     }
 
     public static HeapBudget createUnlimited() {
-        return new HeapBudget(UNLIMITED_HEAP_BYTES, () -> 0);
+        return new HeapBudget(HeapUsage.UNLIMITED.maxBytes(), () -> 0);
+    }
+
+    void addStateBytes(long byteCount) {
+        stateBytes.addAndGet(byteCount);
+    }
+
+    /** Returns the sum of all {@link HeapCharge}s. */
+    public long getStateBytes() {
+        return stateBytes.get();
+    }
+
+    /** Stands in for the replicas that a restarted node has not loaded yet. */
+    public void setMinUsedBytes(long byteCount) {
+        minUsedBytes = byteCount;
+    }
+
+    /** Returns the size of all long-lived data. */
+    public long getUsedBytes() {
+        return Math.max(minUsedBytes, otherBytesSupplier.getAsLong() + stateBytes.get() + backlogs.getUsedBytes());
+    }
+
+    public HeapUsage getUsage() {
+        return new HeapUsage(getUsedBytes(), maxHeapBytes);
+    }
+
+    /** Returns the long-lived data that the node can add below {@code level}. It is negative above that level. */
+    public long getFreeBytes(HeapLevel level) {
+        return level.computeLimitBytes(maxHeapBytes) - getUsedBytes();
     }
 
     /** Returns null unless the heap is too full for new mailboxes and groups. */
     public @Nullable Failure checkSpace() {
-        return detectShortage() ? new Failure(ErrorCode.LIMIT_EXCEEDED, describeShortage()) : null;
+        return getFreeBytes(HeapLevel.CREATION) >= 0
+                ? null
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED, "the node's heap " + describeUsage(getUsage(), HeapLevel.CREATION));
+    }
+
+    public static String describeUsage(HeapUsage usage, HeapLevel level) {
+        return "holds " + (usage.usedBytes() >> 20) + " MiB of live data; the limit is "
+                + (level.computeLimitBytes(usage.maxBytes()) >> 20) + " MiB";
     }
 
     /**
-     * Like {@link #reserveSpace}, with a lower limit, so that four copies cause no shortage. A leader held that many while
-     * a handler rewrote every key, and three during a move or a read. An idle briefcase has one, which the replica and the
-     * worker share. See journal/design/heap-budget.md.
+     * Returns null if the briefcase is small enough for four copies, and otherwise the reason. A leader held that many while
+     * a handler rewrote every key, and three during a move or a read. See journal/design/heap-budget.md.
      */
-    public @Nullable String reserveBriefcaseSpace(long previousByteCount, long byteCount) {
+    public @Nullable String checkBriefcaseSize(long previousByteCount, long byteCount) {
         long maxBytes = maxHeapBytes / 8;
         return byteCount > Math.max(previousByteCount, maxBytes)
-                ? "the limit on this node is " + maxBytes + " bytes, an eighth of its heap"
-                : reserveSpace(previousByteCount, byteCount);
+                ? "briefcase cannot grow to " + byteCount + " bytes: the limit on this node is " + maxBytes
+                        + " bytes, an eighth of its heap"
+                : null;
     }
 
-    /**
-     * Returns null if one collection of timers, channels or subscriptions may change its size to
-     * {@code byteCount}, and otherwise the reason. During a shortage the largest are refused first.
-     */
-    public @Nullable String reserveSpace(long previousByteCount, long byteCount) {
-        if (byteCount > Math.max(previousByteCount, getMaxStateBytes())) {
-            return "the limit on this node is " + getMaxStateBytes() + " bytes, a fifth of its heap";
-        }
-        boolean isShort = byteCount != previousByteCount && detectShortage();
-        if (byteCount == previousByteCount
-                || !(isShort || hasEndangeredShard())
-                || takeAllowance(previousByteCount, byteCount)) {
-            return null;
-        }
-        recordRefusal(byteCount);
-        return isShort
-                ? describeShortage()
-                : "the heap of a node with replicas of this node's shards is nearly full; see 'postrider status'";
+    /** Returns null if one collection of timers, channels or subscriptions may have {@code byteCount} bytes, and otherwise the reason. */
+    public @Nullable String checkCollectionSize(long byteCount) {
+        return byteCount > getMaxStateBytes()
+                ? "the limit on this node is " + getMaxStateBytes() + " bytes, a fifth of its heap"
+                : null;
     }
 
-    /** Returns whether the heap is so full that the leaders of this node's replicas must limit their growth too. */
-    public boolean isCritical() {
-        return hasExcessBriefcases() || (detectShortage() && liveBytes >= getCriticalBytes());
+    /** Returns the space for further requests, results and responses. */
+    private long getFreeTransientBytes() {
+        return getFreeBytes(HeapLevel.TRANSIENT)
+                - requestBytes.get()
+                - queuedAppends.getUsedBytes()
+                - ordinaryResponseBytes.get()
+                - bulkResponseBytes.get();
     }
 
-    /** Returns whether the briefcases alone amount to a shortage. */
-    public boolean hasExcessBriefcases() {
-        return briefcases.getUsedBytes() > getMaxLiveBytes();
+    /** Returns whether the heap can hold {@code byteCount} more bytes for a short time. */
+    public boolean hasTransientSpace(long byteCount) {
+        return byteCount <= getFreeTransientBytes() - RESULT_COPY_COUNT * largeResults.getUsedBytes();
     }
 
-    /** Returns the size of the entries after which a replica must measure its briefcases again. */
-    public long getMaxUnmeasuredBytes() {
-        return maxHeapBytes / 32;
+    /** Counts the heap of HTTP requests. A negative {@code byteCount} releases it. */
+    public void addRequestBytes(long byteCount) {
+        requestBytes.addAndGet(byteCount);
     }
 
-    /** Counts the shards that this node leads and that have a follower with a critical heap. */
-    public synchronized void addEndangeredShards(int count) {
-        if (endangeredShardCount.addAndGet(count) == 0 && liveBytes < getCriticalBytes()) {
-            allowanceBytes = getFullAllowanceBytes();
-        }
-    }
-
-    private boolean hasEndangeredShard() {
-        return endangeredShardCount.get() > 0;
-    }
-
-    private long getCriticalBytes() {
-        return maxHeapBytes / 5 * 4;
+    /** Returns the size of the large results that the heap can commit together. */
+    public long getResultSpaceBytes() {
+        return Math.max(0, getFreeTransientBytes()) / RESULT_COPY_COUNT;
     }
 
     /** Counts the refusal of a value of {@code byteCount} bytes, unless it is too large even for an empty heap. */
@@ -155,7 +165,9 @@ public final class HeapBudget {
      * outside senders stop first and a cycle of mailboxes can drain.
      */
     public long getMaxBacklogCount(boolean isForOutbox) {
-        detectShortage();
+        // Backlogs stay below the level that would pause the handlers that drain them.
+        long backlogLimitBytes = Math.clamp(
+                getFreeBytes(HeapLevel.GROWTH) + backlogs.getUsedBytes(), maxHeapBytes / 32, getMaxStateBytes());
         long limitBytes = isForOutbox ? backlogLimitBytes / 8 * 9 : backlogLimitBytes;
         return Math.max(MIN_BACKLOG_COUNT, backlogs.computeShareBytes(limitBytes) / EVENT_BYTES);
     }
@@ -200,8 +212,11 @@ public final class HeapBudget {
     }
 
     public boolean hasResponseSpace(long byteCount) {
-        return byteCount <= MAX_SMALL_RESPONSE_BYTES
-                || getResponseCounter(byteCount).get() < maxHeapBytes / 16;
+        if (byteCount <= MAX_SMALL_RESPONSE_BYTES) {
+            return true;
+        }
+        long usedBytes = getResponseCounter(byteCount).get();
+        return usedBytes == 0 || (usedBytes < maxHeapBytes / 16 && hasTransientSpace(byteCount));
     }
 
     /** Pages shrink before any response must wait, so that slow readers with backlogs do not use up the quota. */
@@ -240,7 +255,11 @@ public final class HeapBudget {
     public long getMaxQueuedAppendBytes() {
         long maxTotalBytes = maxHeapBytes / 8;
         return Math.clamp(
-                queuedAppends.getUsedBytes() > maxTotalBytes ? maxHeapBytes / 128 : maxTotalBytes, 2 << 20, 32 << 20);
+                queuedAppends.getUsedBytes() > maxTotalBytes || !hasTransientSpace(0)
+                        ? maxHeapBytes / 128
+                        : maxTotalBytes,
+                2 << 20,
+                32 << 20);
     }
 
     /** Only a raised {@code maxMessageBytes} can exceed it. */
@@ -255,48 +274,5 @@ public final class HeapBudget {
 
     private long getMaxStateBytes() {
         return maxHeapBytes / 5;
-    }
-
-    public long getMaxLiveBytes() {
-        return maxHeapBytes / 3 * 2;
-    }
-
-    private boolean detectShortage() {
-        long estimateBytes = liveBytesEstimator.getAsLong();
-        if (estimateBytes != liveBytes) {
-            adoptEstimate(estimateBytes);
-        }
-        return estimateBytes > getMaxLiveBytes();
-    }
-
-    private synchronized void adoptEstimate(long estimateBytes) {
-        boolean wasShort = liveBytes > getMaxLiveBytes();
-        if (!hasEndangeredShard() && (!wasShort || estimateBytes < getCriticalBytes())) {
-            allowanceBytes = getFullAllowanceBytes();
-        }
-        if (estimateBytes <= getMaxLiveBytes()) {
-            backlogLimitBytes = getMaxStateBytes();
-        } else if (!wasShort) {
-            backlogLimitBytes = Math.clamp(backlogs.getUsedBytes(), maxHeapBytes / 32, getMaxStateBytes());
-        }
-        liveBytes = estimateBytes;
-    }
-
-    private synchronized boolean takeAllowance(long previousByteCount, long byteCount) {
-        if (byteCount > Math.max(previousByteCount, allowanceBytes / ALLOWANCE_FACTOR)) {
-            return false;
-        }
-        allowanceBytes = Math.min(getFullAllowanceBytes(), allowanceBytes + previousByteCount - byteCount);
-        return true;
-    }
-
-    /** A decoded briefcase can be ten times larger than the bytes that count here. */
-    private long getFullAllowanceBytes() {
-        return maxHeapBytes / 256;
-    }
-
-    private String describeShortage() {
-        return "the node's heap holds " + (liveBytes >> 20) + " MiB of live data; the limit is "
-                + (getMaxLiveBytes() >> 20) + " MiB";
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.log.StateSampler;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
@@ -23,12 +24,48 @@ public final class Briefcase {
     private static final int MAX_HASHED_BYTES = 2 << 10;
     private static final int CACHE_LINE_BYTES = 64;
 
+    /** The map entry and the objects of one key, and the leader's node in the graph of pages. */
+    private static final int KEY_HEAP_BYTES = 192;
+
+    private static final int KEY_MAP_HEAP_BYTES = 256;
+
     private byte[] value = Slice.EMPTY.array();
     private long byteCount;
+    private long heapBytes;
     private @Nullable Map<String, KeyChange> keys;
 
     public long getByteCount() {
         return byteCount;
+    }
+
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Returns the change of {@link #getHeapBytes} that {@code change} would cause. */
+    long measureGrowth(BriefcaseChange change) {
+        if (change instanceof Whole whole) {
+            return measureValueHeap(computeCapacity(whole.value().length)) - heapBytes;
+        }
+        Patch patch = (Patch) change;
+        Map<String, KeyChange> previous = patch.reset() ? null : keys;
+        long growthBytes = previous == null ? KEY_MAP_HEAP_BYTES - heapBytes : 0;
+        for (KeyChange key : patch.keys()) {
+            growthBytes += measureKeyHeap(key) - measureKeyHeap(previous == null ? null : previous.get(key.key()));
+        }
+        return growthBytes;
+    }
+
+    /** The leader keeps a second copy, with which it compares the next result. */
+    private static long measureValueHeap(int capacity) {
+        return 2 * ProcessHeap.measureArray(capacity);
+    }
+
+    private static long measureKeyHeap(@Nullable KeyChange key) {
+        byte[] encoded = key == null ? null : key.value();
+        return key == null || encoded == null
+                ? 0
+                : KEY_HEAP_BYTES + key.key().length() + ProcessHeap.measureArray(encoded.length);
     }
 
     /** Hashes the size and the first bytes, so that a large briefcase does not stall the event loop. */
@@ -92,14 +129,22 @@ public final class Briefcase {
         return 2L + key.key().length() + (encoded == null ? 0 : encoded.length);
     }
 
+    private int computeCapacity(int length) {
+        if (length > MAX_MUTABLE_BYTES) {
+            return length;
+        }
+        return byteCount <= MAX_MUTABLE_BYTES && length <= value.length ? value.length : length + length / 8 + 16;
+    }
+
     private void setValue(byte[] encoded) {
         if (encoded.length > MAX_MUTABLE_BYTES) {
             value = encoded;
         } else if (byteCount <= MAX_MUTABLE_BYTES && encoded.length <= value.length) {
             System.arraycopy(encoded, 0, value, 0, encoded.length);
         } else {
-            value = Arrays.copyOf(encoded, encoded.length + encoded.length / 8 + 16);
+            value = Arrays.copyOf(encoded, computeCapacity(encoded.length));
         }
+        heapBytes = measureValueHeap(value.length);
         keys = null;
         byteCount = encoded.length;
     }
@@ -109,10 +154,12 @@ public final class Briefcase {
             keys = new LinkedHashMap<>();
             value = Slice.EMPTY.array();
             byteCount = 0;
+            heapBytes = KEY_MAP_HEAP_BYTES;
         }
         for (KeyChange key : patch.keys()) {
             KeyChange previous = key.value() == null ? keys.remove(key.key()) : keys.put(key.key(), key);
             byteCount += (key.value() == null ? 0 : measureKey(key)) - (previous == null ? 0 : measureKey(previous));
+            heapBytes += measureKeyHeap(key) - measureKeyHeap(previous);
         }
     }
 }

@@ -27,6 +27,9 @@ public final class Channel {
     /** The messages up to this sequence may have run in a history that a forced recovery has lost. */
     public long lastRepeatSequence;
 
+    /** Its part of {@link ChannelTable#getHeapBytes}. */
+    int heapBytes;
+
     /** Set when the channel is added. */
     @Nullable
     MailboxHotFields mailbox;

@@ -15,6 +15,7 @@ public final class ChannelTable {
     private int[] ids = new int[2];
     private Channel[] channels = new Channel[2];
     private int size;
+    private long heapBytes;
     private @Nullable Map<Key, Channel> senderIndex;
 
     /** The channels of outboxes by the name of their mailbox. Only a forced recovery needs it. */
@@ -86,6 +87,19 @@ public final class ChannelTable {
         return depth == 1 ? channels.length : channels[0].getRecentMessageCount();
     }
 
+    long getHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Call it after a change of the claims of {@code channel}. */
+    public void updateHeapBytes(Channel channel) {
+        heapBytes -= channel.heapBytes;
+        channel.heapBytes = MailboxSizes.CHANNEL_BYTES
+                + 2 * channel.sender.encodedName().length
+                + Channel.measureClaims(channel.claims);
+        heapBytes += channel.heapBytes;
+    }
+
     void put(Channel channel) {
         int index = Arrays.binarySearch(ids, 0, size, channel.id);
         if (index < 0) {
@@ -96,8 +110,12 @@ public final class ChannelTable {
             }
             shiftTail(index, index + 1);
             ids[index] = channel.id;
+        } else {
+            heapBytes -= channels[index].heapBytes;
         }
         channels[index] = channel;
+        channel.heapBytes = 0;
+        updateHeapBytes(channel);
         indexOutbox(channel);
         if (senderIndex != null) {
             senderIndex.put(Key.of(channel.sender.identity()), channel);
@@ -118,6 +136,7 @@ public final class ChannelTable {
                 return siblings.isEmpty() ? null : siblings;
             });
         }
+        heapBytes -= channels[index].heapBytes;
         shiftTail(index + 1, index);
         channels[size] = null;
     }

@@ -39,7 +39,8 @@ final class CommittedTimers {
         return entry == null ? null : entry.toTimer(name);
     }
 
-    void putTimer(Timer timer) {
+    /** Returns whether the name is new. */
+    boolean putTimer(Timer timer) {
         int previousCount = entriesByName.size();
         Entry entry = entriesByName.computeIfAbsent(timer.name(), _ -> new Entry());
         byteCount += entriesByName.size() > previousCount ? measureTimer(timer.name()) : 0;
@@ -49,10 +50,19 @@ final class CommittedTimers {
         entry.queued = timer.queued();
         entry.senderMask = timer.senderMask();
         entry.doubtMs = timer.doubtMs();
+        return entriesByName.size() > previousCount;
     }
 
     void removeTimer(String name) {
         byteCount -= entriesByName.remove(name) == null ? 0 : measureTimer(name);
+    }
+
+    int getCount() {
+        return entriesByName.size();
+    }
+
+    long getNameBytes() {
+        return byteCount - OVERHEAD_BYTES * entriesByName.size();
     }
 
     long getByteCount() {

@@ -65,6 +65,10 @@ public final class Diagnostics {
         return deadLetterBytesByGroup.getLong(group);
     }
 
+    long getLogBytes() {
+        return logBytes;
+    }
+
     public Collection<LogLine> getLogLines() {
         return logLines;
     }

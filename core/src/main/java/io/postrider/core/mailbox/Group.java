@@ -152,7 +152,9 @@ public final class Group extends GroupExecution {
             briefcase = target;
             updateStopOffset();
         }
+        long previousHeapBytes = target.getHeapBytes();
         target.apply(change);
+        mailbox.isResized |= target.getHeapBytes() != previousHeapBytes;
         if (mailbox.changeTracker != null) {
             mailbox.changeTracker.recordBriefcaseChange(id, change);
         }
@@ -333,12 +335,13 @@ public final class Group extends GroupExecution {
         if (timers == null) {
             timers = new CommittedTimers();
         }
-        timers.putTimer(timer);
+        mailbox.isResized |= timers.putTimer(timer);
     }
 
     public void removeTimer(String name) {
         if (timers != null) {
             timers.removeTimer(name);
+            mailbox.isResized = true;
         }
     }
 
@@ -349,6 +352,12 @@ public final class Group extends GroupExecution {
 
     long prefetchReplicatedFields() {
         return failureCount + (briefcase == null ? 0L : 1L);
+    }
+
+    /** A leader has the timers of its runs before they are committed. */
+    long measureTimers() {
+        int count = Math.max(getLiveTimerCount(), timers == null ? 0 : timers.getCount());
+        return count == 0 ? 0 : MailboxSizes.TIMER_BYTES * (count + 1L) + (timers == null ? 0 : timers.getNameBytes());
     }
 
     long getTimerBytes() {

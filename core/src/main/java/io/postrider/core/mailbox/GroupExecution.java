@@ -86,7 +86,7 @@ public abstract class GroupExecution {
 
     public boolean awaitsAgeCommit;
 
-    /** Whether a run failed during a heap shortage, and must not be tried again yet. */
+    /** Whether its next result does not fit in the heap, so that it must not run yet. */
     public boolean awaitsHeapSpace;
     /** Whether the next task must produce {@link #detachPreview}. */
     public boolean awaitsDetachPreview;

@@ -198,7 +198,9 @@ public final class Mailbox extends MailboxLeaderFields {
 
     public @Nullable Subscription findSubscription(String subscriptionName) {
         for (Subscription subscription : subscriptions) {
-            if (subscription.name().equals(subscriptionName)) {
+            // Names with a long common prefix are slow to compare, and a string caches its hash.
+            if (subscription.name().hashCode() == subscriptionName.hashCode()
+                    && subscription.name().equals(subscriptionName)) {
                 return subscription;
             }
         }
@@ -314,6 +316,7 @@ public final class Mailbox extends MailboxLeaderFields {
     }
 
     public Diagnostics getOrCreateDiagnostics() {
+        isResized = true;
         if (diagnostics == null) {
             diagnostics =
                     new Diagnostics(new Diagnostics.Counters(readerOffsets.getTotalGap(), readerOffsets.getTotalGap()));
@@ -348,6 +351,8 @@ public final class Mailbox extends MailboxLeaderFields {
         for (int index = channelList.size() - 1; index >= 0; index--) {
             if (channelList.get(index).sweep(maxIdleMinutes)) {
                 expireChannel(channelList.get(index), keepsNumbering);
+            } else {
+                channels.updateHeapBytes(channelList.get(index));
             }
         }
         requests.sweep(maxIdleMinutes);

@@ -3,7 +3,7 @@ package io.postrider.core.mailbox;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unreplicated fields of a mailbox that each message uses. Only the leader uses them, except for {@link #snapshotNumber}.
+ * The unreplicated fields of a mailbox that each message uses. Only the leader uses them, except for {@link #snapshotNumber} and {@link #isResized}.
  *
  * <p>It is a superclass and not a separate object, which saves a cache miss for each message.
  */
@@ -13,6 +13,9 @@ public abstract class MailboxExecution extends Inbox {
 
     /** Whether the scheduler knows of new events. */
     public boolean scheduled;
+
+    /** Whether the result of {@link MailboxSizes#measureMailbox} may have changed since this replica charged it. */
+    public boolean isResized;
 
     /** Whether an operation waits for a change. */
     public boolean watched;

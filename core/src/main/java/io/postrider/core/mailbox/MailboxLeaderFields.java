@@ -28,6 +28,10 @@ public abstract class MailboxLeaderFields extends MailboxHotFields {
 
     public long chargedDeadLetterBytes;
 
+    // What this replica, whatever its role, has charged for the mailbox itself and for the values that it shares.
+    public long chargedHeapBytes;
+    public Object @Nullable [] chargedValues;
+
     MailboxLeaderFields(long id, MessageStore store) {
         super(id, store);
     }

@@ -72,6 +72,10 @@ public final class MessageStore {
         pageBytes = allocator.getPageBytes();
     }
 
+    public HeapBudget getHeapBudget() {
+        return allocator.getHeapBudget();
+    }
+
     public long getLiveBytes() {
         return liveBytes;
     }

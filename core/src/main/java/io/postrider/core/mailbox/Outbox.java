@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * so a handler can create a mailbox, send to it and delete it. A slow one continues in the background, so that those of other groups can start.
  */
 public final class Outbox {
+    /** A power of two. */
+    public static final int MAX_UNCHARGED_BYTES = 2048;
+
     static final int PREFETCH_DEPTH = 6;
     static final int ROUTE_PREFETCH_DEPTH = 4;
     private static final int MAX_BACKGROUND_CONTROL_COUNT = 16;
@@ -200,6 +203,7 @@ public final class Outbox {
             route = new Route(new Route.Image(destination, 0, 0, 0, 0, 0, 0, List.of(), 0, null, null));
             resetRoute(route);
             routes.put(destination, route);
+            mailbox.isResized = true;
         }
         return route;
     }
@@ -625,6 +629,8 @@ public final class Outbox {
 
     private void countBytes(OutboxEntry entry, int sign) {
         long byteCount = sign * entry.getByteCount();
+        // The few entries of an outbox that keeps up are not worth a measurement.
+        mailbox.isResized |= (mailbox.outboxBytes ^ (mailbox.outboxBytes + byteCount)) >= MAX_UNCHARGED_BYTES;
         mailbox.outboxBytes += byteCount;
         if (bytesByGroup != null) {
             bytesByGroup.addTo(entry.group(), byteCount);

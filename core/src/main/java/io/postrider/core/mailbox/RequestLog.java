@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class RequestLog {
     private static final int CLIENT_RETENTION_MINUTES = 15;
 
+    private static final int ENTRY_HEAP_BYTES = 128;
+
+    /** The result of {@link #measureBriefcases}, or -1 if an entry with a briefcase has changed. */
+    private long cachedBriefcaseBytes;
+
     /** Null while empty, which it is for most mailboxes. */
     private @Nullable Map<Long, Entry> entries;
 
@@ -79,6 +84,9 @@ public final class RequestLog {
             entries = new TreeMap<>();
         }
         entries.put(entry.requestId().sessionId(), entry);
+        if (cachedBriefcaseBytes != 0 || entry.result() instanceof OperationResult.Detached) {
+            cachedBriefcaseBytes = -1;
+        }
     }
 
     Entry getEntry(long sessionId) {
@@ -94,7 +102,15 @@ public final class RequestLog {
             restore(entry.withDetachedKeys(result, new ArrayList<>(keys)));
         } else {
             briefcase.keys().addAll(keys);
+            cachedBriefcaseBytes = -1;
         }
+    }
+
+    long getHeapBytes() {
+        if (cachedBriefcaseBytes < 0) {
+            cachedBriefcaseBytes = measureBriefcases();
+        }
+        return (long) ENTRY_HEAP_BYTES * getEntryCount() + cachedBriefcaseBytes;
     }
 
     /** Returns the size of the briefcases in the results. */
@@ -133,5 +149,6 @@ public final class RequestLog {
                 .removeIf(entry -> entry.ageMinutes() > CLIENT_RETENTION_MINUTES
                         && (entry.requestId().sessionId() > 0 || entry.ageMinutes() > outboxRetentionMinutes));
         entries = entries.isEmpty() ? null : entries;
+        cachedBriefcaseBytes = cachedBriefcaseBytes == 0 ? 0 : -1;
     }
 }

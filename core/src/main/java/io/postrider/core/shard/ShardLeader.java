@@ -2,6 +2,7 @@ package io.postrider.core.shard;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.mailbox.Route;
 import io.postrider.core.shard.append.AppendServer;
 import io.postrider.core.shard.cleanup.CleanupDriver;
@@ -165,9 +166,14 @@ final class ShardLeader implements ShardListener {
             case DataRequest.CloseClient close -> timers.clients.onClose(close, responder);
             case DataRequest.QueryClient query -> timers.clients.onQuery(query, responder);
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
-            case DataRequest.CheckHeapSpace _ ->
-                responder.accept(Objects.requireNonNullElse(leadership.growth.checkSpace(), Response.DONE));
-            case DataRequest.Install install -> leadership.propose(new Command.InstallMailboxes(install), 0, responder);
+            case DataRequest.CheckHeapSpace check ->
+                responder.accept(
+                        Objects.requireNonNullElse(leadership.heap.reserveCreations(check.byteCount()), Response.DONE));
+            case DataRequest.Install install ->
+                leadership.propose(new Command.InstallMailboxes(install), 0, response -> {
+                    leadership.heap.releaseCreations(MailboxSizes.measureInstallations(install.installations()));
+                    responder.accept(response);
+                });
             case DataRequest.Reserve reserve -> arrivals.onReserve(reserve, responder);
             case DataRequest.CopyChunk chunk -> {
                 sweeps.sweepIfDue();

@@ -98,6 +98,7 @@ final class ChannelApplier {
             channel.claims = claims.markConflict();
             mailbox.recordChannelChange(channel.id);
         }
+        mailbox.channels.updateHeapBytes(channel);
         return new OperationResult.Claimed(verdict, savedSequence, claims.unverifiedSequence());
     }
 

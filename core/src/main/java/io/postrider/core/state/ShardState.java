@@ -31,6 +31,7 @@ public final class ShardState {
 
     public final int shardId;
     public final MessageStore store;
+    public final HeapAccount heap;
     public final Interner interner = new Interner();
     public final CodeTable codes = new CodeTable();
     public final Map<Long, Reservation> reservations = new LinkedHashMap<>();
@@ -80,6 +81,7 @@ public final class ShardState {
     public ShardState(int shardId, MessageStore store) {
         this.shardId = shardId;
         this.store = store;
+        heap = new HeapAccount(store.getHeapBudget());
     }
 
     /**
@@ -114,6 +116,10 @@ public final class ShardState {
 
     public @Nullable MailboxLocation findHint(long mailboxId) {
         return hints.get(mailboxId);
+    }
+
+    int getHintCount() {
+        return hints.size();
     }
 
     /** Returns the mailbox if this shard serves it or has a suspended copy of it. */
@@ -177,11 +183,13 @@ public final class ShardState {
         mailbox.snapshotNumber = snapshotNumber;
         mailboxes.put(mailbox.id, mailbox);
         hints.remove(mailbox.id);
+        heap.measureMailbox(mailbox);
         listener.onMailboxAdded(mailbox);
     }
 
     void removeMailbox(Mailbox mailbox) {
         mailboxes.remove(mailbox.id);
+        heap.removeMailbox(mailbox);
         listener.onMailboxRemoved(mailbox);
     }
 
@@ -206,6 +214,9 @@ public final class ShardState {
             mailbox.releaseConsumedEvents();
             if (formatVersion >= 3) {
                 mailbox.releaseUnreadableEvents();
+            }
+            if (mailbox.isResized && findMailbox(mailbox.id) == mailbox) {
+                heap.measureMailbox(mailbox);
             }
             listener.onMailboxChanged(mailbox);
         }

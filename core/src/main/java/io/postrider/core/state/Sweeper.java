@@ -35,6 +35,7 @@ public final class Sweeper {
                 mailbox.lastSweepPeriod = command.period();
                 sweepMailbox(state, mailbox, command.keepsNumbering());
             }
+            state.heap.measureMailbox(mailbox);
             sampler.addNumber(MailboxDigests.hashPositions(mailbox));
             mailboxes.add(mailbox);
         }

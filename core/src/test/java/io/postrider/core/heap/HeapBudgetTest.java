@@ -7,40 +7,48 @@ import org.junit.jupiter.api.Test;
 class HeapBudgetTest {
     private static final long MIB = 1 << 20;
 
-    private long liveBytes;
-    private final HeapBudget budget = new HeapBudget(1000 * MIB, () -> liveBytes);
+    private final HeapBudget budget = new HeapBudget(1000 * MIB, () -> 0);
+    private final HeapCharge charge = new HeapCharge(budget);
 
     @Test
     void oneBriefcaseMayTakeAnEighthOfTheHeapAndALargerOneMayKeepItsSize() {
-        assertThat(budget.reserveBriefcaseSpace(0, 125 * MIB)).isNull();
-        assertThat(budget.reserveBriefcaseSpace(0, 125 * MIB + 1)).contains("an eighth of its heap");
-        assertThat(budget.reserveBriefcaseSpace(200 * MIB, 200 * MIB)).isNull();
+        assertThat(budget.checkBriefcaseSize(0, 125 * MIB)).isNull();
+        assertThat(budget.checkBriefcaseSize(0, 125 * MIB + 1)).contains("an eighth of its heap");
+        assertThat(budget.checkBriefcaseSize(200 * MIB, 200 * MIB)).isNull();
     }
 
     @Test
-    void oneCollectionMayTakeAFifthOfTheHeapAndMayAlwaysShrink() {
-        assertThat(budget.reserveSpace(0, 200 * MIB)).isNull();
-        assertThat(budget.reserveSpace(0, 200 * MIB + 1)).contains("a fifth of its heap");
-        liveBytes = 900 * MIB;
-        assertThat(budget.reserveSpace(300 * MIB, 250 * MIB)).isNull();
+    void oneCollectionMayTakeAFifthOfTheHeap() {
+        assertThat(budget.checkCollectionSize(200 * MIB)).isNull();
+        assertThat(budget.checkCollectionSize(200 * MIB + 1)).contains("a fifth of its heap");
     }
 
     @Test
-    void shortageRefusesTheLargestFirstAndBoundsTheTotal() {
-        liveBytes = 900 * MIB;
-        assertThat(budget.reserveSpace(MIB, MIB + 1)).contains("900 MiB of live data");
-        long grantedBytes = 0;
-        while (budget.reserveSpace(100_000, 101_000) == null) {
-            grantedBytes += 1000;
-            assertThat(grantedBytes).isLessThan(4 * MIB);
-        }
-        assertThat(grantedBytes).isPositive();
-        assertThat(budget.reserveSpace(10_000, 11_000)).isNull();
+    void creationsStopFirstAndThenTheLargestMailboxes() {
+        charge.setBytes(610 * MIB);
+        assertThat(budget.checkSpace()).isNotNull();
+        assertThat(computeShareBytes()).isEqualTo(Long.MAX_VALUE);
 
-        liveBytes = 890 * MIB;
-        assertThat(budget.reserveSpace(100_000, 101_000)).isNotNull();
-        liveBytes = 700 * MIB;
-        assertThat(budget.reserveSpace(100_000, 101_000)).isNull();
+        charge.setBytes(700 * MIB);
+        assertThat(computeShareBytes()).isBetween(100_000L, MIB);
+
+        charge.setBytes(770 * MIB);
+        assertThat(computeShareBytes()).isLessThan(700);
+
+        charge.setBytes(600 * MIB);
+        assertThat(budget.checkSpace()).isNull();
+    }
+
+    @Test
+    void requestsAndResultsShareWhatTheStateLeaves() {
+        charge.setBytes(700 * MIB);
+        assertThat(budget.getResultSpaceBytes()).isEqualTo(60 * MIB);
+
+        budget.addRequestBytes(150 * MIB);
+        assertThat(budget.getResultSpaceBytes()).isEqualTo(10 * MIB);
+        budget.largeResults.addUsedBytes(9 * MIB);
+        assertThat(budget.hasTransientSpace(3 * MIB)).isTrue();
+        assertThat(budget.hasTransientSpace(3 * MIB + 1)).isFalse();
     }
 
     @Test
@@ -48,8 +56,12 @@ class HeapBudgetTest {
         budget.backlogs.addUsedBytes(100 * MIB);
         long eventCount = 100 * MIB / HeapBudget.EVENT_BYTES;
         assertThat(budget.getMaxBacklogCount(false)).isGreaterThan(eventCount);
-        liveBytes = 900 * MIB;
+        charge.setBytes(540 * MIB);
         assertThat(budget.getMaxBacklogCount(false)).isBetween(1000L, eventCount / 100);
         assertThat(budget.getMaxBacklogCount(true)).isGreaterThan(2 * budget.getMaxBacklogCount(false));
+    }
+
+    private long computeShareBytes() {
+        return HeapLevel.GROWTH.computeShareBytes(budget.getUsage());
     }
 }

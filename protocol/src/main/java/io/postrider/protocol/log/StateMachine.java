@@ -1,6 +1,7 @@
 package io.postrider.protocol.log;
 
 import io.postrider.protocol.codec.Slice;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard. All calls happen on the shard's event loop, never inside a call to the log. */
@@ -24,13 +25,18 @@ public interface StateMachine {
         return 0;
     }
 
-    /** Returns whether further growth of the state may halt this replica's node. A follower reports that to its leader. */
-    default boolean isHeapCritical() {
-        return false;
+    /** Returns the approximate size of the state, in the heap and outside. */
+    default long getStateBytes() {
+        return 0;
     }
 
-    /** Tells the replica, once per heartbeat period, whether it leads and a responsive follower has a critical heap. */
-    default void setFollowerHeapCritical(boolean isCritical) {}
+    /** Returns the usage of this replica's node, which a follower reports to its leader. */
+    default HeapUsage getHeapUsage() {
+        return HeapUsage.UNLIMITED;
+    }
+
+    /** Called once per heartbeat period, with the reports of the responsive followers if this replica leads. */
+    default void setFollowerHeapUsages(List<HeapUsage> usages) {}
 
     /** Captures the state as of the last applied entry. Entries keep applying. At most one snapshot is open. */
     SnapshotSource beginSnapshot();

@@ -251,7 +251,7 @@ public sealed interface DataRequest extends Request {
 
     /** Nodes only. Answered with {@code Done} if the leader has heap for new mailboxes. */
     @Tag(11)
-    record CheckHeapSpace() implements DataRequest {}
+    record CheckHeapSpace(long byteCount) implements DataRequest {}
 
     /** Items that share an operation, which is then encoded once. */
     record OperationGroup(Operation operation, List<Item> items) {}

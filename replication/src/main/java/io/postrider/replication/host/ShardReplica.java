@@ -225,7 +225,8 @@ final class ShardReplica implements ConsensusListener {
         if (download != null) {
             download.onTick();
         }
-        stateMachine.setFollowerHeapCritical(listFollowers().stream().anyMatch(FollowerHealth::isHeapCritical));
+        stateMachine.setFollowerHeapUsages(
+                listFollowers().stream().map(FollowerHealth::getHeapUsage).toList());
         snapshotServer.onTick();
         lag.onTick();
         updateLag();
@@ -370,7 +371,7 @@ final class ShardReplica implements ConsensusListener {
                 node.machine(),
                 context.getFailureDomain() == FailureDomain.SITE ? node.site() : "",
                 context.store().isReserveLow() ? context.store().getSnapshotSpaceBytes() : null,
-                stateMachine.isHeapCritical());
+                stateMachine.getHeapUsage());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.postrider.replication.raft;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.wire.Message;
 import java.util.ArrayDeque;
@@ -182,9 +183,9 @@ public final class FollowerHealth {
         return reported != null && reported.isDiskFull();
     }
 
-    /** The report outlasts the silence of the long collections that such a heap causes. */
-    public boolean isHeapCritical() {
-        return reported != null && reported.isHeapCritical() && silentTickCount < MAX_COLLECTION_TICKS;
+    /** The report outlasts the silence of the long collections that a full heap causes. */
+    public HeapUsage getHeapUsage() {
+        return reported != null && silentTickCount < MAX_COLLECTION_TICKS ? reported.heapUsage() : HeapUsage.UNLIMITED;
     }
 
     public boolean isReserveLow() {

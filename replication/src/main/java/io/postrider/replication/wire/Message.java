@@ -2,6 +2,7 @@ package io.postrider.replication.wire;
 
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.store.LogPosition;
 import io.postrider.replication.store.SnapshotInfo;
@@ -122,5 +123,5 @@ public sealed interface Message {
             String machine,
             String site,
             @Nullable Long snapshotSpaceBytes,
-            boolean isHeapCritical) {}
+            HeapUsage heapUsage) {}
 }

@@ -9,6 +9,7 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.replication.wire.Envelope;
@@ -56,7 +57,8 @@ class DecoderFuzzTest {
                                         1,
                                         true,
                                         6,
-                                        new Message.Health(1, false, false, 0, "machine", "site", 4096L, true)),
+                                        new Message.Health(
+                                                1, false, false, 0, "machine", "site", 4096L, HeapUsage.UNLIMITED)),
                                 List.of()),
                         new Envelope(
                                 7,

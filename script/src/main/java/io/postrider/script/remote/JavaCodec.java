@@ -4,6 +4,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.mailbox.Briefcase;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
@@ -14,7 +15,6 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.script.javaworker.JavaProtocol;
-import io.postrider.script.worker.HeapGuard;
 import io.postrider.script.worker.LimitExceededException;
 import io.postrider.script.worker.LiveGroup;
 import io.postrider.script.worker.RecentCache;
@@ -101,7 +101,7 @@ final class JavaCodec implements BatchCodec {
         List<TaskResult> results = new ArrayList<>();
         try {
             if (input.readBoolean()) {
-                HeapGuard.BUDGET.recordRefusal(0);
+                ProcessHeap.BUDGET.recordRefusal(0);
             }
             while (input.readBoolean()) {
                 JARS_BY_CODE_HASH.put(input.readString(), input.readBytes());

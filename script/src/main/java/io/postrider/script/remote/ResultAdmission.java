@@ -1,14 +1,13 @@
 package io.postrider.script.remote;
 
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
-import io.postrider.script.worker.HeapGuard;
 import io.postrider.transport.LocalSocket;
 import io.postrider.transport.TransportLoop;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Keeps the large result of one connection in its worker process until this node's heap can hold it. */
@@ -32,18 +31,22 @@ final class ResultAdmission {
 
     private void answerRequest(LocalSocket socket, int byteCount, int retryCount) {
         releaseReservation();
-        if (!HeapGuard.BUDGET.tryReserveLargeResult(
-                byteCount, retryCount < MAX_RETRY_COUNT ? 0 : HeapGuard.estimateResultSpace())) {
+        if (!ProcessHeap.BUDGET.tryReserveLargeResult(
+                byteCount, retryCount < MAX_RETRY_COUNT ? 0 : ProcessHeap.BUDGET.getResultSpaceBytes())) {
             retry = loop.schedule(
                     RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> answerRequest(socket, byteCount, retryCount + 1));
             return;
         }
         reservedBytes = byteCount;
-        String refusal = HeapGuard.checkResultSpace(byteCount);
-        if (refusal != null) {
+        long spaceBytes = ProcessHeap.BUDGET.getResultSpaceBytes();
+        String refusal = "";
+        if (byteCount > spaceBytes) {
+            refusal = "the changes and effects of this run have " + byteCount
+                    + " bytes; the node's heap has space to commit " + spaceBytes;
+            ProcessHeap.BUDGET.recordRefusal(byteCount);
             releaseReservation();
         }
-        byte[] reason = Objects.requireNonNullElse(refusal, "").getBytes(StandardCharsets.UTF_8);
+        byte[] reason = refusal.getBytes(StandardCharsets.UTF_8);
         ByteWriter length = new ByteWriter();
         length.writeInt(reason.length);
         socket.send(List.of(length.toSlice(), Slice.of(reason)));
@@ -58,7 +61,7 @@ final class ResultAdmission {
         retry.cancel();
         retry = Cancellable.NONE;
         if (reservedBytes != 0) {
-            HeapGuard.BUDGET.largeResults.addUsedBytes(-reservedBytes);
+            ProcessHeap.BUDGET.largeResults.addUsedBytes(-reservedBytes);
             reservedBytes = 0;
         }
     }

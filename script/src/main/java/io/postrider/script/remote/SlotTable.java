@@ -2,8 +2,8 @@ package io.postrider.script.remote;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.protocol.value.PageGraph;
-import io.postrider.script.worker.HeapGuard;
 import io.postrider.script.worker.LimitExceededException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,9 +37,12 @@ final class SlotTable {
             this.definition = definition;
         }
 
-        /** Throws {@link LimitExceededException} if the node's heap has no space for the growth. */
+        /** Throws {@link LimitExceededException} if the briefcase becomes too large for the node's heap. */
         void resizeBriefcase(long newByteCount) {
-            HeapGuard.checkBriefcaseGrowth(byteCount, newByteCount);
+            String reason = ProcessHeap.BUDGET.checkBriefcaseSize(byteCount, newByteCount);
+            if (reason != null) {
+                throw new LimitExceededException(reason);
+            }
             byteCount = newByteCount;
         }
     }

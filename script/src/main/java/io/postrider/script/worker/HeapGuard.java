@@ -1,13 +1,11 @@
 package io.postrider.script.worker;
 
 import io.postrider.core.heap.HeapBudget;
-import org.jspecify.annotations.Nullable;
+import io.postrider.core.heap.HeapLevel;
 
-/** Connects the {@link HeapBudget} of this process to its garbage collector and its briefcases. */
+/** Guards the heap of a worker for Java handlers. It holds objects of users' classes, which only the garbage collector can measure. */
 public final class HeapGuard {
     public static final HeapBudget BUDGET = new HeapBudget(HeapMeter.MAX_HEAP_BYTES, HeapGuard::estimateLiveBytes);
-    /** Smaller briefcases vary in size without being the cause of a full heap. */
-    private static final int MAX_EXEMPT_BRIEFCASE_BYTES = 1024;
 
     /** G1 aims to collect old garbage below this usage, so a healthy node does not reach it. */
     private static final long COLLECTION_THRESHOLD_BYTES = HeapMeter.MAX_HEAP_BYTES / 20 * 17;
@@ -15,9 +13,6 @@ public final class HeapGuard {
     private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
     /** Limits the collections during a shortage to a twentieth of the time. */
     private static final int COLLECTION_INTERVAL_FACTOR = 20;
-
-    /** A follower holds the fragments of a log entry, the joined entry and the decoded commit. */
-    private static final int RESULT_COPY_COUNT = 3;
 
     private static volatile long nextSampleNanos = System.nanoTime();
     private static volatile long liveBytes;
@@ -27,30 +22,16 @@ public final class HeapGuard {
 
     /** Throws {@link LimitExceededException} if the heap has no space for a briefcase to grow to {@code byteCount}. */
     public static void checkBriefcaseGrowth(long previousByteCount, long byteCount) {
-        String reason = byteCount <= MAX_EXEMPT_BRIEFCASE_BYTES && previousByteCount <= MAX_EXEMPT_BRIEFCASE_BYTES
-                ? null
-                : BUDGET.reserveBriefcaseSpace(previousByteCount, byteCount);
-        if (reason != null) {
-            throw new LimitExceededException("briefcase cannot grow to " + byteCount + " bytes: " + reason);
+        String reason = BUDGET.checkBriefcaseSize(previousByteCount, byteCount);
+        if (reason == null
+                && byteCount > Math.max(previousByteCount, HeapLevel.GROWTH.computeShareBytes(BUDGET.getUsage()))) {
+            BUDGET.recordRefusal(byteCount);
+            reason = "briefcase cannot grow to " + byteCount + " bytes: the heap of its worker "
+                    + HeapBudget.describeUsage(BUDGET.getUsage(), HeapLevel.GROWTH);
         }
-    }
-
-    /** Returns null if the heap has space to commit a result of {@code byteCount} bytes, and otherwise the reason. */
-    public static @Nullable String checkResultSpace(long byteCount) {
-        return hasSpace(RESULT_COPY_COUNT, byteCount)
-                ? null
-                : "the changes and effects of this run have " + byteCount
-                        + " bytes; the node's heap has space to commit "
-                        + computeResultSpace(liveBytes);
-    }
-
-    /** Returns the size of the results that the heap could commit together, as of its last collection. */
-    public static long estimateResultSpace() {
-        return computeResultSpace(HeapMeter.readLastCollection().usedBytes());
-    }
-
-    private static long computeResultSpace(long usedBytes) {
-        return Math.max(0, COLLECTION_THRESHOLD_BYTES - usedBytes) / RESULT_COPY_COUNT;
+        if (reason != null) {
+            throw new LimitExceededException(reason);
+        }
     }
 
     /** Throws {@link LimitExceededException} unless two more copies of a large Java briefcase fit in the heap. */
@@ -59,11 +40,6 @@ public final class HeapGuard {
             throw new LimitExceededException(
                     "briefcase has at least " + byteCount + " bytes; the node's heap has no space to copy it");
         }
-    }
-
-    /** Returns whether the heap can hold {@code byteCount} more bytes for a short time. */
-    public static boolean hasSpace(long byteCount) {
-        return byteCount <= COLLECTION_THRESHOLD_BYTES && hasSpace(1, byteCount);
     }
 
     private static synchronized boolean hasSpace(int copyCount, long byteCount) {
@@ -92,7 +68,7 @@ public final class HeapGuard {
     private static synchronized void sampleHeap() {
         long retainedBytes = HeapMeter.readLastCollection().usedBytes();
         liveBytes = Math.min(liveBytes, retainedBytes);
-        if (liveBytes > BUDGET.getMaxLiveBytes()
+        if (liveBytes > HeapLevel.GROWTH.computeLimitBytes(HeapMeter.MAX_HEAP_BYTES)
                 ? System.nanoTime() - nextCollectionNanos >= 0
                 : retainedBytes > COLLECTION_THRESHOLD_BYTES) {
             measureLiveBytes();

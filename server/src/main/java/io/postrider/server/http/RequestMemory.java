@@ -3,13 +3,13 @@ package io.postrider.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.policy.NodeLimits;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.value.JsonValues;
-import io.postrider.script.worker.HeapGuard;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Bounds the heap that HTTP requests take from the node: an eighth each for bodies and large replies, and a quarter each for JSON trees and running calls. */
+/** Bounds the heap that HTTP requests take from the node: an eighth each for bodies and large replies, and a quarter each for JSON trees and running calls. They get less while the node's state leaves less. */
 final class RequestMemory {
     private static final int TREE_BYTES_PER_BYTE = 4;
     private static final int TREE_BYTES_PER_VALUE = 120;
@@ -78,14 +78,28 @@ final class RequestMemory {
         reserveBytes(bodyBudget, byteCount);
     }
 
-    private static void reserveBytes(Semaphore budget, int byteCount) {
-        if (!budget.tryAcquire(byteCount)) {
-            throw new PostriderException(ErrorCode.UNAVAILABLE, "the node's memory for HTTP requests is in use");
+    private void reserveBytes(Semaphore budget, int byteCount) {
+        if (!hasHeap(budget == smallCallBudget ? 0 : byteCount) || !budget.tryAcquire(byteCount)) {
+            throw createShortage();
         }
+        ProcessHeap.BUDGET.addRequestBytes(byteCount);
+    }
+
+    private static void releaseBytes(Semaphore budget, int byteCount) {
+        ProcessHeap.BUDGET.addRequestBytes(-byteCount);
+        budget.release(byteCount);
+    }
+
+    private static boolean hasHeap(long byteCount) {
+        return byteCount == 0 || ProcessHeap.BUDGET.hasTransientSpace(byteCount);
+    }
+
+    private static PostriderException createShortage() {
+        return new PostriderException(ErrorCode.UNAVAILABLE, "the node's memory for HTTP requests is in use");
     }
 
     void releaseBytes(int byteCount) {
-        bodyBudget.release(byteCount);
+        releaseBytes(bodyBudget, byteCount);
     }
 
     /** Passes the parsed body to {@code starter}, and waits for the result. The heap of the started calls is reserved until then. */
@@ -113,7 +127,7 @@ final class RequestMemory {
         Semaphore budget = byteCount <= MAX_SMALL_CALL_BYTES ? smallCallBudget : largeCallBudget;
         int permitCount = (int) Math.min(byteCount, largeCallBudgetBytes);
         reserveBytes(budget, permitCount);
-        return () -> budget.release(permitCount);
+        return () -> releaseBytes(budget, permitCount);
     }
 
     /** Waits for memory, and passes the parsed body to {@code consumer}, which must not retain it. */
@@ -126,12 +140,17 @@ final class RequestMemory {
                             + treeBudgetBytes);
         }
         treeBudget.acquireUninterruptibly((int) treeBytes);
+        boolean hasSpace = treeBytes <= MAX_SMALL_CALL_BYTES || hasHeap(treeBytes);
+        ProcessHeap.BUDGET.addRequestBytes(treeBytes);
         try {
+            if (!hasSpace) {
+                throw createShortage();
+            }
             return consumer.apply(JsonValues.createReader().readTree(body.array(), body.offset(), body.length()));
         } catch (IOException exception) {
             throw Parameters.createInvalidArgument(JsonValues.describeSyntaxError(exception.getMessage()));
         } finally {
-            treeBudget.release((int) treeBytes);
+            releaseBytes(treeBudget, (int) treeBytes);
         }
     }
 
@@ -188,7 +207,7 @@ final class RequestMemory {
 
     /** The refusal is retryable if {@code byteCount} is within the budget for trees. */
     void requireHeap(String subject, long byteCount) {
-        if (byteCount > MAX_UNCHECKED_BYTES && !HeapGuard.hasSpace(byteCount)) {
+        if (byteCount > MAX_UNCHECKED_BYTES && !ProcessHeap.BUDGET.hasTransientSpace(byteCount)) {
             throw new PostriderException(
                     byteCount <= treeBudgetBytes ? ErrorCode.UNAVAILABLE : ErrorCode.LIMIT_EXCEEDED,
                     "the JSON form of " + subject + " needs about " + byteCount

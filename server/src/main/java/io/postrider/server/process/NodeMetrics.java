@@ -1,6 +1,7 @@
 package io.postrider.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.cluster.StageLatency;
@@ -63,6 +64,10 @@ final class NodeMetrics {
         addGauge("connections", "Open connections in the wire format.", network.openConnections());
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         addGauge("heap_used_bytes", "Heap in use, including garbage.", heap.getUsed());
+        addGauge(
+                "heap_accounted_bytes",
+                "Long-lived data that counts toward the heap's limits.",
+                ProcessHeap.BUDGET.getUsedBytes());
         addGauge("heap_max_bytes", "Maximum heap size.", heap.getMax());
         addGauge(
                 "threads",

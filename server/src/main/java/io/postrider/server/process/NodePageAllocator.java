@@ -3,9 +3,9 @@ package io.postrider.server.process;
 import io.netty.util.internal.CleanableDirectBuffer;
 import io.netty.util.internal.PlatformDependent;
 import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.replication.api.ReplicationSettings;
-import io.postrider.script.worker.HeapGuard;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -156,7 +156,7 @@ public final class NodePageAllocator implements PageAllocator {
 
     @Override
     public HeapBudget getHeapBudget() {
-        return HeapGuard.BUDGET;
+        return ProcessHeap.BUDGET;
     }
 
     private SizeClass getSizeClass(int pageBytes) {

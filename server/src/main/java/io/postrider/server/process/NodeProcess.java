@@ -1,6 +1,7 @@
 package io.postrider.server.process;
 
 import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.policy.NodeLimits;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -12,7 +13,6 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.SupersededException;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
-import io.postrider.script.worker.HeapGuard;
 import io.postrider.server.http.HttpServer;
 import io.postrider.server.http.NodeMonitor;
 import io.postrider.server.node.NodeRuntime;
@@ -52,6 +52,7 @@ final class NodeProcess implements NodeMonitor {
     private final NodeOptions options;
     private final DataDirectory directory;
     private final NodePageAllocator pages;
+    private final HeapUsageFile heapUsage;
     private final Transport transport;
     private final NodeRuntime runtime;
     private final NodeWarmUp warmUp;
@@ -63,6 +64,7 @@ final class NodeProcess implements NodeMonitor {
     NodeProcess(NodeOptions options, NodeSettings settings, Consumer<Throwable> failureHandler) throws IOException {
         this.options = options;
         MachineShare.preTouchHeap();
+        ProcessHeap.detectRegionSize();
         ClusterFile cluster = ClusterFile.read(Path.of(options.clusterFile()))
                 .withSeeds(options.seeds())
                 .withRoutes(options.routes());
@@ -85,9 +87,10 @@ final class NodeProcess implements NodeMonitor {
                 Boolean.getBoolean(MachineShare.SECONDARY_PROPERTY));
         DuplicateNodeCheck.requireOriginalStopped(cluster, directory.getPath(), self);
         pages = new NodePageAllocator(directory.getPath(), Runtime.getRuntime().maxMemory() / 3);
+        heapUsage = new HeapUsageFile(directory.getPath(), ProcessHeap.BUDGET);
         transport = Transport.openNode(cluster, self, failureHandler);
-        transport.setResponseListener(HeapGuard.BUDGET::addResponseBytes);
         limits = new NodeLimits(cluster.limits());
+        transport.setResponseListener(ProcessHeap.BUDGET::addResponseBytes);
         NodeConfig config = new NodeConfig(
                 self,
                 new ProcessInfo(ProcessHandle.current().pid(), options.dataDirectory(), Addresses.formatHttpUrl(self)),
@@ -190,6 +193,7 @@ final class NodeProcess implements NodeMonitor {
             markingTrigger.ifPresent(trigger -> trigger.requestCycleIfDue(System.nanoTime()));
             cpuLoad.takeSample();
             String reason = runtime.getWaitReason();
+            heapUsage.updateFile(reason.isEmpty());
             if (!reason.equals(loggedReason)) {
                 LOGGER.info("{}", reason.isEmpty() ? "Serving" : "Waiting: " + reason);
                 loggedReason = reason;

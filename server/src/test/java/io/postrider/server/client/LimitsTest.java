@@ -120,7 +120,7 @@ class LimitsTest extends ClientFixture {
     }
 
     @Test
-    void briefcasesThatFillTheHeapSuspendTheirGroupsAndHaltNoNode() throws InterruptedException {
+    void briefcasesThatFillTheHeapPauseTheirGroupsAndHaltNoNode() throws InterruptedException {
         createChildren(GROWER_COUNT, PostriderClient.defineGroup("grower", """
             {
               createBriefcase: () => ({ count: 0 }),
@@ -131,21 +131,22 @@ class LimitsTest extends ClientFixture {
               },
             }
             """));
-        while (client.waitUntilHandled(children, new WaitOptions(false, true))
-                        .join()
-                        .size()
-                < GROWER_COUNT) {
-            Thread.sleep(100);
+        long previousBytes = -1;
+        long byteCount = 0;
+        while (byteCount != previousBytes
+                || client.getStatus().join().reasons().stream().noneMatch(reason -> reason.contains("is paused"))) {
+            Thread.sleep(1500);
+            previousBytes = byteCount;
+            byteCount = client.listMailboxes(children).join().stream()
+                    .mapToLong(info -> info.description().groups().getFirst().briefcaseBytes())
+                    .sum();
         }
 
-        assertThat(client.listMailboxes(children).join())
-                .extracting(
-                        info -> info.description().groups().getFirst().error().message())
-                .anyMatch(message -> message.contains("the node's heap holds"));
+        assertThat(client.getStatus().join().reasons()).anyMatch(reason -> reason.contains("the node's heap holds"));
         assertThat(cluster.listNodes())
                 .allMatch(node -> cluster.findProcess(node).isPresent());
         client.deleteMailbox(children, true).join();
-        // Each node sees the free space at its next collection.
+        // The leaders learn of their followers' free space with the next heartbeat.
         while (catchThrowable(() -> createChildren(30, SIZER)) != null) {
             Thread.sleep(100);
         }

@@ -1,5 +1,8 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxSizes;
+import io.postrider.core.mailbox.Outbox;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.simulator.engine.SimulatedEngine;
@@ -34,6 +37,7 @@ final class LeakChecker extends Checker {
                         + ", departures " + state.departures.keySet() + ", deletions " + state.deletions.keySet()
                         + " and closures " + state.closures;
             }
+            checkHeapAccount(state);
             long inboxBytes = state.getMailboxes().stream()
                     .mapToLong(mailbox -> mailbox.inbox.getByteCount())
                     .sum();
@@ -50,6 +54,19 @@ final class LeakChecker extends Checker {
             }
         }
         return null;
+    }
+
+    private void checkHeapAccount(ShardState state) {
+        for (Mailbox mailbox : state.getMailboxes()) {
+            long byteCount = MailboxSizes.measureMailbox(mailbox);
+            require(
+                    mailbox.isResized || byteCount < mailbox.chargedHeapBytes + Outbox.MAX_UNCHARGED_BYTES,
+                    () -> "'" + mailbox.name + "' has " + byteCount + " bytes, and a charge of "
+                            + mailbox.chargedHeapBytes);
+        }
+        require(
+                !state.getMailboxes().isEmpty() || state.heap.getBytes() == 0,
+                () -> "shard " + state.shardId + " has no mailbox, and a charge of " + state.heap.getBytes());
     }
 
     private @Nullable String findRemovedReplica(SimulatedNode node) {
@@ -70,6 +87,13 @@ final class LeakChecker extends Checker {
                 .count();
         if (node.getPages().getAllocatedCount() > OPEN_PAGE_COUNT * storeCount) {
             return node + " has " + node.getPages().getAllocatedCount() + " pages for " + storeCount + " empty shards";
+        }
+        long chargedBytes = node.getPages().getHeapBudget().getStateBytes();
+        if (chargedBytes
+                != node.getReplicas().stream()
+                        .mapToLong(ObservedReplica::getStateBytes)
+                        .sum()) {
+            return node + " has a heap charge of " + chargedBytes + " bytes, which its replicas do not account for";
         }
         if (node.getDisks().stream()
                 .anyMatch(disk -> disk.getOpenFileCount() > disk.listFiles().size())) {

@@ -3,6 +3,7 @@ package io.postrider.simulator.harness;
 import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -132,13 +133,18 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
-    public boolean isHeapCritical() {
-        return service.isHeapCritical();
+    public long getStateBytes() {
+        return service.getStateBytes();
     }
 
     @Override
-    public void setFollowerHeapCritical(boolean isCritical) {
-        service.setFollowerHeapCritical(isCritical);
+    public HeapUsage getHeapUsage() {
+        return service.getHeapUsage();
+    }
+
+    @Override
+    public void setFollowerHeapUsages(List<HeapUsage> usages) {
+        service.setFollowerHeapUsages(usages);
     }
 
     @Override

@@ -114,7 +114,7 @@ public final class SimulatedNode {
         return engines;
     }
 
-    /** Sets what the node measures as the live data in its heap. */
+    /** Sets the live data in its heap that belongs to no replica. */
     public void setLiveHeapBytes(long byteCount) {
         cluster.getCoverage().count(HEAP_USAGE_CHANGE);
         liveHeapBytes = byteCount;

@@ -183,7 +183,6 @@ public final class RandomFaults implements ClusterObserver {
     /** Acts as other mailboxes that use up each part of the node's heap budget. */
     private void fillHeap(SimulatedNode node) {
         if (!node.isRunning()) {
-            // Before its first start a node has an unlimited budget, which the loop below would never exhaust.
             return;
         }
         HeapBudget budget = node.getPages().getHeapBudget();
@@ -192,9 +191,6 @@ public final class RandomFaults implements ClusterObserver {
             node.setLiveHeapBytes(Math.max(0, byteCount));
             budget.backlogs.addUsedBytes(byteCount);
             budget.outboxes.addUsedBytes(byteCount);
-            for (long size = byteCount; size > 0; ) {
-                size = budget.reserveSpace(0, size) == null ? size : size / 2;
-            }
         };
         cluster.getCoverage().count(HEAP_SHORTAGE);
         addUsedBytes.accept(heapBytes);

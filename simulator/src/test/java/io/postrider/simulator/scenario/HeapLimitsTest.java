@@ -7,13 +7,9 @@ import io.postrider.core.heap.HeapBudget;
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
-import io.postrider.protocol.model.Target;
-import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse.Reason;
-import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.EngineFaults;
@@ -26,13 +22,10 @@ import io.postrider.simulator.harness.SimulatedNode;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -130,50 +123,6 @@ class HeapLimitsTest {
     }
 
     @Test
-    void definitionsOfOneMailboxAreLimited() {
-        GroupCode code = HandlerRuntime.defineGroup("check", "version 1").code();
-        List<GroupSpec> groups = IntStream.range(0, 5)
-                .mapToObj(index -> new GroupSpec(
-                        "group-" + index, code, Values.encode(Map.of("table", new byte[4_000_000])), null, 0))
-                .toList();
-
-        for (GroupSpec group : groups.subList(0, 4)) {
-            cluster.await(scenario.operator.attachGroup(Selector.of("rig"), group));
-        }
-
-        scenario.assertFailure(
-                scenario.operator.attachGroup(Selector.of("rig"), groups.getLast()),
-                ErrorCode.LIMIT_EXCEEDED,
-                "bytes of code and params");
-    }
-
-    @Test
-    void largeMailboxesOfABulkMoveAreCopiedOneAtATime() {
-        List.of("large/1", "large/2", "large/3").forEach(this::createLargeMailbox);
-        MailboxHistory neighbor = scenario.createMailbox("neighbor", scenario.getMachine(1));
-        Set<String> reservedNames = new HashSet<>();
-        cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
-            if (type == FrameType.REQUEST
-                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve reserve) {
-                reservedNames.add(reserve.name());
-            }
-            return true;
-        });
-        List<String> namesAtFirstArrival = new ArrayList<>();
-        CompletableFuture<Void> arrival =
-                scenario.runAtStep("ApplyLastChunk", () -> namesAtFirstArrival.addAll(reservedNames));
-
-        var locations = cluster.await(scenario.operator.moveMailbox(
-                Selector.of("large/*"), Target.ofMachine(scenario.getMachine(1).getName())));
-
-        assertThat(arrival).isDone();
-        assertThat(namesAtFirstArrival).hasSize(1);
-        assertThat(locations.values())
-                .hasSize(3)
-                .allMatch(located -> located.location().shardId() == neighbor.shardId);
-    }
-
-    @Test
     void shortageThatBeginsDuringTheCopyAbortsTheMove() {
         scenario.createMailbox("large", scenario.getMachine(0));
         SendStream stream = scenario.openStream("large");
@@ -217,31 +166,35 @@ class HeapLimitsTest {
     }
 
     @Test
-    void briefcasesOfAFollowerStopGrowthBeforeACollectionShowsThem() {
-        setMessageHandler(run -> run.writeField(HEAP_BYTES / 4 * 3));
-        scenario.waitUntilAnswered(scenario.openStream("rig"));
+    void briefcaseThatAFollowerCannotHoldPausesItsGroup() {
+        SendStream stream = scenario.openStream("rig");
         scenario.waitUntilHandled("rig");
+        SimulatedNode follower = findFollower();
+        follower.setLiveHeapBytes(HEAP_BYTES / 2);
         scenario.scheduler.runFor(1000);
-        setMessageHandler(_ -> {});
+        setMessageHandler(run -> run.writeField(HEAP_BYTES / 4));
 
-        scenario.openSender(null).getStream("rig").sendMessage(20);
+        scenario.sendMessages(stream, 1);
         scenario.scheduler.runFor(3000);
 
-        assertThat(rig.state.channels.asList()).hasSize(1);
+        assertThat(follower.getPages().getHeapBudget().getStateBytes()).isLessThan(HEAP_BYTES / 8);
+        assertThat(listReasons()).singleElement().asString().contains("'check' is paused", "a node with a replica");
+        follower.setLiveHeapBytes(0);
+        scenario.finishAndCheck();
     }
 
     @Test
     void everyReplicaReleasesTheChargeOfADeletedBriefcase() {
-        setMessageHandler(run -> run.writeField(HEAP_BYTES / 2));
+        setMessageHandler(run -> run.writeField(HEAP_BYTES / 4));
         scenario.waitUntilAnswered(scenario.openStream("rig"));
         scenario.waitUntilHandled("rig");
+        scenario.scheduler.runFor(1000);
+        assertThat(listStateBytes()).allMatch(byteCount -> byteCount > HEAP_BYTES / 4);
 
         cluster.await(scenario.operator.deleteMailbox(Selector.of("rig"), true));
         scenario.scheduler.runFor(2000);
 
-        assertThat(cluster.getNodes())
-                .extracting(node -> node.getPages().getHeapBudget().briefcases.getUsedBytes())
-                .containsOnly(0L);
+        assertThat(listStateBytes()).containsOnly(0L);
     }
 
     @Test
@@ -255,22 +208,6 @@ class HeapLimitsTest {
         cluster.getNodes().forEach(node -> node.setLiveHeapBytes(0));
         cluster.waitUntil(
                 "the channel opens", () -> !rig.state.channels.asList().isEmpty());
-    }
-
-    @Test
-    void largeResultWaitsUntilOtherResponsesAreSent() {
-        createLargeMailbox("large");
-        HeapBudget budget = cluster.findLeader(rig.shardId).getNode().getPages().getHeapBudget();
-        budget.addResponseBytes(HEAP_BYTES);
-
-        CompletableFuture<?> description = scenario.operator.describeMailbox("large");
-        cluster.await(scenario.operator.describeMailbox("rig"));
-        scenario.scheduler.runFor(2000);
-        assertThat(description).isNotDone();
-
-        budget.addResponseBytes(-HEAP_BYTES);
-        cluster.await(description);
-        assertThat(budget.hasResponseSpace(HEAP_BYTES)).isTrue();
     }
 
     @Test
@@ -401,6 +338,8 @@ class HeapLimitsTest {
         SendStream stream = scenario.openStream("rig");
         scenario.waitUntilHandled("rig");
         delayReplication(1);
+        // Offsets the log lines, which would fill this heap.
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(-HEAP_BYTES));
         List<Long> unappliedRunCounts = new ArrayList<>();
         setMessageHandler(run -> {
             unappliedRunCounts.add(run.getInvocation().message().offset() - rig.state.groups[0].cursor);
@@ -465,25 +404,22 @@ class HeapLimitsTest {
                 Selector.of("rig"), "check", _ -> Values.encode(Map.of("text", text)), false);
     }
 
-    private void createLargeMailbox(String name) {
-        GroupSpec group = new GroupSpec(
-                "check",
-                HandlerRuntime.defineGroup("check", "version 1").code(),
-                Values.encode(Map.of("table", new byte[300_000])),
-                null,
-                0);
-        scenario.createMailbox(name, scenario.getMachine(0));
-        cluster.await(scenario.operator.attachGroup(Selector.of(name), group));
-        scenario.waitUntilHandled(name);
+    private void beginFollowerShortage() {
+        findFollower().setLiveHeapBytes(HEAP_BYTES / 10 * 9);
+        scenario.scheduler.runFor(3000);
     }
 
-    private void beginFollowerShortage() {
-        cluster.groupReplicasByShard().get(rig.shardId).stream()
+    private SimulatedNode findFollower() {
+        return cluster.groupReplicasByShard().get(rig.shardId).stream()
                 .filter(replica -> replica != cluster.findLeader(rig.shardId))
                 .findFirst()
                 .orElseThrow()
-                .getNode()
-                .setLiveHeapBytes(HEAP_BYTES / 10 * 9);
-        scenario.scheduler.runFor(3000);
+                .getNode();
+    }
+
+    private List<Long> listStateBytes() {
+        return cluster.getNodes().stream()
+                .map(node -> node.getPages().getHeapBudget().getStateBytes())
+                .toList();
     }
 }

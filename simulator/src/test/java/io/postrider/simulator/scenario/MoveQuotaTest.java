@@ -2,25 +2,31 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.state.Reservation;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.MailboxHistory;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The heap quota that the outgoing moves of a node share. */
+/** The heap quotas that the outgoing moves and the large responses of a node share. */
 class MoveQuotaTest {
     private static final int HEAP_BYTES = 8 << 20;
 
@@ -98,6 +104,50 @@ class MoveQuotaTest {
         assertThat(idleMove).isCompleted();
         scenario.cluster.await(delayedMove);
         scenario.finishAndCheck();
+    }
+
+    @Test
+    void largeMailboxesOfABulkMoveAreCopiedOneAtATime() {
+        List.of("large/1", "large/2", "large/3").forEach(name -> createMailbox(name, 300_000));
+        MailboxHistory neighbor = scenario.createMailbox("neighbor", scenario.getMachine(1));
+        Set<String> reservedNames = new HashSet<>();
+        scenario.cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve reserve) {
+                reservedNames.add(reserve.name());
+            }
+            return true;
+        });
+        List<String> namesAtFirstArrival = new ArrayList<>();
+        CompletableFuture<Void> arrival =
+                scenario.runAtStep("ApplyLastChunk", () -> namesAtFirstArrival.addAll(reservedNames));
+
+        var locations = scenario.cluster.await(scenario.operator.moveMailbox(
+                Selector.of("large/*"), Target.ofMachine(scenario.getMachine(1).getName())));
+
+        assertThat(arrival).isDone();
+        assertThat(namesAtFirstArrival).hasSize(1);
+        assertThat(locations.values())
+                .hasSize(3)
+                .allMatch(located -> located.location().shardId() == neighbor.shardId);
+    }
+
+    @Test
+    void largeResultWaitsUntilOtherResponsesAreSent() {
+        createMailbox("large", 300_000);
+        MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        HeapBudget budget =
+                scenario.cluster.findLeader(rig.shardId).getNode().getPages().getHeapBudget();
+        budget.addResponseBytes(HEAP_BYTES);
+
+        CompletableFuture<?> description = scenario.operator.describeMailbox("large");
+        scenario.cluster.await(scenario.operator.describeMailbox("rig"));
+        scenario.scheduler.runFor(2000);
+        assertThat(description).isNotDone();
+
+        budget.addResponseBytes(-HEAP_BYTES);
+        scenario.cluster.await(description);
+        assertThat(budget.hasResponseSpace(HEAP_BYTES)).isTrue();
     }
 
     private CompletableFuture<?> startMoveDuringRun(String name) {

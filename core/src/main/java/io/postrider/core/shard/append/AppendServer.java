@@ -205,6 +205,7 @@ public final class AppendServer {
             } else if (deferred.isEmpty()
                     && moves.throttledMailboxIds.isEmpty()
                     && pauses.isEmpty()
+                    && !leadership.heapPauses.hasRefusingMailbox()
                     && leadership.state.store.getRecordCount() <= maxBacklogCount
                     && !hasMailbox(batch.runs(), this::hasDeparted)) {
                 proposeRuns(batch.runs(), batch, batch.responder());
@@ -259,7 +260,10 @@ public final class AppendServer {
             return Reason.NOT_HERE;
         }
         Mailbox mailbox = leadership.state.findMailbox(mailboxId);
-        if (mailbox != null && !mailbox.deleting && mailbox.inbox.getEventCount() > maxBacklogCount) {
+        if (mailbox != null
+                && !mailbox.deleting
+                && (mailbox.inbox.getEventCount() > maxBacklogCount
+                        || leadership.heapPauses.refusesMessages(mailbox))) {
             reporter.onBacklogRefusal(mailbox);
             for (Group group : mailbox.groups) {
                 scheduler.requestCommit(group, mailbox.inbox.getNextOffset());

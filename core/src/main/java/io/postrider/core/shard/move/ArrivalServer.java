@@ -111,7 +111,7 @@ public final class ArrivalServer {
     }
 
     private void onPrepared(DataRequest.Reserve request, @Nullable Failure codeFailure, Consumer<Response> responder) {
-        Failure failure = codeFailure != null ? codeFailure : leadership.growth.checkSpace();
+        Failure failure = codeFailure != null ? codeFailure : leadership.heap.checkSpace();
         if (HandlerEngine.WORKER_UNAVAILABLE.equals(failure)) {
             responder.accept(new Failure(
                     ErrorCode.MOVE_ABORTED,
@@ -162,7 +162,7 @@ public final class ArrivalServer {
     }
 
     private boolean refuseIfHeapFull(Consumer<Response> responder) {
-        Failure shortage = leadership.growth.checkSpace();
+        Failure shortage = leadership.heap.checkSpace();
         if (shortage != null) {
             responder.accept(shortage);
         }

@@ -270,6 +270,7 @@ public final class OutgoingMove {
                 && Arrays.stream(mailbox.groups)
                         .allMatch(group -> group.laneIndex == LanePolicy.SHARED_LANE
                                 && group.error == null
+                                && !group.awaitsHeapSpace
                                 && !leadership.growth.isPaused(group));
     }
 

@@ -166,7 +166,9 @@ public final class OperationEvaluator {
             return Failures.describeMissingGroup(mailbox, groupName);
         }
         long targetOffset = fixTargetOffset(item, mailbox, group.getStartedOffset());
-        if (!awaitCommit(group, targetOffset) && !(group.briefcase != null && isPaused(group))) {
+        if (!awaitCommit(group, targetOffset)
+                && !(group.briefcase != null
+                        && (isPaused(group) || (group.awaitsHeapSpace && group.cursor == group.getStartedOffset())))) {
             return null;
         }
         return group.briefcase == null

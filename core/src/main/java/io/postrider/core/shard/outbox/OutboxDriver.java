@@ -85,6 +85,7 @@ public final class OutboxDriver {
             Mailbox destination = leadership.state.findDestination(mailbox, effects.get(index));
             if (destination != null) {
                 if (!destination.moves.isEmpty()
+                        || leadership.heapPauses.refusesMessages(destination)
                         || destination.inbox.getEventCount() > leadership.growth.budget.getMaxBacklogCount(true)) {
                     return false;
                 }

@@ -8,6 +8,7 @@ import io.postrider.core.shard.outbox.RouteSender;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.subscription.ReaderTracker;
 import io.postrider.core.shard.term.GrowthControl;
+import io.postrider.core.shard.term.HeapPauses;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.RateTracker;
 import io.postrider.core.state.Departure;
@@ -132,6 +133,7 @@ public final class ShardReporter {
                     leadership.context.node().getName() + " on "
                             + leadership.context.node().machine() + " refuses new state: " + shortage.message()));
         }
+        addHeapPauses(problems);
         int suspendedCount = 0;
         long deadLetterCount = 0;
         for (Mailbox mailbox : suspects.values()) {
@@ -171,6 +173,18 @@ public final class ShardReporter {
                 problems.listCounts(),
                 lagging,
                 departures.describeTransfers());
+    }
+
+    private void addHeapPauses(ProblemList problems) {
+        HeapPauses pauses = leadership.heapPauses;
+        for (Group group : pauses.getPausedGroups()) {
+            problems.addProblem(
+                    Problem.Kind.BACKLOG_NEAR_LIMIT, group.mailbox.name, "", () -> pauses.describePause(group));
+        }
+        for (Mailbox mailbox : pauses.getRefusingMailboxes()) {
+            problems.addProblem(
+                    Problem.Kind.BACKLOG_NEAR_LIMIT, mailbox.name, "", () -> pauses.describeRefusal(mailbox));
+        }
     }
 
     private boolean isUnhealthy(Mailbox mailbox) {

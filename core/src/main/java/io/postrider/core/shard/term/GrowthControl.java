@@ -2,9 +2,11 @@ package io.postrider.core.shard.term;
 
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.heap.HeapLevel;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.core.mailbox.MessageStore;
 import io.postrider.core.state.Command;
@@ -13,17 +15,13 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the node's {@link HeapBudget} to the channels, subscriptions, timers and outboxes of one shard. */
 public final class GrowthControl {
-    // Estimates of the heap use, with a name of ordinary length and the copy in a snapshot.
-    private static final long CHANNEL_BYTES = 384;
-    private static final long SUBSCRIPTION_BYTES = 256;
-    private static final long TIMER_BYTES = 256;
-
     /** Every commit and acknowledgement visits all subscriptions of its mailbox. */
     private static final int MAX_SUBSCRIPTION_COUNT = 10_000;
 
@@ -46,6 +44,7 @@ public final class GrowthControl {
     private final Leadership leadership;
     private final Long2ObjectLinkedOpenHashMap<Mailbox> pausedMailboxes = new Long2ObjectLinkedOpenHashMap<>();
     private final DeferredTask pauseCheck;
+    private WeakReference<List<GroupSpec>> lastAttachedSpecs = new WeakReference<>(List.of());
 
     GrowthControl(Leadership leadership) {
         this.leadership = leadership;
@@ -56,13 +55,15 @@ public final class GrowthControl {
     /** Returns null unless {@code operation} would add state for which there is no space. */
     public @Nullable Failure checkOperation(Mailbox mailbox, Operation operation) {
         if (operation instanceof Operation.OpenChannel open && mailbox.channels.findBySender(open.sender()) == null) {
-            return reserveElement(mailbox, "channels", mailbox.channels.asList().size(), CHANNEL_BYTES);
+            return reserveElement(mailbox, "channels", mailbox.channels.asList().size(), MailboxSizes.CHANNEL_BYTES);
         }
-        if (operation instanceof Operation.ClaimSequences claim && claim.hashes().length > CHANNEL_BYTES) {
+        if (operation instanceof Operation.ClaimSequences claim && claim.hashes().length > MailboxSizes.CHANNEL_BYTES) {
             Channel channel = mailbox.channels.findById(claim.channelId());
             int previousBytes = channel == null ? 0 : Channel.measureClaims(channel.claims);
-            String reason = budget.reserveSpace(
-                    previousBytes, Math.max(previousBytes, channel == null ? 0 : channel.measureClaimsAfter(claim)));
+            int byteCount = channel == null ? 0 : channel.measureClaimsAfter(claim);
+            String reason = byteCount <= previousBytes
+                    ? null
+                    : reserveCollection(mailbox, byteCount, byteCount - previousBytes);
             return reason == null
                     ? null
                     : new Failure(
@@ -72,7 +73,7 @@ public final class GrowthControl {
         if (operation instanceof Operation.OpenSubscription open && mailbox.findSubscription(open.name()) == null) {
             int count = mailbox.subscriptions.size();
             return count < MAX_SUBSCRIPTION_COUNT
-                    ? reserveElement(mailbox, "subscriptions", count, SUBSCRIPTION_BYTES)
+                    ? reserveElement(mailbox, "subscriptions", count, MailboxSizes.SUBSCRIPTION_BYTES)
                     : new Failure(
                             ErrorCode.LIMIT_EXCEEDED,
                             "mailbox '" + mailbox.name + "' has " + count + " subscriptions; the limit is "
@@ -87,7 +88,7 @@ public final class GrowthControl {
                 checkReplacement(
                         mailbox, replace.group().name(), replace.group().getByteCount());
             case Operation.SetParams set -> checkReplacement(mailbox, set.group(), set.params().length);
-            case Operation.SetController(String source) when source != null -> reserveValue(mailbox, source.length());
+            case Operation.SetController(String source) when source != null -> checkValue(mailbox, source.length());
             default -> null;
         };
     }
@@ -101,21 +102,24 @@ public final class GrowthControl {
         };
     }
 
-    /** Returns null unless the heap is too full for new mailboxes and groups. */
-    public @Nullable Failure checkSpace() {
-        return budget.checkSpace();
-    }
-
     private @Nullable Failure checkAttachment(Mailbox mailbox, List<GroupSpec> specs) {
-        Failure shortage = checkSpace();
-        return shortage != null
-                ? shortage
-                : checkDefinitionBytes(
-                        mailbox,
-                        specs.stream()
-                                .filter(spec -> mailbox.findGroup(spec.name()) == null)
-                                .mapToLong(GroupSpec::getByteCount)
-                                .sum());
+        Failure failure = leadership.heap.checkSpace();
+        if (failure == null) {
+            failure = checkDefinitionBytes(
+                    mailbox,
+                    specs.stream()
+                            .filter(spec -> mailbox.findGroup(spec.name()) == null)
+                            .mapToLong(GroupSpec::getByteCount)
+                            .sum());
+        }
+        if (failure == null) {
+            // The mailboxes of one call share its code and params.
+            long sharedBytes = lastAttachedSpecs.refersTo(specs) ? 0 : MailboxSizes.measureSpecs(specs);
+            lastAttachedSpecs = new WeakReference<>(specs);
+            leadership.state.heap.chargeInAdvance(
+                    mailbox, sharedBytes + (long) MailboxSizes.GROUP_BYTES * specs.size());
+        }
+        return failure;
     }
 
     /** The first pending replacement and the repair of a suspended group may reduce the definitions, so they are exempt from that limit. */
@@ -125,7 +129,7 @@ public final class GrowthControl {
                 group == null || group.error != null || group.getReplacements().isEmpty()
                         ? null
                         : checkDefinitionBytes(mailbox, byteCount);
-        return failure != null ? failure : reserveValue(mailbox, byteCount);
+        return failure != null ? failure : checkValue(mailbox, byteCount);
     }
 
     /** A snapshot or move encodes all definitions of a mailbox in one array. */
@@ -144,12 +148,14 @@ public final class GrowthControl {
                                 + " bytes of code and params; the limit on this node is " + maxBytes);
     }
 
-    /** The replaced value does not count as freed, because other mailboxes may share it. */
-    private @Nullable Failure reserveValue(Mailbox mailbox, long byteCount) {
-        if (budget.checkSpace() == null) {
-            return null;
-        }
-        String reason = budget.reserveSpace(0, byteCount);
+    /**
+     * The replaced value does not count as freed, because other mailboxes may share it. Nor does the mailbox's size count, so that
+     * the largest mailboxes can be repaired.
+     */
+    private @Nullable Failure checkValue(Mailbox mailbox, long byteCount) {
+        String reason = leadership.heap.isWithinShare(HeapLevel.GROWTH, byteCount, byteCount)
+                ? null
+                : leadership.heap.describeShortage(HeapLevel.GROWTH, byteCount, byteCount);
         return reason == null
                 ? null
                 : new Failure(
@@ -157,14 +163,11 @@ public final class GrowthControl {
                         "mailbox '" + mailbox.name + "' cannot store " + byteCount + " more bytes: " + reason);
     }
 
-    /** Returns null if a group may change its number of timers to {@code count}, and otherwise the error message. */
-    public @Nullable String reserveTimers(int previousCount, int count) {
-        if (count == previousCount) {
-            return null;
-        }
-        String reason = count > Math.max(previousCount, MAX_TIMER_COUNT)
+    /** Returns null if a group may have {@code count} timers, and otherwise the error message. */
+    public @Nullable String checkTimerCount(int count) {
+        String reason = count > MAX_TIMER_COUNT
                 ? "the limit is " + MAX_TIMER_COUNT
-                : budget.reserveSpace(TIMER_BYTES * previousCount, TIMER_BYTES * count);
+                : budget.checkCollectionSize((long) MailboxSizes.TIMER_BYTES * count);
         return reason == null ? null : "the group cannot have " + count + " timers: " + reason;
     }
 
@@ -230,20 +233,6 @@ public final class GrowthControl {
             pausedMailboxes.put(group.mailbox.id, group.mailbox);
             pauseCheck.request();
         }
-    }
-
-    /**
-     * Pauses a group that would skip its failed event during a shortage, which may be the failure's only cause. A refusal since
-     * the start of its batch counts too, because the failure itself can free enough heap to end the shortage.
-     */
-    public boolean postponeFailure(Group group, long startRefusalCount) {
-        group.awaitsHeapSpace = group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER
-                && (budget.getRefusalCount() != startRefusalCount || budget.checkSpace() != null);
-        if (group.awaitsHeapSpace) {
-            pausedMailboxes.put(group.mailbox.id, group.mailbox);
-            pauseCheck.request();
-        }
-        return group.awaitsHeapSpace;
     }
 
     public void onMailboxChanged(Mailbox mailbox) {
@@ -321,20 +310,22 @@ public final class GrowthControl {
         List<Mailbox> mailboxes = List.copyOf(pausedMailboxes.values());
         pausedMailboxes.clear();
         for (Mailbox mailbox : mailboxes) {
-            for (Group group : mailbox.groups) {
-                group.awaitsHeapSpace = false;
-            }
             leadership.state.listener.onMailboxChanged(mailbox);
         }
     }
 
     private @Nullable Failure reserveElement(Mailbox mailbox, String kind, int count, long elementBytes) {
-        String reason = budget.reserveSpace(elementBytes * count, elementBytes * (count + 1));
+        String reason = reserveCollection(mailbox, elementBytes * (count + 1), elementBytes);
         return reason == null
                 ? null
                 : new Failure(
                         ErrorCode.UNAVAILABLE,
                         "mailbox '" + mailbox.name + "' has " + count + " " + kind + " and no space for another: "
                                 + reason);
+    }
+
+    private @Nullable String reserveCollection(Mailbox mailbox, long byteCount, long growthBytes) {
+        String reason = budget.checkCollectionSize(byteCount);
+        return reason != null ? reason : leadership.heap.reserveGrowth(mailbox, growthBytes);
     }
 }

@@ -37,6 +37,8 @@ public final class Leadership {
 
     public final GrowthControl growth;
     public final RateTracker rates;
+    public final HeapAdmission heap;
+    public final HeapPauses heapPauses;
     public final ShardClock clock;
     public final TimerStarts timerStarts;
     public final EntryBuffer entries;
@@ -70,6 +72,8 @@ public final class Leadership {
         clock = new ShardClock(this, idleMs);
         timerStarts = new TimerStarts(this);
         growth = new GrowthControl(this);
+        heap = new HeapAdmission(this);
+        heapPauses = new HeapPauses(this);
         entries = new EntryBuffer(this);
         pendingCommits = new PendingCommits(entries, growth.budget);
         codes = new CodeServer(context, log, state.codes, change -> propose(new Command.ChangeCodes(change)));

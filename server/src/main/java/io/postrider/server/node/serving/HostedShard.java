@@ -5,6 +5,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
@@ -162,13 +163,18 @@ public final class HostedShard implements StateMachine {
     }
 
     @Override
-    public boolean isHeapCritical() {
-        return service.isHeapCritical();
+    public long getStateBytes() {
+        return service.getStateBytes();
     }
 
     @Override
-    public void setFollowerHeapCritical(boolean isCritical) {
-        service.setFollowerHeapCritical(isCritical);
+    public HeapUsage getHeapUsage() {
+        return service.getHeapUsage();
+    }
+
+    @Override
+    public void setFollowerHeapUsages(List<HeapUsage> usages) {
+        service.setFollowerHeapUsages(usages);
     }
 
     @Override

@@ -1,0 +1,36 @@
+package io.postrider.core.heap;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+
+/** The heap of a node's process. */
+public final class ProcessHeap {
+    private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** What a node without mailboxes holds, and its cache of log entries. */
+    private static final long FIXED_BYTES = (12 << 20) + MAX_BYTES / 32;
+
+    public static final HeapBudget BUDGET = new HeapBudget(MAX_BYTES, () -> FIXED_BYTES);
+
+    /** Stays 0 in the simulator, whose results must not depend on the collector. */
+    private static volatile long regionBytes;
+
+    private ProcessHeap() {}
+
+    /** Must precede the first {@link #measureArray}. */
+    public static void detectRegionSize() {
+        regionBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("G1HeapRegionSize")
+                .getValue());
+    }
+
+    /** Returns the heap use of a byte array. G1 fits a whole number of arrays in a region, and of regions in a large one. */
+    public static long measureArray(long length) {
+        long byteCount = length + 16;
+        long region = byteCount < 64 << 10 ? 0 : regionBytes;
+        if (region == 0) {
+            return byteCount;
+        }
+        return byteCount > region ? Math.ceilDiv(byteCount, region) * region : region / (region / byteCount);
+    }
+}

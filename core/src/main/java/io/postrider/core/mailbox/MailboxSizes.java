@@ -1,0 +1,74 @@
+package io.postrider.core.mailbox;
+
+import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.DataRequest;
+import java.util.List;
+
+/**
+ * Estimates the heap of mailboxes, without their backlogs and definitions. Any replica may lead, so the figures include what only a
+ * leader holds. {@code HeapAccountTest} compares them with the real heap.
+ */
+public final class MailboxSizes {
+    public static final int GROUP_BYTES = 320;
+    public static final int CHANNEL_BYTES = 288;
+    public static final int SUBSCRIPTION_BYTES = 256;
+    public static final int TIMER_BYTES = 256;
+
+    private static final int MAILBOX_BYTES = 720;
+    private static final int OUTBOX_BYTES = 256;
+    private static final int ROUTE_BYTES = 768;
+    private static final int DIAGNOSTICS_BYTES = 256;
+
+    private MailboxSizes() {}
+
+    /** Takes constant time for each group. */
+    public static long measureMailbox(Mailbox mailbox) {
+        long byteCount = measureNewMailbox(mailbox.name, 0)
+                + mailbox.channels.getHeapBytes()
+                + mailbox.requests.getHeapBytes()
+                + (long) SUBSCRIPTION_BYTES * mailbox.subscriptions.size();
+        for (Group group : mailbox.groups) {
+            byteCount += GROUP_BYTES
+                    + (group.briefcase == null ? 0 : group.briefcase.getHeapBytes())
+                    + group.measureTimers()
+                    + (group.error == null
+                            ? 0
+                            : group.error.message().length()
+                                    + group.error.stack().length());
+        }
+        if (mailbox.outbox != null) {
+            byteCount += OUTBOX_BYTES + (long) ROUTE_BYTES * mailbox.getRoutes().size() + mailbox.getOutboxBytes();
+        }
+        if (mailbox.diagnostics != null) {
+            byteCount += DIAGNOSTICS_BYTES + mailbox.diagnostics.getLogBytes() + mailbox.getDeadLetterBytes();
+        }
+        return byteCount;
+    }
+
+    public static long measureNewMailbox(String name, int groupCount) {
+        return MAILBOX_BYTES + name.length() + (long) GROUP_BYTES * groupCount;
+    }
+
+    /** Returns the size of the code and params that the mailboxes of one creation share. */
+    public static long measureSpecs(List<GroupSpec> specs) {
+        return specs.stream().mapToLong(GroupSpec::getByteCount).sum();
+    }
+
+    public static long measureInstallations(List<DataRequest.Installation> installations) {
+        long byteCount = 0;
+        for (DataRequest.Installation installation : installations) {
+            byteCount += measureSpecs(installation.groups());
+            for (DataRequest.NamedId item : installation.mailboxes()) {
+                byteCount +=
+                        measureNewMailbox(item.name(), installation.groups().size());
+            }
+        }
+        return byteCount;
+    }
+
+    /** Returns by how much {@code change} would enlarge the applied briefcase of {@code group}. */
+    public static long measureGrowth(Group group, BriefcaseChange change) {
+        return (group.briefcase == null ? new Briefcase() : group.briefcase).measureGrowth(change);
+    }
+}

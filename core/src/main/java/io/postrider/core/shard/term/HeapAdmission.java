@@ -1,0 +1,168 @@
+package io.postrider.core.shard.term;
+
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.heap.HeapLevel;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.log.HeapUsage;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.topology.Membership;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether the heaps of all replicas of a shard have space for more of its state. */
+public final class HeapAdmission {
+    /** After this time, an admitted creation has been installed or has failed. */
+    private static final int RESERVATION_MS = 5000;
+
+    private static final String FOLLOWER_HEAP = "the heap of a node with a replica of the mailbox ";
+
+    private final Leadership leadership;
+    private final HeapBudget budget;
+    private final ArrayDeque<Reservation> reservations = new ArrayDeque<>();
+    private long reservedBytes;
+    private List<HeapUsage> followerUsages = List.of();
+
+    /** The shard's charge one tick before those reports. They may lack its growth since then. */
+    private long reportedShardBytes;
+
+    private long lastTickShardBytes;
+
+    /** The shard's charge up to which no follower limits anything. */
+    private long maxUnrestrictedShardBytes = Long.MAX_VALUE;
+
+    private record Reservation(long byteCount, long expiryMs) {}
+
+    HeapAdmission(Leadership leadership) {
+        this.leadership = leadership;
+        budget = leadership.context.pages().getHeapBudget();
+        lastTickShardBytes = getShardBytes();
+    }
+
+    public void setFollowerUsages(List<HeapUsage> usages) {
+        followerUsages = usages;
+        reportedShardBytes = lastTickShardBytes;
+        lastTickShardBytes = getShardBytes();
+        maxUnrestrictedShardBytes = Long.MAX_VALUE;
+        for (HeapUsage usage : usages) {
+            long freeBytes = HeapLevel.MESSAGES.computeLimitBytes(usage.maxBytes()) - usage.usedBytes();
+            maxUnrestrictedShardBytes = Math.min(maxUnrestrictedShardBytes, reportedShardBytes + freeBytes);
+        }
+    }
+
+    /** Returns whether every replica stays below all levels with {@code byteCount} more bytes. */
+    public boolean isUnrestricted(long byteCount) {
+        return getShardBytes() + byteCount <= maxUnrestrictedShardBytes
+                && byteCount <= budget.getFreeBytes(HeapLevel.MESSAGES);
+    }
+
+    /** Returns null unless a heap is too full for new mailboxes and groups. */
+    public @Nullable Failure checkSpace() {
+        Failure failure = budget.checkSpace();
+        HeapUsage follower = failure == null ? findFullFollower(0) : null;
+        return follower == null
+                ? failure
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        FOLLOWER_HEAP + HeapBudget.describeUsage(follower, HeapLevel.FOLLOWER_CREATION));
+    }
+
+    /** Returns null if a directory shard may create mailboxes of {@code byteCount} bytes, whose installation cannot be refused. */
+    public @Nullable Failure reserveCreations(long byteCount) {
+        while (!reservations.isEmpty() && reservations.getFirst().expiryMs() <= leadership.getMonotonicMs()) {
+            reservedBytes -= reservations.removeFirst().byteCount();
+        }
+        Failure failure = checkSpace();
+        if (failure != null) {
+            return failure;
+        }
+        // The leaders of the node's other replicas admit as much at the same time.
+        long pendingBytes = Membership.REPLICA_COUNT * (reservedBytes + byteCount);
+        if (reservedBytes > 0
+                && (pendingBytes > budget.getFreeBytes(HeapLevel.CREATION) || findFullFollower(pendingBytes) != null)) {
+            return new Failure(ErrorCode.UNAVAILABLE, "earlier creations may use up the heap of the mailbox's node");
+        }
+        if (byteCount > budget.getFreeBytes(HeapLevel.FOLLOWER_CREATION)) {
+            return new Failure(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the new mailboxes need " + byteCount + " bytes, but the node's heap "
+                            + HeapBudget.describeUsage(budget.getUsage(), HeapLevel.CREATION));
+        }
+        reservations.add(new Reservation(byteCount, leadership.getMonotonicMs() + RESERVATION_MS));
+        reservedBytes += byteCount;
+        return null;
+    }
+
+    /** Call it when mailboxes of {@code byteCount} bytes have been installed. */
+    public void releaseCreations(long byteCount) {
+        long remainingBytes = Math.min(byteCount, reservedBytes);
+        reservedBytes -= remainingBytes;
+        while (remainingBytes > 0) {
+            Reservation first = reservations.removeFirst();
+            remainingBytes -= first.byteCount();
+            if (remainingBytes < 0) {
+                reservations.addFirst(new Reservation(-remainingBytes, first.expiryMs()));
+            }
+        }
+    }
+
+    /** Charges {@code byteCount} more bytes for {@code mailbox} and returns null, or returns the reason for a refusal. */
+    public @Nullable String reserveGrowth(Mailbox mailbox, long byteCount) {
+        if (byteCount <= 0) {
+            return null;
+        }
+        if (!isWithinShare(HeapLevel.GROWTH, mailbox.chargedHeapBytes + byteCount, byteCount)) {
+            return describeShortage(HeapLevel.GROWTH, mailbox.chargedHeapBytes + byteCount, byteCount);
+        }
+        leadership.state.heap.chargeInAdvance(mailbox, byteCount);
+        return null;
+    }
+
+    /** Returns whether a mailbox may have {@code mailboxBytes} once the shard has grown by {@code growthBytes}. */
+    boolean isWithinShare(HeapLevel level, long mailboxBytes, long growthBytes) {
+        return isUnrestricted(growthBytes)
+                || (mailboxBytes <= level.computeShareBytes(addBytes(budget.getUsage(), growthBytes))
+                        && findRefusingFollower(level, mailboxBytes, growthBytes) == null);
+    }
+
+    /** Returns the reason for a false result of {@link #isWithinShare}. */
+    String describeShortage(HeapLevel level, long mailboxBytes, long growthBytes) {
+        HeapUsage follower = findRefusingFollower(level, mailboxBytes, growthBytes);
+        boolean isOwnHeap =
+                follower == null || mailboxBytes > level.computeShareBytes(addBytes(budget.getUsage(), growthBytes));
+        return "the mailbox needs " + mailboxBytes + " bytes, but " + (isOwnHeap ? "the node's heap " : FOLLOWER_HEAP)
+                + HeapBudget.describeUsage(follower == null || isOwnHeap ? budget.getUsage() : follower, level);
+    }
+
+    private @Nullable HeapUsage findRefusingFollower(HeapLevel level, long mailboxBytes, long growthBytes) {
+        for (HeapUsage usage : followerUsages) {
+            if (mailboxBytes > level.computeShareBytes(addBytes(usage, getUnreportedBytes() + growthBytes))) {
+                return usage;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable HeapUsage findFullFollower(long growthBytes) {
+        for (HeapUsage usage : followerUsages) {
+            if (usage.usedBytes() + getUnreportedBytes() + growthBytes
+                    > HeapLevel.FOLLOWER_CREATION.computeLimitBytes(usage.maxBytes())) {
+                return usage;
+            }
+        }
+        return null;
+    }
+
+    private long getUnreportedBytes() {
+        return Math.max(0, getShardBytes() - reportedShardBytes);
+    }
+
+    private long getShardBytes() {
+        return leadership.state.heap.getBytes();
+    }
+
+    private static HeapUsage addBytes(HeapUsage usage, long byteCount) {
+        return new HeapUsage(usage.usedBytes() + byteCount, usage.maxBytes());
+    }
+}

@@ -1,0 +1,166 @@
+package io.postrider.core.state;
+
+import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.heap.HeapCharge;
+import io.postrider.core.heap.ProcessHeap;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxSizes;
+import io.postrider.core.mailbox.MailboxWriter;
+import io.postrider.protocol.model.GroupCode;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges the state of one replica to its node's {@link HeapBudget}. It is not replicated.
+ *
+ * <p>A mailbox is measured again only after a change of its size, so an ordinary message costs nothing. Each sweep measures its
+ * mailboxes too, which bounds the life of any error to a minute.
+ */
+public final class HeapAccount {
+    /** A shared value, with its entries here and in the interner. */
+    private static final int SHARED_VALUE_BYTES = 96;
+
+    /** A hint, deletion or closure. */
+    private static final int RECORD_BYTES = 128;
+
+    private final HeapCharge charge;
+
+    /** Definitions, and through them code and params, and controllers. Each is charged once. */
+    private final IdentityHashMap<Object, Integer> referenceCounts = new IdentityHashMap<>();
+
+    /** The mailboxes of a bulk call share this array. */
+    private Object @Nullable [] lastValues;
+
+    private long unservedBytes;
+
+    HeapAccount(HeapBudget budget) {
+        charge = new HeapCharge(budget);
+    }
+
+    public long getBytes() {
+        return charge.getBytes();
+    }
+
+    /** Charges growth that a leader has admitted, until the next measurement of {@code mailbox}. */
+    public void chargeInAdvance(Mailbox mailbox, long byteCount) {
+        // Only the mailboxes that the shard serves have a charge.
+        if (mailbox.chargedHeapBytes > 0) {
+            mailbox.isResized = true;
+            setCharge(mailbox, mailbox.chargedHeapBytes + byteCount);
+        }
+    }
+
+    private void setCharge(Mailbox mailbox, long byteCount) {
+        charge.addBytes(byteCount - mailbox.chargedHeapBytes);
+        mailbox.chargedHeapBytes = byteCount;
+    }
+
+    /** The shard must serve {@code mailbox}. */
+    public void measureMailbox(Mailbox mailbox) {
+        setCharge(mailbox, MailboxSizes.measureMailbox(mailbox));
+        mailbox.isResized = false;
+        List<Object> values = listSharedValues(mailbox);
+        if (!areSame(mailbox.chargedValues, values)) {
+            lastValues = areSame(lastValues, values) ? lastValues : values.toArray();
+            values.forEach(value -> countReference(value, 1));
+            releaseValues(mailbox);
+            mailbox.chargedValues = lastValues;
+        }
+    }
+
+    void removeMailbox(Mailbox mailbox) {
+        setCharge(mailbox, 0);
+        releaseValues(mailbox);
+        lastValues = null;
+    }
+
+    /** Measures what {@code state} holds besides the mailboxes that it serves. */
+    public void measureUnservedState(ShardState state) {
+        long byteCount = Stream.of(
+                                state.departures.values().stream().map(Departure::mailbox),
+                                state.reservations.values().stream().map(Reservation::mailbox),
+                                state.recovery.suspendedCopies.values().stream().map(SuspendedCopy::mailbox))
+                        .flatMapToLong(copies -> copies.mapToLong(HeapAccount::measureCopy))
+                        .sum()
+                + state.codes.measureCodes()
+                + (long) RECORD_BYTES
+                        * (state.getHintCount()
+                                + state.deletions.size()
+                                + state.deletionNotices.size()
+                                + state.closures.size());
+        charge.addBytes(byteCount - unservedBytes);
+        unservedBytes = byteCount;
+    }
+
+    /** Call it when the state is discarded. */
+    public void releaseCharge() {
+        charge.setBytes(0);
+    }
+
+    private static long measureCopy(Mailbox mailbox) {
+        return MailboxSizes.measureMailbox(mailbox)
+                + MailboxWriter.sumDefinitions(
+                        mailbox, definition -> definition.params() == null ? 0 : definition.params().length);
+    }
+
+    private static List<Object> listSharedValues(Mailbox mailbox) {
+        List<Object> values = new ArrayList<>(mailbox.groups.length + 1);
+        for (Group group : mailbox.groups) {
+            values.add(group.definition);
+            group.getReplacements().forEach(replacement -> values.add(replacement.definition()));
+        }
+        if (mailbox.controller != null) {
+            values.add(mailbox.controller);
+        }
+        return values;
+    }
+
+    private static boolean areSame(Object @Nullable [] charged, List<Object> values) {
+        if ((charged == null ? 0 : charged.length) != values.size()) {
+            return false;
+        }
+        for (int index = 0; charged != null && index < charged.length; index++) {
+            if (charged[index] != values.get(index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void releaseValues(Mailbox mailbox) {
+        if (mailbox.chargedValues != null) {
+            for (Object value : mailbox.chargedValues) {
+                countReference(value, -1);
+            }
+            mailbox.chargedValues = null;
+        }
+    }
+
+    /** {@code sign} is 1 for a new reference, and -1 for a removed one. */
+    private void countReference(Object value, int sign) {
+        int count = referenceCounts.merge(value, sign, Integer::sum);
+        if (count == 0) {
+            referenceCounts.remove(value);
+        } else if (count != sign) {
+            return;
+        }
+        long contentBytes = switch (value) {
+            case byte[] params -> ProcessHeap.measureArray(params.length);
+            case GroupCode code -> ProcessHeap.measureArray(code.getByteCount());
+            case String controller -> ProcessHeap.measureArray(controller.length());
+            default -> SHARED_VALUE_BYTES;
+        };
+        charge.addBytes(sign * (SHARED_VALUE_BYTES + contentBytes));
+        if (value instanceof GroupDefinition definition) {
+            countReference(definition.code(), sign);
+            if (definition.params() != null) {
+                countReference(definition.params(), sign);
+            }
+        }
+    }
+}
