@@ -8,12 +8,14 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.value.Values;
 import io.postrider.routing.sending.SendChannel;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,9 +121,15 @@ class IncompleteRecoveryTest extends RecoveryTestBase {
         List<SimulatedMachine> sourceMachines = fixture.listReplicaMachines(sourceShardId).stream()
                 .filter(machine -> !stoppedMachines.contains(machine))
                 .toList();
-        sourceMachines.forEach(SimulatedMachine::kill);
+        // The catalog reconciles the returning shard, and may share machines with the source, so those stop afterwards.
+        SimulatedNetwork.FrameFilter dropComparisons = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CompareCopies);
+        fixture.cluster.getNetwork().addFilter(dropComparisons);
         stoppedMachines.forEach(SimulatedMachine::start);
         fixture.runFor(30_000);
+        assertThat(countMailboxes()).isEqualTo(2);
+        sourceMachines.forEach(SimulatedMachine::kill);
+        fixture.cluster.getNetwork().removeFilter(dropComparisons);
         assertThat(getShardId()).isEqualTo(destinationShardId);
         fixture.await(fixture.cluster.addClient(Role.OPERATOR).operations().deleteMailbox(Selector.of(NAME), true));
         sourceMachines.getFirst().start();
