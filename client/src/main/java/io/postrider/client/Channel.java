@@ -50,6 +50,7 @@ public final class Channel {
     }
 
     public void setListener(AcknowledgementListener listener) {
+        sender.queue.clock.assumeAcknowledgementWaits();
         this.listener = listener;
     }
 

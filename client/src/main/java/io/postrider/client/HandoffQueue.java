@@ -6,7 +6,9 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.routing.sending.BatchClock;
+import io.postrider.routing.sending.ClientClock;
 import io.postrider.routing.sending.SendChannel;
+import io.postrider.routing.sending.SendContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +26,14 @@ import java.util.concurrent.TimeUnit;
 final class HandoffQueue {
     static final int CHANNEL_LIMIT_BYTES = 4 << 20;
     private static final int SEGMENT_BYTES = 64 << 10;
+    /** The length and the send time. */
+    private static final int RECORD_HEADER_BYTES = Integer.BYTES + Long.BYTES;
+
     private static final int MAX_SPARE_SEGMENTS = 64;
     /** Covers one batch interval at the highest rate. Messages of a later task would wait for the next batch. */
     private static final int SEGMENTS_PER_TASK = 32;
+
+    final ClientClock clock;
 
     private final EventLoop loop;
     private final BatchClock batchClock;
@@ -42,9 +49,10 @@ final class HandoffQueue {
     private long releasedBytes;
     private final CoalescedTask publication;
 
-    HandoffQueue(EventLoop loop, BatchClock batchClock, long clientLimitBytes) {
+    HandoffQueue(EventLoop loop, SendContext context, long clientLimitBytes) {
         this.loop = loop;
-        this.batchClock = batchClock;
+        batchClock = context.batchClock;
+        clock = context.clock;
         this.clientLimitBytes = clientLimitBytes;
         publication = new CoalescedTask(loop::execute, this::publishReleasedBytes);
     }
@@ -55,20 +63,21 @@ final class HandoffQueue {
         synchronized (lock) {
             channel.checkUsable();
             if (isFull(channel)) {
+                clock.assumeAcknowledgementWaits();
                 return false;
             }
             long nowNs = loop.getNanoTime();
             batchClock.lastOfferNs.lazySet(nowNs);
             Segment segment = segments.peekLast();
-            int recordBytes = Integer.BYTES + length;
+            int recordBytes = RECORD_HEADER_BYTES + length;
             if (segment == null || recordBytes > SEGMENT_BYTES - segment.bytes.getSize()) {
                 segment = spareSegments.isEmpty() || recordBytes > SEGMENT_BYTES
                         ? new Segment(Math.max(recordBytes, SEGMENT_BYTES))
                         : spareSegments.removeLast();
-                segment.startedAtNs = nowNs;
+
                 segments.addLast(segment);
             }
-            segment.addMessage(channel, body, offset, length);
+            segment.addMessage(channel, nowNs, body, offset, length);
             channel.acceptedBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
             acceptedBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
             wakeUp = !drainScheduled;
@@ -115,8 +124,7 @@ final class HandoffQueue {
         }
         for (Segment segment : drained) {
             batchClock.isInHandoff = true;
-            batchClock.handoffStartNs = segment.startedAtNs;
-            segment.deliverMessages();
+            segment.deliverMessages(batchClock);
             batchClock.isInHandoff = false;
             synchronized (lock) {
                 if (spareSegments.size() < MAX_SPARE_SEGMENTS && segment.bytes.getArray().length == SEGMENT_BYTES) {
@@ -173,7 +181,7 @@ final class HandoffQueue {
 
     private static final class Segment {
         private final ByteWriter bytes;
-        private long startedAtNs;
+
         private List<Channel> channels = new ArrayList<>();
 
         @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the prefetching loads.
@@ -183,10 +191,11 @@ final class HandoffQueue {
             bytes = new ByteWriter(capacity);
         }
 
-        void addMessage(Channel channel, byte[] body, int offset, int length) {
-            int position = bytes.reserve(Integer.BYTES + length);
+        void addMessage(Channel channel, long sendTimeNs, byte[] body, int offset, int length) {
+            int position = bytes.reserve(RECORD_HEADER_BYTES + length);
             LittleEndian.putInt(bytes.getArray(), position, length);
-            System.arraycopy(body, offset, bytes.getArray(), position + Integer.BYTES, length);
+            LittleEndian.putLong(bytes.getArray(), position + Integer.BYTES, sendTimeNs);
+            System.arraycopy(body, offset, bytes.getArray(), position + RECORD_HEADER_BYTES, length);
             channels.add(channel);
         }
 
@@ -201,14 +210,15 @@ final class HandoffQueue {
             prefetchResult = total;
         }
 
-        void deliverMessages() {
+        void deliverMessages(BatchClock batchClock) {
             prefetchChannels();
             byte[] array = bytes.getArray();
             int position = 0;
             for (Channel channel : channels) {
                 int length = LittleEndian.getInt(array, position);
-                channel.deliverMessage(array, position + Integer.BYTES, length);
-                position += Integer.BYTES + length;
+                batchClock.handoffSendNs = LittleEndian.getLong(array, position + Integer.BYTES);
+                channel.deliverMessage(array, position + RECORD_HEADER_BYTES, length);
+                position += RECORD_HEADER_BYTES + length;
             }
             // Storing a reference in an old array costs a memory fence and work for the collector.
             channels = new ArrayList<>(channels.size());

@@ -60,7 +60,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         long bufferLimitBytes = Math.min(Runtime.getRuntime().maxMemory() / 16, 256L << 20);
         services = new SenderServices(
                 getRunner(),
-                new HandoffQueue(router.getLoop(), router.getSendContext().batchClock, bufferLimitBytes),
+                new HandoffQueue(router.getLoop(), router.getSendContext(), bufferLimitBytes),
                 new BodyEncoder(limits),
                 limits,
                 transport.getLoop(0)::isCurrentThread,

@@ -1,5 +1,7 @@
 package io.postrider.routing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.ShardLoad;
@@ -8,6 +10,7 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -32,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 public final class ModelShards {
     public final Map<String, ModelMailbox> directory = new TreeMap<>();
     private final List<ModelMailbox> mailboxesById = new ArrayList<>();
+    private final Map<List<Long>, ClientTime> newestTimes = new HashMap<>();
     private final VirtualLoop loop;
     private long lastGeneration;
 
@@ -46,6 +50,8 @@ public final class ModelShards {
         public boolean full;
         public boolean isThrottled;
         private final Map<Integer, MailboxLocation> hints = new HashMap<>();
+        private final Map<SenderIdentity, Long> coveredClients = new HashMap<>();
+        private final Map<SenderIdentity, Long> promisesMs = new HashMap<>();
         private MailboxLocation directoryLocation;
         private boolean arrived = true;
         private boolean deleted;
@@ -86,6 +92,7 @@ public final class ModelShards {
             mailbox.hints.put(mailbox.location.shardId(), next);
             mailbox.location = next;
             mailbox.arrived = false;
+            mailbox.coveredClients.clear();
             loop.schedule(3, TimeUnit.MILLISECONDS, () -> mailbox.arrived = true);
             loop.schedule(10, TimeUnit.MILLISECONDS, () -> mailbox.directoryLocation = next);
         }
@@ -106,7 +113,13 @@ public final class ModelShards {
                         .map(DirectoryRequest.NewMailbox::name)
                         .toList());
             }
-            case DataRequest.Append append -> appendRuns(shardId, new ByteReader(append.runs()));
+            case DataRequest.Append append -> {
+                Response response = appendRuns(shardId, new ByteReader(append.runs()), append.clientTime());
+                if (append.clientTime() != null) {
+                    applyPromise(shardId, append.clientTime());
+                }
+                yield response;
+            }
             case DataRequest.Execute execute ->
                 new DataResponse.Executed(execute.groups().stream()
                         .flatMap(group -> group.items().stream()
@@ -129,15 +142,42 @@ public final class ModelShards {
                 .toList());
     }
 
-    private Response appendRuns(int shardId, ByteReader reader) {
+    /** As on a real shard, the newest promise covers the channels that have had a message since their mailbox arrived. */
+    private void applyPromise(int shardId, ClientTime time) {
+        ClientTime newest = newestTimes.merge(
+                List.of((long) shardId, time.clientKey()),
+                time,
+                (earlier, later) -> later.nowMs() >= earlier.nowMs() ? later : earlier);
+        for (ModelMailbox mailbox : mailboxesById) {
+            if (mailbox.isOnShard(shardId) && !newest.delayedMailboxIds().contains(mailbox.location.mailboxId())) {
+                mailbox.coveredClients.forEach((sender, clientKey) -> mailbox.promisesMs.merge(
+                        sender, clientKey == time.clientKey() ? newest.promiseMs() : 0, Math::max));
+            }
+        }
+    }
+
+    private static void checkStamps(
+            ModelMailbox mailbox, SenderIdentity sender, ClientTime time, List<Integer> stamps) {
+        for (int stamp : stamps) {
+            mailbox.coveredClients.put(sender, time.clientKey());
+            assertThat(ClientTime.expandStamp(stamp, time.nowMs()))
+                    .as("the stamp of a new message")
+                    .isGreaterThanOrEqualTo(mailbox.promisesMs.getOrDefault(sender, 0L));
+        }
+    }
+
+    private Response appendRuns(int shardId, ByteReader reader, ClientTime time) {
         List<RunRefusal> refusals = new ArrayList<>();
         for (int runIndex = 0; reader.hasRemaining(); runIndex++) {
             ModelMailbox mailbox = getMailbox(reader.readLong());
             int firstSequence = (int) reader.readLong();
             SenderIdentity sender = mailbox.channels.get(reader.readInt());
             List<Integer> run = new ArrayList<>();
+            List<Integer> stamps = new ArrayList<>();
             for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-                run.add(LittleEndian.getInt(reader.getArray(), reader.skip(reader.readInt())));
+                int position = reader.skip(reader.readInt());
+                stamps.add(LittleEndian.getInt(reader.getArray(), position));
+                run.add(LittleEndian.getInt(reader.getArray(), position + (time == null ? 0 : ClientTime.STAMP_BYTES)));
             }
             if (!mailbox.isOnShard(shardId)) {
                 refusals.add(new RunRefusal(runIndex, Reason.NOT_HERE, 0, mailbox.hints.get(shardId)));
@@ -154,6 +194,13 @@ public final class ModelShards {
                     refusals.add(new RunRefusal(runIndex, Reason.THROTTLED, values.size(), null));
                 } else {
                     values.addAll(run.subList(Math.min(duplicateCount, run.size()), run.size()));
+                    if (time != null) {
+                        checkStamps(
+                                mailbox,
+                                sender,
+                                time,
+                                stamps.subList(Math.min(duplicateCount, run.size()), run.size()));
+                    }
                 }
             }
         }

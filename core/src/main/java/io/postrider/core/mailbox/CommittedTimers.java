@@ -19,9 +19,10 @@ final class CommittedTimers {
         boolean queued;
         int senderMask;
         long doubtMs;
+        boolean isEventBased;
 
         Timer toTimer(String name) {
-            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, doubtMs);
+            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, doubtMs, isEventBased);
         }
     }
 
@@ -50,7 +51,12 @@ final class CommittedTimers {
         entry.queued = timer.queued();
         entry.senderMask = timer.senderMask();
         entry.doubtMs = timer.doubtMs();
+        entry.isEventBased = timer.isEventBased();
         return entriesByName.size() > previousCount;
+    }
+
+    void postponeRunTimers(long delayMs) {
+        entriesByName.values().forEach(entry -> entry.dueMs += entry.isEventBased ? 0 : delayMs);
     }
 
     void removeTimer(String name) {

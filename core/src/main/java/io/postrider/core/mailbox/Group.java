@@ -3,10 +3,12 @@ package io.postrider.core.mailbox;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.TimerOrigin;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -207,11 +209,57 @@ public final class Group extends GroupExecution {
     public LiveTimers getLiveTimers() {
         if (liveTimers == null) {
             liveTimers = new LiveTimers(List.of());
-        } else if (lastTimerEffect != null && isTimerEffectRepeatable && repeatedTimerEffectMs != 0) {
-            applyTimerEffect(liveTimers, lastTimerEffect, repeatedTimerEffectMs);
         }
+        applyRepeatedEffect(liveTimers);
         isTimerEffectRepeatable = false;
         return liveTimers;
+    }
+
+    private void applyRepeatedEffect(LiveTimers target) {
+        Effect.SetTimer effect = lastTimerEffect;
+        if (effect != null && isTimerEffectRepeatable && repeatedTimerEffectMs != 0) {
+            if (isTimerEffectEventBased) {
+                target.setEventTimer(effect, repeatedTimerEffectMs + effect.delayMs(), lastTimerSenderMask);
+            } else {
+                applyTimerEffect(target, effect, repeatedTimerEffectMs);
+            }
+            repeatedTimerEffectMs = 0;
+        }
+    }
+
+    /** Returns whether a live timer expires before an event with {@code eventTimeMs}. It usually reads no other object. */
+    public boolean hasTimerBefore(long eventTimeMs) {
+        LiveTimers live = liveTimers;
+        if (eventTimeMs <= minTimerDueMs || eventTimeMs == EventRecord.UNSTAMPED || live == null) {
+            return false;
+        }
+        applyRepeatedEffect(live);
+        minTimerDueMs = live.findDueMs(Long.MIN_VALUE);
+        return eventTimeMs > minTimerDueMs;
+    }
+
+    /** Returns the changes of the timers since the last call, for a commit. */
+    public List<TimerChange> takeTimerChanges() {
+        LiveTimers live = liveTimers;
+        if (live == null) {
+            return List.of();
+        }
+        applyRepeatedEffect(live);
+        return live.takeChanges(mailbox.clockJumpMs);
+    }
+
+    /** Must precede each step of the mailbox's clock, also with a {@code delayMs} of 0. */
+    public void postponeRunTimers(long delayMs) {
+        if (timers != null) {
+            timers.postponeRunTimers(delayMs);
+        }
+        if (liveTimers != null) {
+            getLiveTimers().postponeRunTimers(delayMs);
+        }
+    }
+
+    public boolean hasTimers() {
+        return getTimerBytes() > 0;
     }
 
     /** Returns the names of up to {@code maxCount} timers that expire at {@code tick}. */
@@ -235,12 +283,14 @@ public final class Group extends GroupExecution {
         mispredictedOffset = Long.MAX_VALUE;
         inheritedOffset = error == null ? inheritedOffset : 0;
         lastTimerEffect = null;
+        minTimerDueMs = Long.MIN_VALUE;
         List<Timer> committed = getTimers();
         liveTimers = committed.isEmpty() ? null : new LiveTimers(committed);
     }
 
     /** Discards the timer changes that no proposed commit has. */
     public void rollBackLiveTimers() {
+        minTimerDueMs = Long.MIN_VALUE;
         rememberRunTimes(getLiveTimers().rollBack());
         rememberRunTimes(loggedRunTimes);
         lastTimerEffect = null;
@@ -290,6 +340,40 @@ public final class Group extends GroupExecution {
         LiveTimers target = getLiveTimers();
         recordTimerTask(senderMask, messageCount);
         applyTimerEffect(target, effect, nowMs);
+        rememberTimerEffect(effect, false, senderMask);
+    }
+
+    /** Sets a timer that counts from an event time. {@code senderMask} is empty unless the event is a message. */
+    public void setEventTimer(Effect.SetTimer effect, long dueMs, int senderMask) {
+        getLiveTimers().setEventTimer(effect, dueMs, senderMask);
+        minTimerDueMs = Math.min(minTimerDueMs, dueMs);
+        lastEventTimerDueMs = dueMs;
+        lastTimerSenderMask = senderMask;
+        rememberTimerEffect(effect, true, senderMask);
+    }
+
+    /** Handles the reset of a watchdog by the last message of a task, and returns false for other {@code effects}. */
+    public boolean tryRepeatEventTimer(List<Effect> effects, long eventTimeMs) {
+        boolean isRepeated = isTimerEffectEventBased
+                && repeatsTimerEffect(effects)
+                && effects.getFirst() instanceof Effect.SetTimer effect
+                && effect.laterRunCount() == 0
+                && effect.origin() == TimerOrigin.EVENT
+                && eventTimeMs + effect.delayMs() >= lastEventTimerDueMs;
+        if (isRepeated) {
+            repeatedTimerEffectMs = eventTimeMs;
+        }
+        return isRepeated;
+    }
+
+    private boolean repeatsTimerEffect(List<Effect> effects) {
+        return isTimerEffectRepeatable
+                && effects.size() == 1
+                && effects.getFirst().equals(lastTimerEffect);
+    }
+
+    private void rememberTimerEffect(Effect.SetTimer effect, boolean isEventBased, int senderMask) {
+        isTimerEffectEventBased = isEventBased;
         // Storing even the same reference would make the collector scan this object.
         if (lastTimerEffect != effect) {
             lastTimerEffect = effect;
@@ -301,9 +385,7 @@ public final class Group extends GroupExecution {
 
     /** Handles the reset of a watchdog without reading another object, and returns false for other {@code effects}. */
     public boolean tryRepeatTimerEffect(List<Effect> effects, long nowMs, int senderMask, int messageCount) {
-        boolean isRepeated = isTimerEffectRepeatable
-                && effects.size() == 1
-                && effects.getFirst().equals(lastTimerEffect);
+        boolean isRepeated = !isTimerEffectEventBased && repeatsTimerEffect(effects);
         if (isRepeated) {
             repeatedTimerEffectMs = nowMs;
             recordTimerTask(senderMask, messageCount);
@@ -321,6 +403,7 @@ public final class Group extends GroupExecution {
         RunTime run =
                 new RunTime(lastTimerOffset, lastTimerOffset + lastTimerMessageCount, nowMs + mailbox.clockOffsetMs);
         target.setTimer(effect, run, lastTimerSenderMask);
+        minTimerDueMs = Math.min(minTimerDueMs, run.timeMs() + effect.delayMs());
     }
 
     public List<Timer> getTimers() {

@@ -1,13 +1,14 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.MailboxDescription.UncertainExpiration;
-import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,17 @@ public abstract class GroupExecution {
     /** Whether that effect was the last change of {@link #liveTimers}, and nothing has read them since. */
     boolean isTimerEffectRepeatable;
 
-    /** When a run last repeated that effect, on the shard's clock, or 0. */
+    /** Whether that effect counted from an event time. */
+    boolean isTimerEffectEventBased;
+
+    /** The due time that it then gave, for which the timer is scheduled. */
+    long lastEventTimerDueMs;
+
+    /** 0, or if a run has repeated that effect: its event time, or without one its time on the shard's clock. */
     long repeatedTimerEffectMs;
+
+    /** No live timer is due earlier, on the mailbox's clock. */
+    public long minTimerDueMs = Long.MAX_VALUE;
 
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
@@ -151,11 +161,15 @@ public abstract class GroupExecution {
         return proposedFailureCount + (failedOffset == executedOffset ? 1 : 0);
     }
 
-    public void recordUncertainExpirations(List<String> names, long nowMs, Uncertainty uncertainty) {
+    public void recordUncertainExpirations(WorkBatch.Task task, int runCount) {
         uncertainExpirations = Stream.concat(
                         uncertainExpirations.stream(),
-                        names.stream().map(name -> new UncertainExpiration(name, nowMs, uncertainty)))
-                .skip(Math.max(0, uncertainExpirations.size() + names.size() - MAX_UNCERTAIN_EXPIRATIONS))
+                        IntStream.range(0, runCount)
+                                .mapToObj(index -> new UncertainExpiration(
+                                        task.timerNames.get(index),
+                                        task.nowMs + task.getTimerOffsetMs(index),
+                                        task.uncertainty)))
+                .skip(Math.max(0, uncertainExpirations.size() + runCount - MAX_UNCERTAIN_EXPIRATIONS))
                 .toList();
     }
 

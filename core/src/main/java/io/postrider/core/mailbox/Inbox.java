@@ -121,18 +121,26 @@ public class Inbox {
     }
 
     /** The body of an uncertain tick is the ordinal of its {@code uncertainty}. */
-    public void addTick(Event tick, Uncertainty uncertainty) {
-        addReference(storeEvent(
-                tick,
-                uncertainty == Uncertainty.NONE ? Slice.EMPTY.array() : new byte[] {(byte) uncertainty.ordinal()}));
+    public void addTick(EventTimes times, long tickMs, Uncertainty uncertainty) {
+        byte[] body = uncertainty == Uncertainty.NONE ? Slice.EMPTY.array() : new byte[] {(byte) uncertainty.ordinal()};
+        addReference(store.addEvent(Handler.TIMER, times, tickMs, Slice.EMPTY.array(), body, 0, body.length));
+    }
+
+    /** Returns the event time, or {@link EventRecord#UNSTAMPED}. */
+    public long readEventTimeMs(long offset) {
+        return store.getEventTimeMs(getReference(offset));
+    }
+
+    public long readNowMs(long offset) {
+        return EventRecord.getNowMs(store.copyHeader(getReference(offset)), 0);
     }
 
     public Uncertainty readUncertainty(long tickOffset) {
         byte[] record = readRecord(tickOffset);
         // Only an expiration of format 1 has a name.
-        return record.length > EventRecord.HEADER_BYTES
-                        && Event.parse(record).name().isEmpty()
-                ? Uncertainty.values()[record[EventRecord.HEADER_BYTES]]
+        int bodyPosition = EventRecord.getSenderPosition(record, 0);
+        return record.length > bodyPosition && Event.parse(record).name().isEmpty()
+                ? Uncertainty.values()[record[bodyPosition]]
                 : Uncertainty.NONE;
     }
 

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -48,6 +49,13 @@ public final class LiveTimers {
     /** The timers whose next period is longer until the next message. */
     private List<Postponement> postponements = List.of();
 
+    private @Nullable Expirations expirations;
+
+    // The duration of one run in each of the last two tasks with expirations. A single slow one may be a pause of the
+    // worker.
+    private long lastRunMs;
+    private long earlierRunMs;
+
     private record Postponement(String name, long dueMs, long postponedDueMs) {}
 
     private static final class Entry implements Comparable<Entry> {
@@ -57,6 +65,11 @@ public final class LiveTimers {
         long dueMs;
         long repeatMs;
         int senderMask;
+        boolean isEventBased;
+
+        /** The delay with which this leader has last set it, or 0. */
+        long delayMs;
+
         // The RunTime of the messages that last set it. An object would survive collections.
         long runFirstOffset;
         long runEndOffset;
@@ -68,6 +81,7 @@ public final class LiveTimers {
         long previousDueMs;
         long previousRepeatMs;
         int previousSenderMask;
+        boolean wasEventBased;
 
         Entry(String name, long dueMs) {
             this.name = name;
@@ -82,7 +96,9 @@ public final class LiveTimers {
 
     public LiveTimers(Collection<Timer> committed) {
         for (Timer timer : committed) {
-            updateEntry(getOrCreateEntry(timer.name()), true, timer.dueMs(), timer.repeatMs(), timer.senderMask());
+            Entry entry = getOrCreateEntry(timer.name());
+            updateEntry(entry, true, timer.dueMs(), timer.repeatMs(), timer.senderMask());
+            entry.isEventBased = timer.isEventBased();
         }
     }
 
@@ -195,6 +211,7 @@ public final class LiveTimers {
     /** Removes a timer that {@link #beginExpirations} returned, or starts its next period. */
     public void completeExpiration(String name) {
         Entry entry = beginChange(name);
+        entry.isEventBased = false;
         long lateMs = expirationTimeMs - entry.dueMs;
         long phaseMs = entry.repeatMs == 0 || lateMs > MAX_PHASE_ERROR_MS ? 0 : lateMs % entry.repeatMs;
         long nextMs = findNextPeriodMs(entry, silenceStartMs, silenceEndMs);
@@ -288,8 +305,71 @@ public final class LiveTimers {
         return findDueMs(Long.MIN_VALUE) < reachedTickMs;
     }
 
+    /** Selects the first {@code maxCount} expirations before the event time {@code limitMs}, of which there must be one. */
+    public Expirations beginLogicalExpirations(long limitMs, boolean isTick, long nowMs, int maxCount) {
+        List<Expirations.Expiration> dueTimers = new ArrayList<>(1);
+        for (Entry entry : listNextEntries(limitMs, maxCount)) {
+            dueTimers.add(new Expirations.Expiration(entry.name, entry.dueMs, entry.repeatMs));
+        }
+        expirations = new Expirations(dueTimers, limitMs, isTick, nowMs, Math.min(lastRunMs, earlierRunMs), maxCount);
+        return expirations;
+    }
+
+    /** Completes the first {@code runCount} of those expirations, which took {@code durationMs}, and returns them all. */
+    public Expirations completeLogicalExpirations(int runCount, long durationMs) {
+        Expirations begun = Objects.requireNonNull(expirations);
+        expirations = null;
+        earlierRunMs = lastRunMs;
+        lastRunMs = durationMs / Math.max(1, runCount);
+        for (int index = 0; index < runCount; index++) {
+            Expirations.Expiration item = begun.getItem(index);
+            Entry entry = beginChange(item.name());
+            updateEntry(
+                    entry,
+                    item.repeatMs() > 0,
+                    begun.computeDueMs(item.dueMs(), item.repeatMs()),
+                    item.repeatMs(),
+                    entry.senderMask);
+            entry.isEventBased = true;
+            proposedTickMs = entry.isSet ? Math.min(proposedTickMs, entry.dueMs) : proposedTickMs;
+        }
+        return begun;
+    }
+
+    public boolean isPending(String name) {
+        Entry entry = findEntry(name);
+        return entry != null && entry.isSet;
+    }
+
+    /** Returns the delay or period of the first timer, or 0 if that is unknown. */
+    public long findFirstDelayMs() {
+        List<Entry> entries = listNextEntries(Long.MAX_VALUE, 1);
+        return entries.isEmpty() ? 0 : Math.max(entries.getFirst().delayMs, entries.getFirst().repeatMs);
+    }
+
+    void setEventTimer(Effect.SetTimer effect, long dueMs, int senderMask) {
+        Entry entry = beginChange(effect.name());
+        updateEntry(entry, true, dueMs, effect.repeat() ? effect.delayMs() : 0, senderMask);
+        entry.isEventBased = true;
+        entry.delayMs = effect.delayMs();
+        proposedTickMs = Math.min(proposedTickMs, dueMs);
+    }
+
+    /** Postpones the timers that count from a run, also in the state to which they would roll back. */
+    void postponeRunTimers(long delayMs) {
+        for (Entry entry : Stream.concat(unsortedEntries.stream(), entriesByName.values().stream())
+                .toList()) {
+            entry.previousDueMs += entry.wasEventBased ? 0 : delayMs;
+            if (entry.isSet && !entry.isEventBased) {
+                updateEntry(entry, true, entry.dueMs + delayMs, entry.repeatMs, entry.senderMask);
+            }
+        }
+    }
+
     public void setTimer(Effect.SetTimer effect, RunTime run, int senderMask) {
         Entry entry = beginChange(effect.name());
+        entry.isEventBased = false;
+        entry.delayMs = effect.delayMs();
         updateEntry(entry, true, run.timeMs() + effect.delayMs(), effect.repeat() ? effect.delayMs() : 0, senderMask);
         entry.runFirstOffset = run.firstOffset();
         entry.runEndOffset = run.endOffset();
@@ -305,11 +385,17 @@ public final class LiveTimers {
     }
 
     /** Returns the changes since the last call, which can then no longer be rolled back. */
-    public List<TimerChange> takeChanges() {
+    public List<TimerChange> takeChanges(long clockJumpMs) {
         List<TimerChange> changes = new ArrayList<>(changedEntries.size() + 1);
         finishChanges(entry -> {
             if (entry.isSet || entry.wasSet) {
-                changes.add(new TimerChange(entry.name, entry.isSet, entry.dueMs, entry.repeatMs, entry.senderMask));
+                changes.add(new TimerChange(
+                        entry.name,
+                        entry.isSet,
+                        entry.dueMs - (entry.isEventBased ? 0 : clockJumpMs),
+                        entry.repeatMs,
+                        entry.senderMask,
+                        entry.isEventBased));
             }
         });
         return changes;
@@ -319,8 +405,10 @@ public final class LiveTimers {
     public List<RunTime> rollBack() {
         List<RunTime> runs = toRunTimes(
                 Stream.concat(unsortedEntries.stream().filter(entry -> entry.isChanged), changedEntries.stream()), 0);
-        finishChanges(entry -> updateEntry(
-                entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs, entry.previousSenderMask));
+        finishChanges(entry -> {
+            updateEntry(entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs, entry.previousSenderMask);
+            entry.isEventBased = entry.wasEventBased;
+        });
         return runs;
     }
 
@@ -356,6 +444,7 @@ public final class LiveTimers {
             entry.previousDueMs = entry.dueMs;
             entry.previousRepeatMs = entry.repeatMs;
             entry.previousSenderMask = entry.senderMask;
+            entry.wasEventBased = entry.isEventBased;
             if (!entry.isUnsorted) {
                 changedEntries.add(entry);
             }

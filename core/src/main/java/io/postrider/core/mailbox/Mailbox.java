@@ -44,8 +44,8 @@ public final class Mailbox extends MailboxLeaderFields {
     public int lastGroupId;
     public long lastTimerGeneration;
 
-    /** The mailbox's clock minus its shard's. Between two shards it is the clock itself, which then stands still. */
-    public long clockOffsetMs;
+    /** The sum of the clock's steps forward, each of which has postponed the timers that count from a run. */
+    public long clockJumpMs;
 
     /** Lets senders follow the last moves before timers expire. */
     public @Nullable TimerHold moveHold;

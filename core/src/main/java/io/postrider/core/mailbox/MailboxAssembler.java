@@ -84,6 +84,10 @@ public final class MailboxAssembler {
         mailbox.lastGroupId = header.lastGroupId();
         mailbox.lastTimerGeneration = header.lastTimerGeneration();
         mailbox.clockOffsetMs = header.clockOffsetMs();
+        mailbox.clockChannelId = header.clockChannelId();
+        mailbox.inputOffsetMs = header.inputOffsetMs();
+        mailbox.inputWallOffsetMs = header.inputWallOffsetMs();
+        mailbox.clockJumpMs = header.clockJumpMs();
         mailbox.moveHold = header.moveHold();
         mailbox.shortestTimeoutMs = header.shortestTimeoutMs();
         mailbox.timerUsage = header.timerUsage();

@@ -61,7 +61,11 @@ public sealed interface MailboxPart {
             long inputPauseEndMs,
             long messageEndOffset,
             int restartJumpCount,
-            @Field(44) boolean isRelocatable)
+            @Field(44) boolean isRelocatable,
+            @Field(45) int clockChannelId,
+            @Field(46) long inputOffsetMs,
+            @Field(47) long inputWallOffsetMs,
+            @Field(48) long clockJumpMs)
             implements MailboxPart {}
 
     @Tag(2)

@@ -245,7 +245,11 @@ public final class MailboxWriter {
                 mailbox.inputPauseEndMs,
                 mailbox.messageEndOffset,
                 mailbox.readerOffsets.restartCount(),
-                mailbox.isRelocatable));
+                mailbox.isRelocatable,
+                mailbox.clockChannelId,
+                mailbox.inputOffsetMs,
+                mailbox.inputWallOffsetMs,
+                mailbox.clockJumpMs));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

@@ -136,6 +136,15 @@ public final class MessageStore {
         checksum = sum;
     }
 
+    /** Returns the event time, or {@link EventRecord#UNSTAMPED}. */
+    public long getEventTimeMs(long reference) {
+        ByteBuffer buffer = getBuffer(reference);
+        int position = getPosition(reference);
+        return buffer.get(position + EventRecord.EXTENSION_LENGTH) == 0
+                ? EventRecord.UNSTAMPED
+                : buffer.getLong(position + EventRecord.EVENT_TIME_MS);
+    }
+
     public boolean isMessage(long reference) {
         return reference >= 0;
     }

@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.codec.Field;
+
 /**
  * A committed timer of a group.
  *
@@ -9,14 +11,22 @@ package io.postrider.core.mailbox;
  * @param queued only in entries of format 1: whether the expiration is in the inbox
  * @param senderMask the {@link SenderMask} of the messages whose runs last set it
  * @param doubtMs if not 0, it may have expired in a history that a forced recovery has lost, which then lasted at most this much longer
+ * @param isEventBased whether it counts from an event time, and not from a run
  */
 public record Timer(
-        String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask, long doubtMs) {
+        String name,
+        long dueMs,
+        long repeatMs,
+        long generation,
+        boolean queued,
+        int senderMask,
+        long doubtMs,
+        @Field(7) boolean isEventBased) {
     public Timer(String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask) {
-        this(name, dueMs, repeatMs, generation, queued, senderMask, 0);
+        this(name, dueMs, repeatMs, generation, queued, senderMask, 0, false);
     }
 
     public Timer withDoubt(long newDoubtMs) {
-        return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, newDoubtMs);
+        return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, newDoubtMs, isEventBased);
     }
 }

@@ -238,7 +238,7 @@ final class ShardLeader implements ShardListener {
         outboxes.onMailboxChanged(mailbox);
         leadership.growth.onMailboxChanged(mailbox);
         reporter.onMailboxChanged(mailbox);
-        timers.announcer.onMailboxChanged(mailbox);
+        timers.onMailboxChanged(mailbox);
         moves.onMailboxChanged(mailbox);
         subscriptions.wakeStreams(mailbox.id);
         if (mailbox.watched) {
@@ -270,6 +270,11 @@ final class ShardLeader implements ShardListener {
         subscriptions.readers.onMailboxRemoved(mailbox);
         subscriptions.wakeStreams(mailbox.id);
         operations.wakeItems(mailbox.id);
+    }
+
+    @Override
+    public void onClockStepped(Mailbox mailbox) {
+        timers.onClockStepped(mailbox);
     }
 
     @Override

@@ -53,8 +53,7 @@ final class ChannelApplier {
             mailbox.putChannel(channel);
         }
         if (open.client() != null) {
-            channel.client = interner.internClient(open.client());
-            mailbox.recordChannelChange(channel.id);
+            mailbox.setChannelClient(channel, interner.internClient(open.client()));
         }
         return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
     }
@@ -110,8 +109,7 @@ final class ChannelApplier {
             if (mailbox != null
                     && channel != null
                     && (command.device().isEmpty() || command.device().equals(channel.sender.owner()))) {
-                channel.client = client;
-                mailbox.recordChannelChange(channel.id);
+                mailbox.setChannelClient(channel, client);
             }
         }
     }
@@ -141,8 +139,7 @@ final class ChannelApplier {
         // Format 1 has no owner, and drops the traffic of a sender without a site at once.
         boolean keepsTraffic = !sender.site().isEmpty() || !close.owner().isEmpty();
         if (sender.kind() == SenderIdentity.Kind.UNNAMED && keepsTraffic) {
-            channel.closed = true;
-            mailbox.recordChannelChange(channel.id);
+            mailbox.closeChannel(channel);
         } else {
             mailbox.removeChannel(channel.id);
         }

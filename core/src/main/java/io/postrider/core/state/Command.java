@@ -9,6 +9,7 @@ import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.StateDigest;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.BriefcaseChange;
@@ -71,11 +72,16 @@ public sealed interface Command {
      *
      * @param device the name of the sending device's token, which must own the channels, or empty for other roles
      * @param prediction null if no handler has seen any of the messages
+     * @param senderClock null unless the messages have stamps
      */
     @Tag(2)
-    record AppendRuns(Slice runs, String device, @Nullable Prediction prediction) implements Command {
+    record AppendRuns(
+            Slice runs,
+            String device,
+            @Nullable Prediction prediction,
+            @Field(3) @Nullable SenderClock senderClock) implements Command {
         public AppendRuns(Slice runs, String device) {
-            this(runs, device, null);
+            this(runs, device, null, null);
         }
 
         public AppendRuns(Slice runs) {
@@ -87,7 +93,8 @@ public sealed interface Command {
      * What the leader's handlers were told about messages before their acceptance.
      *
      * @param timeMs the time of acceptance of the predicted runs
-     * @param firstOffsets for each run a varint: the offset of its first message plus 1, or 0 if it is not predicted
+     * @param firstOffsets for each run a varint: the offset of its first message plus 1, or 0 if it is not predicted. With a
+     *     {@link SenderClock}, it is shifted left by one bit, which is set if the run gets event times.
      */
     record Prediction(long timeMs, Slice firstOffsets) {}
 
@@ -152,9 +159,24 @@ public sealed interface Command {
             long mailboxId, long epoch, String destination, long routeId, long lastSequence, long otherSendCount)
             implements OutboxCommand {}
 
-    /** Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock. */
+    /**
+     * Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock.
+     *
+     * @param nowMs if not 0, the same time on the wall clock's scale, and each expiration has its due time as its event time
+     * @param maxClockOffsetMs if not null, a bound that the clock of the only sender gives for that of the mailbox
+     */
     @Tag(40)
-    record Tick(long mailboxId, long timeMs, Uncertainty uncertainty) implements Command {}
+    record Tick(
+            long mailboxId,
+            long timeMs,
+            Uncertainty uncertainty,
+            @Field(3) long nowMs,
+            @Field(4) @Nullable Long maxClockOffsetMs)
+            implements Command {}
+
+    /** Ends the event times of a mailbox that has got a second sender. */
+    @Tag(190)
+    record UnbindClock(long mailboxId) implements Command {}
 
     /** Has no effect beyond the clock of its entry. */
     @Tag(41)

@@ -93,6 +93,7 @@ public final class CommandApplier {
             case Command.ExpireTimer timer -> TimerApplier.expireFormat1Timer(state, timer);
             case Command.Tick tick -> TimerApplier.applyTick(state, tick);
             case Command.AdvanceClock _ -> {}
+            case Command.UnbindClock unbind -> InputClockApplier.unbindClock(state, unbind);
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());
             case Command.RegisterClient register -> ChannelApplier.registerClient(state, register);

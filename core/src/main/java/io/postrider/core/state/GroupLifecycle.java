@@ -38,8 +38,11 @@ final class GroupLifecycle {
         if (group.getStopOffset() <= group.cursor) {
             return group.getStopHandler();
         }
-        return group.isAtReleasedEvent()
-                ? Handler.MESSAGE
+        if (group.isAtReleasedEvent()) {
+            return Handler.MESSAGE;
+        }
+        return TimerApplier.hasEarlierTimer(group)
+                ? Handler.TIMER
                 : group.mailbox.inbox.readEvent(group.cursor).kind();
     }
 

@@ -54,4 +54,7 @@ public interface ShardListener {
     default void onDeleted(DirectoryRequest.NamedLocation deletion) {}
 
     default void onClosureQueued(ChannelClosure closure) {}
+
+    /** The mailbox's clock has followed that of its only sender. */
+    default void onClockStepped(Mailbox mailbox) {}
 }

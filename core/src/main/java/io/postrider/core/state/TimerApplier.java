@@ -1,11 +1,13 @@
 package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.SenderMask;
 import io.postrider.core.mailbox.Timer;
 import io.postrider.core.mailbox.TimerChange;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +30,12 @@ final class TimerApplier {
     static void applyTick(ShardState state, Command.Tick tick) {
         Mailbox mailbox = state.findForUpdate(tick.mailboxId());
         if (mailbox != null && !mailbox.isDraining()) {
-            mailbox.inbox.addTick(new Event(Handler.TIMER, state.timeMs, tick.timeMs(), ""), tick.uncertainty());
+            EventTimes times = EventTimes.createUnstamped(state.timeMs);
+            if (tick.nowMs() != 0) {
+                times.setStamp(tick.timeMs(), tick.nowMs());
+            }
+            InputClockApplier.limitClock(state, mailbox, tick.maxClockOffsetMs());
+            mailbox.inbox.addTick(times, tick.timeMs(), tick.uncertainty());
             state.finishUpdate(mailbox);
         }
     }
@@ -57,7 +64,9 @@ final class TimerApplier {
 
     static void applyChange(Group group, TimerChange change) {
         if (change.isSet()) {
-            group.putTimer(new Timer(change.name(), change.dueMs(), change.repeatMs(), 0, false, change.senderMask()));
+            long dueMs = change.dueMs() + (change.isEventBased() ? 0 : group.mailbox.clockJumpMs);
+            group.putTimer(new Timer(
+                    change.name(), dueMs, change.repeatMs(), 0, false, change.senderMask(), 0, change.isEventBased()));
         } else {
             group.removeTimer(change.name());
         }
@@ -88,17 +97,26 @@ final class TimerApplier {
         long endOffset = Math.min(commit.nextOffset() + 1, group.mailbox.inbox.getNextOffset());
         for (long offset = group.cursor; !timers.isEmpty() && offset < endOffset; offset++) {
             Event event = group.mailbox.inbox.readEvent(offset);
-            tickMs = event.kind() == Handler.TIMER ? Math.max(tickMs, event.sequence()) : tickMs;
+            tickMs = event.kind() == Handler.TIMER
+                    ? Math.max(tickMs, event.sequence())
+                    : Math.max(tickMs, group.mailbox.inbox.readEventTimeMs(offset));
         }
         long lastTickMs = tickMs;
         timers.removeIf(timer -> timer.dueMs() > lastTickMs);
         return timers;
     }
 
-    /** Completes the first expiration of the tick at the cursor without a run, and returns the timer's name. */
+    /** Returns whether a committed timer expires before the event at the cursor, by that event's time. */
+    static boolean hasEarlierTimer(Group group) {
+        long eventTimeMs = group.mailbox.inbox.readEventTimeMs(group.cursor);
+        return eventTimeMs != EventRecord.UNSTAMPED
+                && group.getTimers().stream().anyMatch(timer -> timer.dueMs() < eventTimeMs);
+    }
+
+    /** Completes the first expiration of the event at the cursor without a run, and returns the timer's name. */
     static String skipExpiration(ShardState state, Group group) {
         Event tick = group.mailbox.inbox.readEvent(group.cursor);
-        boolean isFormat1Event = !tick.name().isEmpty();
+        boolean isFormat1Event = tick.kind() == Handler.TIMER && !tick.name().isEmpty();
         if (isFormat1Event) {
             group.cursor++;
             if (state.getFormatVersion() < 3) {
@@ -109,10 +127,11 @@ final class TimerApplier {
         Timer timer = isFormat1Event
                 ? Objects.requireNonNull(group.findTimer(tick.name()))
                 : Collections.min(group.getTimers(), DUE_ORDER);
-        long dueMs = state.clockMs + group.mailbox.clockOffsetMs + timer.repeatMs();
+        long dueMs = state.clockMs + group.mailbox.clockOffsetMs - group.mailbox.clockJumpMs + timer.repeatMs();
         applyChange(
                 group,
-                new TimerChange(timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs(), timer.senderMask()));
+                new TimerChange(
+                        timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs(), timer.senderMask(), false));
         return timer.name();
     }
 

@@ -23,7 +23,7 @@ class LiveTimersTest {
             long timeMs = random.nextInt(40);
             switch (random.nextInt(8)) {
                 case 0 -> {
-                    timers.takeChanges()
+                    timers.takeChanges(0)
                             .forEach(change ->
                                     committed.compute(change.name(), (_, _) -> change.isSet() ? change.dueMs() : null));
                     assertThat(committed).isEqualTo(expected);

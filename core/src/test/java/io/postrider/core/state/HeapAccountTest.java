@@ -67,8 +67,7 @@ class HeapAccountTest {
                                 .mapToObj(index -> new BriefcaseChange.KeyChange("key-" + index, new byte[8]))
                                 .toList()));
             case TIMERS ->
-                IntStream.range(0, 30)
-                        .forEach(index -> group.putTimer(new Timer("timer-" + index, 1, 0, 1, false, 0, 0)));
+                IntStream.range(0, 30).forEach(index -> group.putTimer(new Timer("timer-" + index, 1, 0, 1, false, 0)));
             case ROUTE -> shard.commit(group, group.version, 0, new Effect.Send("output", new byte[8]));
             case LOG -> shard.commit(group, group.version, 0, new Effect.Log(".".repeat(2000)));
         }

@@ -27,6 +27,7 @@ public sealed interface DataRequest extends Request {
      * @param registrations the channels that have had no acknowledgement yet, whose owners may not know their clients
      * @param sentAfter a time on the leader's clock before which this request was not created, if that is known
      * @param silences the messages of {@code runs} that follow a pause of their channel
+     * @param clientTime null unless the messages have stamps
      */
     @Tag(1)
     record Append(
@@ -36,7 +37,8 @@ public sealed interface DataRequest extends Request {
             List<Integer> connectingShardIds,
             List<Registration> registrations,
             DataResponse.@Nullable LeaderTime sentAfter,
-            List<EndedSilence> silences)
+            List<EndedSilence> silences,
+            @Nullable ClientTime clientTime)
             implements DataRequest {}
 
     /** Names the client that answers for {@code channels}. */
@@ -81,7 +83,7 @@ public sealed interface DataRequest extends Request {
 
     /** Nodes only. Asks a client that polls this shard, and is answered with {@code ClientSequences}. */
     @Tag(32)
-    record QueryClient(long clientKey, List<ChannelKey> channels) implements DataRequest {}
+    record QueryClient(long clientKey, List<ChannelKey> channels, boolean asksForPromises) implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time

@@ -14,14 +14,16 @@ public sealed interface DataResponse extends Response {
      * Every run that is not in {@code refusals} is saved in full, and had only new messages.
      *
      * @param destinationShardIds where mailboxes of the batch are about to move, so that the sender can connect early
+     * @param wallOffsetMs the next {@link ClientTime#wallOffsetMs}
      */
     @Tag(11)
     record Appended(
             List<RunRefusal> refusals,
             List<Integer> destinationShardIds,
-            @Nullable LeaderTime time) implements DataResponse {
+            @Nullable LeaderTime time,
+            long wallOffsetMs) implements DataResponse {
         public Appended(List<RunRefusal> refusals, List<Integer> destinationShardIds) {
-            this(refusals, destinationShardIds, null);
+            this(refusals, destinationShardIds, null, 0);
         }
 
         public Appended(List<RunRefusal> refusals) {
@@ -96,7 +98,11 @@ public sealed interface DataResponse extends Response {
     @Tag(30)
     record SequenceQueries(List<SequenceQuery> queries) implements DataResponse {}
 
-    record SequenceQuery(long id, List<ChannelKey> channels) {
+    /**
+     * With {@code asksForPromises}, each sequence of the answer is instead a stamp below which the channel's messages are
+     * acknowledged. It is shifted left by one bit, which is set if that stamp is the client's present.
+     */
+    record SequenceQuery(long id, List<ChannelKey> channels, boolean asksForPromises) {
         /** JSON carries smaller numbers exactly. */
         public static final long MAX_ID = 1L << 53;
     }

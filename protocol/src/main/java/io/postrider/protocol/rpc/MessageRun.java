@@ -5,7 +5,8 @@ import io.postrider.protocol.codec.LittleEndian;
 /**
  * The layout of consecutive messages of one channel in an append request.
  *
- * <p>The header is followed, for each message, by an int32 body length and the encoded body.
+ * <p>The header is followed, for each message, by an int32 length and that many bytes: a stamp if the batch has a
+ * {@link ClientTime}, and the encoded body.
  */
 public final class MessageRun {
     /** Position of the int64 mailbox id. */

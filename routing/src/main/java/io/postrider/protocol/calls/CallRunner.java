@@ -5,9 +5,10 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
-import java.util.LinkedHashSet;
+import io.postrider.routing.sending.ClientClock;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,26 +18,47 @@ public final class CallRunner {
     private static final Failure CLOSED = new Failure(ErrorCode.CANCELLED, "the client is closed");
 
     private final EventLoop loop;
-    private final Set<Call<?>> openCalls = new LinkedHashSet<>();
+    private final ClientClock clock;
+
+    /** With the times since which the application waits for them. */
+    private final Map<Call<?>, Long> openCalls = new LinkedHashMap<>();
+
     private boolean closed;
 
-    CallRunner(EventLoop loop) {
+    CallRunner(EventLoop loop, ClientClock clock) {
+        this.clock = clock;
+        clock.callStartSource = this::findFirstStartMs;
         this.loop = loop;
     }
 
     /** Runs {@code body} on the loop. An exception that it throws fails the call. */
     public <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {
-        return runCall(name, options, new CompletableFuture<>(), body);
+        return runCall(name, options, new CompletableFuture<>(), loop.getMonotonicMs(), body);
     }
 
-    <T> CompletableFuture<T> runCall(
-            String name, CallOptions options, CompletableFuture<T> future, Consumer<Call<T>> body) {
+    /** Runs a call that can wait for a timer, and so stops the client's clock only while a message is unacknowledged. */
+    <T> CompletableFuture<T> runPoll(CallOptions options, CompletableFuture<T> future, Consumer<Call<T>> body) {
+        clock.assumeAcknowledgementWaits();
+        return runCall("poll", options, future, ClientClock.NOT_WAITING, body);
+    }
+
+    private long findFirstStartMs() {
+        synchronized (openCalls) {
+            return openCalls.values().stream()
+                    .filter(startMs -> startMs != ClientClock.NOT_WAITING)
+                    .findFirst()
+                    .orElse(ClientClock.NOT_WAITING);
+        }
+    }
+
+    private <T> CompletableFuture<T> runCall(
+            String name, CallOptions options, CompletableFuture<T> future, long startMs, Consumer<Call<T>> body) {
         Call<T> call = new Call<>(loop, name, options, future);
         synchronized (openCalls) {
             if (closed) {
                 return CompletableFuture.failedFuture(new PostriderException(CLOSED, false));
             }
-            openCalls.add(call);
+            openCalls.put(call, startMs);
         }
         var _ = future.whenComplete((_, _) -> {
             synchronized (openCalls) {
@@ -56,16 +78,17 @@ public final class CallRunner {
         List<Call<?>> calls;
         synchronized (openCalls) {
             closed = true;
-            calls = List.copyOf(openCalls);
+            calls = List.copyOf(openCalls.keySet());
         }
         calls.forEach(call -> call.abort(CLOSED));
         calls.forEach(Call::reportFailure);
     }
 
-    private static <T> void startCall(Call<T> call, Consumer<Call<T>> body) {
+    private <T> void startCall(Call<T> call, Consumer<Call<T>> body) {
         if (call.future.isDone()) {
             return;
         }
+        clock.startChecks();
         call.startTimeout();
         try {
             body.accept(call);

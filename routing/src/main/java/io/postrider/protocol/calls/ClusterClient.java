@@ -64,7 +64,12 @@ public class ClusterClient {
     private final LogCalls logs;
 
     public ClusterClient(Router router) {
-        this(router, new CallRunner(router.getLoop()), new SessionPool(router.getLoop()), CallOptions.DEFAULT, null);
+        this(
+                router,
+                new CallRunner(router.getLoop(), router.getSendContext().clock),
+                new SessionPool(router.getLoop()),
+                CallOptions.DEFAULT,
+                null);
     }
 
     private ClusterClient(

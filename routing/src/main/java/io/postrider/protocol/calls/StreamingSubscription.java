@@ -94,7 +94,7 @@ final class StreamingSubscription extends Subscription {
 
     @Override
     public CompletableFuture<List<Message>> poll(long timeoutMs) {
-        return runner.runCall("poll", options, new PollFuture(), call -> {
+        return runner.runPoll(options, new PollFuture(), call -> {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             polls.add(call);

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class AppendBatch {
     final List<DataRequest.EndedSilence> silences = new ArrayList<>();
 
+    /** No message of the batch has an earlier stamp. */
+    final long minStampMs;
+
     private final Map<ClientId, List<ChannelKey>> unregisteredChannels = new LinkedHashMap<>();
     private final long createdAtMs;
     private final List<Run> runs;
@@ -28,7 +31,8 @@ final class AppendBatch {
     /** {@code byteCount} excludes the header of the run. */
     record Run(SendChannel channel, int attempt, long lastSequence, int messageCount, int byteCount) {}
 
-    AppendBatch(int capacity, long createdAtMs) {
+    AppendBatch(int capacity, long createdAtMs, long minStampMs) {
+        this.minStampMs = minStampMs;
         this.createdAtMs = createdAtMs;
         runs = new ArrayList<>(capacity);
     }

@@ -23,12 +23,12 @@ public final class BatchClock {
     /** Lets a client collect the messages of its producer threads before a batch that is due at the same time. */
     static final long TIMER_DELAY_NS = TimeUnit.MICROSECONDS.toNanos(50);
 
-    /** Whether a client is passing messages of its producer threads to their channels, and when the oldest was sent. */
+    /** Whether a client is passing messages of its producer threads to their channels, and when the current one was sent. */
     public boolean isInHandoff;
 
-    public long handoffStartNs;
+    public long handoffSendNs;
 
-    /** When a producer thread last sent a message, on the loop's clock. That can be two intervals after {@link #handoffStartNs}. */
+    /** When a producer thread last sent a message, on the loop's clock. That can be two intervals after {@link #handoffSendNs}. */
     public final AtomicLong lastOfferNs;
 
     private final EventLoop loop;
@@ -46,9 +46,9 @@ public final class BatchClock {
         lastOfferNs = new AtomicLong(phaseNs);
     }
 
-    /** Returns a time before which the application did not send the message that a channel is being given. */
+    /** Returns when the application sent the message that a channel is being given. */
     long getSendTimeNs() {
-        return isInHandoff ? handoffStartNs : loop.getNanoTime();
+        return isInHandoff ? handoffSendNs : loop.getNanoTime();
     }
 
     /** Returns the time until the next batch of the streams that have sent one since the previous call. */

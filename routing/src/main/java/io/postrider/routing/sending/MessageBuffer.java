@@ -3,6 +3,7 @@ package io.postrider.routing.sending;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.ClientTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,27 @@ final class MessageBuffer {
     }
 
     void addMessage(byte[] body, int offset, int length) {
+        int position = reserveMessage(length);
+        System.arraycopy(body, offset, getArray(), position, length);
+    }
+
+    void addStampedMessage(int stamp, byte[] body, int offset, int length) {
+        int position = reserveMessage(ClientTime.STAMP_BYTES + length);
+        byte[] array = getArray();
+        LittleEndian.putInt(array, position, stamp);
+        System.arraycopy(body, offset, array, position + ClientTime.STAMP_BYTES, length);
+    }
+
+    int getFirstStamp() {
+        return LittleEndian.getInt(getArray(), startPosition + Integer.BYTES);
+    }
+
+    int getFirstUnsentStamp() {
+        return LittleEndian.getInt(getArray(), startPosition + sentBytes + Integer.BYTES);
+    }
+
+    /** Adds a message of {@code length} bytes, and returns their position. */
+    private int reserveMessage(int length) {
         int requiredBytes = Math.addExact(byteCount, Integer.BYTES + length);
         if (requiredBytes > capacity - (startPosition - blockPosition)) {
             // Leaving as much free space as was copied keeps the cost per byte constant.
@@ -70,9 +92,9 @@ final class MessageBuffer {
         byte[] array = getArray();
         int position = startPosition + byteCount;
         LittleEndian.putInt(array, position, length);
-        System.arraycopy(body, offset, array, position + Integer.BYTES, length);
         byteCount = requiredBytes;
         messageCount++;
+        return position + Integer.BYTES;
     }
 
     /** Writes unsent messages until they reach {@code targetBytes}, marks them as sent and returns their count. */

@@ -8,6 +8,7 @@ import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -99,6 +100,14 @@ public final class SendChannel extends MailboxTracker
     /** Until then, timers have stopped waiting for blocked time that may still delay the next message. */
     private long uncertainUntilMs = Long.MIN_VALUE;
 
+    private final boolean isStamping;
+
+    /** Whether the current attempt has had an acknowledgement, which shows that the mailbox was on its shard. */
+    private boolean isSettled;
+
+    /** Whether it is one of the {@link DelayedChannels}. */
+    private boolean isDelayed;
+
     private boolean paused = true;
     private boolean opened;
     private boolean closed;
@@ -114,6 +123,7 @@ public final class SendChannel extends MailboxTracker
         this.session = session;
         this.listener = listener;
         buffer = new MessageBuffer(context.blocks);
+        isStamping = context.isStamping();
     }
 
     /** Implements {@link ClusterAccess#resumeChannel}. */
@@ -191,12 +201,42 @@ public final class SendChannel extends MailboxTracker
         if (session != null) {
             measureSilence();
         }
-        buffer.addMessage(body, offset, length);
+        int previousBytes = buffer.getByteCount();
+        if (isStamping) {
+            long sendMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
+            buffer.addStampedMessage((int) context.clock.stampMessage(sendMs), body, offset, length);
+            if (previousBytes == 0) {
+                context.clock.addWaitingChannel();
+            }
+        } else {
+            buffer.addMessage(body, offset, length);
+        }
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
         } else {
-            context.getShardSender(queuedShardId).addReadyBytes(MESSAGE_OVERHEAD_BYTES + length);
+            context.getShardSender(queuedShardId).addReadyBytes(buffer.getByteCount() - previousBytes);
         }
+        updateDelay();
+    }
+
+    /** Must follow each change of the buffer, the queue or the attempt. */
+    private void updateDelay() {
+        boolean wasDelayed = isDelayed;
+        isDelayed = isStamping
+                && !buffer.isEmpty()
+                && (!isSettled || (queuedShardId == NOT_QUEUED && buffer.getSentCount() < buffer.getMessageCount()));
+        if (isDelayed != wasDelayed) {
+            context.delayedChannels.updateChannel(this, isDelayed);
+        }
+    }
+
+    /** Returns the lower of {@code promiseMs} and the stamp of the first unacknowledged message. */
+    long limitPromise(long promiseMs) {
+        return buffer.isEmpty() ? promiseMs : Math.min(promiseMs, context.clock.expandStamp(buffer.getFirstStamp()));
+    }
+
+    boolean isOpened() {
+        return opened;
     }
 
     private void measureSilence() {
@@ -302,7 +342,7 @@ public final class SendChannel extends MailboxTracker
 
     /** Returns the size of the unacknowledged messages. */
     public int getBufferedBytes() {
-        return buffer.getByteCount();
+        return buffer.getByteCount() - (isStamping ? ClientTime.STAMP_BYTES * buffer.getMessageCount() : 0);
     }
 
     /** Returns the retryable refusal, such as {@code BACKLOG_FULL}, that the channel is waiting out. */
@@ -322,7 +362,11 @@ public final class SendChannel extends MailboxTracker
         if (session != null && !buffer.isEmpty()) {
             context.stalls.removeWaitingChannel();
         }
+        if (isStamping && !buffer.isEmpty()) {
+            context.clock.removeWaitingChannel();
+        }
         buffer.clear();
+        updateDelay();
         if (needsRegistration || client != null || session != null) {
             context.reporter.removeChannel(this);
         }
@@ -385,6 +429,7 @@ public final class SendChannel extends MailboxTracker
         queuedShardId = NOT_QUEUED;
         int readyBytes = getReadyBytes();
         if (readyBytes <= 0) {
+            updateDelay();
             return 0;
         }
         long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
@@ -409,6 +454,7 @@ public final class SendChannel extends MailboxTracker
         if (getReadyBytes() > 0) {
             joinQueue();
         }
+        updateDelay();
         return messageCount;
     }
 
@@ -440,6 +486,7 @@ public final class SendChannel extends MailboxTracker
     void onRunSaved(AppendBatch.Run run) {
         if (isCurrentAttempt(run.attempt())) {
             confirmLocation();
+            isSettled = true;
             needsRegistration = false;
             retryCount = 0;
             windowBytes = Math.min(WINDOW_BYTES, windowBytes + run.byteCount());
@@ -451,6 +498,7 @@ public final class SendChannel extends MailboxTracker
             acknowledgeMessages(run.messageCount(), run.byteCount());
         } else {
             finishRun(run.lastSequence(), 0);
+            updateDelay();
         }
     }
 
@@ -461,6 +509,9 @@ public final class SendChannel extends MailboxTracker
         }
         int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
+        if (isStamping && buffer.isEmpty()) {
+            context.clock.removeWaitingChannel();
+        }
         if (session != null && buffer.isEmpty()) {
             stalledAtAcknowledgementMs = context.stalls.getStalledMs();
             context.stalls.removeWaitingChannel();
@@ -470,6 +521,7 @@ public final class SendChannel extends MailboxTracker
         } else if (getReadyBytes() > previousReadyBytes) {
             context.getShardSender(queuedShardId).addReadyBytes(getReadyBytes() - previousReadyBytes);
         }
+        updateDelay();
         listener.onAcknowledged(acknowledgedSequence);
     }
 
@@ -640,7 +692,9 @@ public final class SendChannel extends MailboxTracker
         attempt++;
         paused = true;
         queuedShardId = NOT_QUEUED;
+        isSettled = false;
         buffer.markAllUnsent();
+        updateDelay();
     }
 
     /** Returns the unsent bytes that the window admits. A message that starts inside the window is sent whole. */
@@ -662,7 +716,7 @@ public final class SendChannel extends MailboxTracker
     private ShardSender joinQueue() {
         queuedShardId = getShardId();
         ShardSender sender = context.getShardSender(queuedShardId);
-        sender.enqueueChannel(this);
+        sender.enqueueChannel(this, isStamping ? context.clock.expandStamp(buffer.getFirstUnsentStamp()) : 0);
         return sender;
     }
 

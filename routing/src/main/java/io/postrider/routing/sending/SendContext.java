@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What all senders and channels of one event loop share. */
 public final class SendContext {
@@ -35,6 +36,13 @@ public final class SendContext {
     public final AtomicLong controllerChangeCount = new AtomicLong();
 
     public final BatchClock batchClock;
+    public final ClientClock clock;
+    final DelayedChannels delayedChannels = new DelayedChannels();
+
+    /** The last {@code ClientTime.wallOffsetMs} of any stream, with which a new stream starts. */
+    @Nullable
+    Long wallOffsetMs;
+
     final SmallBatchLimiter smallBatches;
     final StallDetector stalls;
     final EventLoop loop;
@@ -47,6 +55,7 @@ public final class SendContext {
 
     private final Int2ObjectOpenHashMap<ShardSender> shardSenders = new Int2ObjectOpenHashMap<>();
     private final Map<MailboxLocation, ArrivalWait> arrivalWaits = new HashMap<>();
+    private final boolean isClient;
     private ByteWriter batchWriter = new ByteWriter();
 
     public SendContext(
@@ -59,13 +68,20 @@ public final class SendContext {
         this.loop = loop;
         batchClock = new BatchClock(loop, isClient);
         smallBatches = new SmallBatchLimiter(loop, batchClock);
-        reporter = new SequenceReporter(loop, shards);
+        clock = new ClientClock(loop, batchClock);
+        this.isClient = isClient;
+        reporter = new SequenceReporter(loop, shards, clock, delayedChannels);
         stalls = new StallDetector(loop, batchClock);
         this.shards = shards;
         this.locator = locator;
         this.operations = operations;
         this.topology = topology;
         shards.addOutageListener(shardId -> getShardSender(shardId).verifyLocations());
+    }
+
+    /** A gateway does not know when its devices have sent. */
+    boolean isStamping() {
+        return isClient && !reporter.isGateway;
     }
 
     ShardSender getShardSender(int shardId) {

@@ -33,6 +33,8 @@ public final class SequenceReporter {
 
     private final EventLoop loop;
     private final ShardCaller shards;
+    private final ClientClock clock;
+    private final DelayedChannels delayedChannels;
     private final Map<ChannelKey, SendChannel> channels = new HashMap<>();
     private final Set<SendChannel> openingChannels = new HashSet<>();
 
@@ -43,7 +45,9 @@ public final class SequenceReporter {
     private @Nullable ClientId id;
     private long lastAnswerAtNs;
 
-    SequenceReporter(EventLoop loop, ShardCaller shards) {
+    SequenceReporter(EventLoop loop, ShardCaller shards, ClientClock clock, DelayedChannels delayedChannels) {
+        this.clock = clock;
+        this.delayedChannels = delayedChannels;
         this.loop = loop;
         this.shards = shards;
         lastAnswerAtNs = loop.getNanoTime();
@@ -109,8 +113,15 @@ public final class SequenceReporter {
             cancelCalls();
             Runnable answer = () -> {
                 lastAnswerAtNs = loop.getNanoTime();
+                long collectionMs = loop.getMonotonicMs();
                 messageCollector.run();
-                pollQueries(client, queries.stream().map(this::answerQuery).toList());
+                pollQueries(
+                        client,
+                        queries.stream()
+                                .map(query -> query.asksForPromises()
+                                        ? createPromises(query, collectionMs)
+                                        : answerQuery(query))
+                                .toList());
             };
             // Each owner has one query in flight, so a later answer saves its packets too.
             long intervalNs = Math.min(PRESSURE_DELAYS_PER_ANSWER * loop.getPressureDelayNs(), MAX_ANSWER_INTERVAL_NS);
@@ -121,6 +132,18 @@ public final class SequenceReporter {
                 answer.run();
             }
         }
+    }
+
+    private DataRequest.SequenceAnswer createPromises(DataResponse.SequenceQuery query, long collectionMs) {
+        long nowMs = clock.issueTime(collectionMs);
+        long releasedPromiseMs = delayedChannels.limitToOpeningChannels(nowMs);
+        return new DataRequest.SequenceAnswer(
+                query.id(),
+                query.channels().stream()
+                        .map(channels::get)
+                        .map(channel -> channel == null ? releasedPromiseMs : channel.limitPromise(nowMs))
+                        .map(promiseMs -> (promiseMs << 1) | (promiseMs == nowMs ? 1 : 0))
+                        .toList());
     }
 
     private DataRequest.SequenceAnswer answerQuery(DataResponse.SequenceQuery query) {

@@ -1,11 +1,14 @@
 package io.postrider.routing.sending;
 
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -41,6 +44,14 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
     /** An estimate, since a queued channel may have moved or failed. */
     private long readyBytes;
 
+    /** No unsent message of a queued channel has an earlier stamp. */
+    private long minReadyStampMs = Long.MAX_VALUE;
+
+    private @Nullable Long wallOffsetMs;
+
+    /** Unlike {@link #minRoundTripNs}, it starts at the first sample, however long. */
+    private long baseRoundTripMs;
+
     private int fullBatchBytes = FULL_BATCH_BYTES;
     private List<Integer> connectingShardIds = List.of();
     private int bytesInFlight;
@@ -66,7 +77,9 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
         this.shardId = shardId;
     }
 
-    void enqueueChannel(SendChannel channel) {
+    /** {@code firstStampMs} is that of the channel's first unsent message. */
+    void enqueueChannel(SendChannel channel, long firstStampMs) {
+        minReadyStampMs = Math.min(minReadyStampMs, firstStampMs);
         readyChannels.add(channel);
         if (readyChannels.size() == 1) {
             firstReadyAtNs = context.batchClock.getSendTimeNs();
@@ -190,7 +203,7 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
         long nowMs = context.loop.getMonotonicMs();
         long waitMicros = TimeUnit.NANOSECONDS.toMicros(context.loop.getNanoTime() - firstReadyAtNs);
         ByteWriter writer = context.resetBatchWriter();
-        AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048), nowMs);
+        AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048), nowMs, minReadyStampMs);
         int messageCount = 0;
         // The shard can answer a short first batch while the rest waits for the window to grow.
         boolean isFirstBatch = isIdle();
@@ -210,6 +223,7 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
         if (readyChannels.isEmpty()) {
             // Storing a reference in an old array costs a memory fence and work for the collector.
             readyChannels = new ArrayDeque<>(2 * batch.getRunCount());
+            minReadyStampMs = Long.MAX_VALUE;
             isAdmitted = false;
             context.smallBatches.removeApplicant(this);
         }
@@ -247,10 +261,16 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
                         connectingShardIds,
                         batch.listRegistrations(),
                         leaderClock.estimateTime(nowMs),
-                        batch.silences),
+                        batch.silences,
+                        context.isStamping() ? createClientTime(nowMs) : null),
                 response -> {
                     if (response instanceof DataResponse.Appended appended) {
                         connectingShardIds = appended.destinationShardIds();
+                        wallOffsetMs = appended.wallOffsetMs();
+                        context.wallOffsetMs = wallOffsetMs;
+                        long roundTripMs = context.loop.getMonotonicMs() - nowMs + 1;
+                        baseRoundTripMs =
+                                baseRoundTripMs == 0 ? roundTripMs : Math.min(roundTripMs, baseRoundTripMs + 1);
                         leaderClock.recordTime(appended.time(), Math.ceilDiv(context.loop.getNanoTime(), 1_000_000));
                     }
                     minRoundTripNs =
@@ -259,6 +279,26 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
                     releaseBatch(batch);
                     batch.deliverResponse(context, response);
                 }));
+    }
+
+    /** The new batch is in flight, and has a message that precedes all those that the loop has yet to get. */
+    private ClientTime createClientTime(long nowMs) {
+        long streamPromiseMs = minReadyStampMs;
+        for (AppendBatch batch : bytesByBatch.keySet()) {
+            streamPromiseMs = Math.min(streamPromiseMs, batch.minStampMs);
+        }
+        List<Long> delayedMailboxIds = new ArrayList<>(0);
+        long promiseMs = context.delayedChannels.limitPromise(streamPromiseMs, delayedMailboxIds);
+        ClientId client = context.reporter.getId();
+        context.clock.setRoundTripMs(baseRoundTripMs);
+        return new ClientTime(
+                client == null ? 0 : client.key(),
+                context.clock.readTime(nowMs),
+                context.clock.getLagMs(),
+                context.clock.getCatchUpMs(nowMs),
+                wallOffsetMs == null ? context.wallOffsetMs : wallOffsetMs,
+                promiseMs,
+                delayedMailboxIds);
     }
 
     private void prefetchChannels() {

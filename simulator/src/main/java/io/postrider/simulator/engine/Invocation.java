@@ -15,4 +15,5 @@ public record Invocation(
         @Nullable ReceivedMessage message,
         String timerName,
         long nowMs,
-        Uncertainty uncertainty) {}
+        Uncertainty uncertainty,
+        boolean hasEventTime) {}

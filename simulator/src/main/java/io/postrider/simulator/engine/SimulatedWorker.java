@@ -8,6 +8,7 @@ import io.postrider.core.handler.TaskTimers;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.simulator.environment.Scheduler;
@@ -213,7 +214,8 @@ final class SimulatedWorker implements HandlerWorker {
                 message,
                 task.handler == Handler.TIMER ? task.timerNames.get(runIndex) : "",
                 message == null ? task.nowMs + task.getTimerOffsetMs(runIndex) : message.nowMs(),
-                task.uncertainty);
+                task.uncertainty,
+                task.lastEventTimeMs != EventRecord.UNSTAMPED);
     }
 
     /** Returns null if the run is preempted. */

@@ -39,6 +39,16 @@ public final class SenderHistory {
                 });
     }
 
+    /** Declares that the application may wait for its acknowledgements, so that its clock stops while they are overdue. */
+    public SenderHistory assumeAcknowledgementWaits() {
+        client.router().getSendContext().clock.assumeAcknowledgementWaits();
+        return this;
+    }
+
+    public boolean awaitsAcknowledgements() {
+        return client.router().getSendContext().clock.mayAwaitAcknowledgements();
+    }
+
     public boolean isOpen() {
         return session != null;
     }

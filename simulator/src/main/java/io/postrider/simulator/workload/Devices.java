@@ -17,6 +17,7 @@ final class Devices {
     private final History history;
     private final Scheduler scheduler;
     private final Profile profile;
+    private final boolean hasOneSenderPerMailbox;
     private final List<SenderHistory> senders = new ArrayList<>();
 
     Devices(CheckedCluster checked, Profile profile) {
@@ -24,10 +25,14 @@ final class Devices {
         cluster = checked.cluster();
         history = checked.history();
         scheduler = cluster.getScheduler();
+        hasOneSenderPerMailbox = scheduler.drawChance(0.4);
         for (int remaining = scheduler.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
             senders.add(history.openSender(
                     cluster.addClient(Role.DEVICE),
                     scheduler.drawChance(0.5) ? null : SENDER_NAMES.get(remaining - 1)));
+            if (scheduler.drawChance(0.3)) {
+                senders.getLast().assumeAcknowledgementWaits();
+            }
         }
     }
 
@@ -38,11 +43,15 @@ final class Devices {
     }
 
     private void sendBurst() {
-        sendBurst(scheduler.drawElement(senders), scheduler.drawElement(profile.mailboxNames()));
+        sendBurst(scheduler.drawElement(profile.mailboxNames()));
     }
 
     void sendBurst(String mailbox) {
-        sendBurst(scheduler.drawElement(senders), mailbox);
+        sendBurst(
+                hasOneSenderPerMailbox
+                        ? senders.get(Math.floorMod(mailbox.hashCode(), senders.size()))
+                        : scheduler.drawElement(senders),
+                mailbox);
     }
 
     private void sendBurst(SenderHistory sender, String mailbox) {

@@ -4,6 +4,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.ReceivedMessage;
@@ -149,7 +150,11 @@ final class RandomHandlers implements HandlerBehavior {
     private void emitTimer() {
         if (getRun().getInvocation().definition().code().hasHandler(Handler.TIMER)) {
             getRun().emitEffect(new Effect.SetTimer(
-                    scheduler.drawElement(TIMER_NAMES), scheduler.drawLogUniform(1, 2000), scheduler.drawChance(0.3)));
+                    scheduler.drawElement(TIMER_NAMES),
+                    scheduler.drawLogUniform(1, 2000),
+                    scheduler.drawChance(0.3),
+                    scheduler.drawChance(0.2) ? TimerOrigin.RUN : TimerOrigin.EVENT,
+                    0));
         }
     }
 

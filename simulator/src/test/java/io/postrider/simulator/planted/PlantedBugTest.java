@@ -115,6 +115,22 @@ class PlantedBugTest {
     }
 
     @Test
+    void messageThatOvertakesATimerIsAMissedAlarm() throws Exception {
+        Patch patch = new Patch(
+                "core.mailbox.Group",
+                "return eventTimeMs > minTimerDueMs;",
+                "return eventTimeMs > minTimerDueMs && mailbox.inbox.readEvent(executedOffset).name().isEmpty();");
+        assertThat(findViolation("delayed heartbeats", "P3", List.of(patch))).contains("missed alarm");
+    }
+
+    @Test
+    void promiseBeyondAnUnacknowledgedMessageIsAFalseAlarm() throws Exception {
+        Patch patch = new Patch("routing.sending.SequenceReporter", "channel.limitPromise(nowMs)", "nowMs");
+        assertThat(Probe.findViolation("delayed heartbeats", "P3")).isEmpty();
+        assertThat(findViolation("delayed heartbeats", "P3", List.of(patch))).contains("false alarm");
+    }
+
+    @Test
     void localDeliveryAheadOfEarlierSendsViolatesP2() throws Exception {
         Patch patch =
                 new Patch("core.state.AppendApplier", "destination.getSelectedSequence() != sequence - 1", "false");

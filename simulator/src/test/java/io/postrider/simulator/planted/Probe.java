@@ -3,6 +3,9 @@ package io.postrider.simulator.planted;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.engine.ReceivedMessage;
@@ -13,6 +16,7 @@ import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.runner.Simulation;
 import io.postrider.simulator.scenario.Scenario;
 import java.util.EnumSet;
@@ -36,6 +40,7 @@ public final class Probe {
             switch (script) {
                 case "random seeds" -> runSeeds(properties);
                 case "leader returns" -> returnIsolatedLeader(new Scenario(1, Scenario.createSpec(3), properties));
+                case "delayed heartbeats" -> delayHeartbeats(new Scenario(1, ClusterSpec.ofMachines(3), properties));
                 case "old disk" -> restoreOldDisk(new Scenario(1, Scenario.createSpec(3), properties));
                 case "commands precede messages" ->
                     interleaveCommandsWithMessages(new Scenario(
@@ -84,7 +89,10 @@ public final class Probe {
         // Entries overlap on a long link, so that messages follow each command before it applies.
         cluster.getNetwork().setLatencyNanos(15_000_000);
         cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, 200));
-        SendStream stream = scenario.openSender("device").getStream(MAILBOX);
+        SenderHistory sender = scenario.openSender("device");
+        // The messages of a gateway have no stamps, so an expiration needs a tick among them.
+        sender.client.router().getSendContext().reporter.isGateway = true;
+        SendStream stream = sender.getStream(MAILBOX);
         cluster.getHandlers().setBehavior(run -> {
             ReceivedMessage message = run.getInvocation().message();
             if (message != null && message.sequence() == BURST_MESSAGE_COUNT / 4) {
@@ -113,6 +121,30 @@ public final class Probe {
                 }
             });
         }
+    }
+
+    /** The batches of a device with a watchdog are lost for a while, during which it first works and then pauses. */
+    private static void delayHeartbeats(Scenario scenario) {
+        scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.SetTimer("silence", 500, false));
+            }
+        });
+        SendStream stream = scenario.openSender(null).getStream(MAILBOX);
+        for (int index = 0; index < 20; index++) {
+            if (index == 5) {
+                scenario.cluster
+                        .getNetwork()
+                        .addFilter((_, _, type, frame, _) -> scenario.scheduler.getNowMs() - stream.openedAtMs > 4000
+                                || type != FrameType.REQUEST
+                                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append));
+            }
+            stream.sendMessage(20);
+            scenario.scheduler.runFor(index == 15 ? 1000 : 100);
+        }
+        scenario.scheduler.runFor(5000);
+        scenario.finishAndCheck();
     }
 
     /** One of the two replicas that have a message forgets it, while the other is away. */

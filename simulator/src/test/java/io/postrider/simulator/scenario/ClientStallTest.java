@@ -33,6 +33,7 @@ class ClientStallTest {
 
     @Test
     void flushAfterSeveralSendsRaisesNoAlarm() {
+        device.sender.assumeAcknowledgementWaits();
         scenario.cluster.getNetwork().addFilter(archiveOutage);
         archive.sendMessage(20);
         device.startSilence(300);

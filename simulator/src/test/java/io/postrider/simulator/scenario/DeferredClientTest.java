@@ -73,9 +73,8 @@ class DeferredClientTest {
         assertThat(alarms).containsExactly(Uncertainty.NONE);
     }
 
-    /** The first message of a channel waits for all timers that were due at its real send time, so those cannot wait for it. */
     @Test
-    void alarmDuringTheWaitOfANewChannelIsUncertain() {
+    void waitOfANewChannelRaisesNoAlarm() {
         sendMessages("rig", "first");
         delayTimers("first", 5000);
         delayTimers("second", 9000);
@@ -84,11 +83,11 @@ class DeferredClientTest {
         assertThat(measureWaitMs("first")).isGreaterThan(3000);
         assertThat(measureWaitMs("second")).isGreaterThan(3000);
         resumeHeartbeats(700);
-        assertThat(alarms).containsExactly(Uncertainty.BLOCKED_CLIENT);
+        assertThat(alarms).isEmpty();
     }
 
     @Test
-    void alarmLongAfterAWaitThatShiftedTheHeartbeatIsUncertain() {
+    void waitThatShiftsTheHeartbeatRaisesNoAlarm() {
         timeoutMs = 10_000;
         sendMessages("rig", "first");
         scenario.scheduler.runFor(8300);
@@ -97,7 +96,7 @@ class DeferredClientTest {
         sendMessages("rig");
         assertThat(measureWaitMs("first")).isGreaterThan(2000);
         resumeHeartbeats(9000);
-        assertThat(alarms).containsExactly(Uncertainty.BLOCKED_CLIENT);
+        assertThat(alarms).isEmpty();
     }
 
     private void sendMessages(String... mailboxes) {

@@ -58,18 +58,17 @@ class DelayedDeviceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K10", withExceptions = AssertionError.class)
     void blockedDeviceWithALongerPeriodThanBeforeRaisesNoAlarm() {
         timeoutMs = 60_000;
         checkBlockedDevice(500, 50_000, 50_000);
     }
 
     @Test
-    void alarmOfABlockedDeviceWithALongerPeriodThanBeforeIsUncertain() {
+    void deviceThatFallsSilentAfterABlockRaisesOneCertainAlarm() {
         timeoutMs = 60_000;
         runBlockedDevice(500, 50_000, 50_000);
         scheduler.runFor(61_000);
-        assertThat(alarms).containsExactly(Uncertainty.BLOCKED_CLIENT, Uncertainty.NONE);
+        assertThat(alarms).containsExactly(Uncertainty.NONE);
     }
 
     private void checkBlockedDevice(long previousPeriodMs, long blockedMs, long periodMs) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
@@ -86,8 +87,8 @@ class LateRunTest {
                 long sequence = run.getInvocation().message().sequence();
                 run.setDurationMs(10);
                 if (sequence == 250) {
-                    run.emitEffect(new Effect.SetTimer("settle", 50, false));
-                    run.emitEffect(new Effect.SetTimer("deadline", 1000, false));
+                    run.emitEffect(new Effect.SetTimer("settle", 50, false, TimerOrigin.RUN, 0));
+                    run.emitEffect(new Effect.SetTimer("deadline", 1000, false, TimerOrigin.RUN, 0));
                 } else if (sequence > 250) {
                     run.emitEffect(new Effect.CancelTimer("deadline"));
                 }

@@ -200,7 +200,9 @@ public final class Scenario {
         waitUntilAnswered(stream);
     }
 
+    /** The device is blocked meanwhile, as in a flush. */
     public void waitUntilAnswered(SendStream stream) {
+        stream.sender.assumeAcknowledgementWaits();
         cluster.waitUntil(stream + " has its answers", () -> stream.getUnansweredCount() == 0);
     }
 

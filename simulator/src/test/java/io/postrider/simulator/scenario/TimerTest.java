@@ -77,7 +77,7 @@ class TimerTest {
         scenario.cluster.getMachines().forEach(machine -> machine.getHost().setAddedDiskLatencyMs(700));
         scenario.scheduler.runFor(15_000);
 
-        assertThat(commands).anyMatch(Command.Tick.class::isInstance);
+        assertThat(mailbox.getGroup("check").countRuns(Handler.TIMER)).isOne();
         scenario.finishAndCheck();
     }
 

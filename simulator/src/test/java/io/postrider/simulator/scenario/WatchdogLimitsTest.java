@@ -395,6 +395,7 @@ class WatchdogLimitsTest {
     @Test
     void clientThatIsBlockedForOver30SecondsRaisesNoAlarm() {
         WatchdogOracle.Device device = startDevice("rig");
+        device.sender.assumeAcknowledgementWaits();
         blockAppends("relay");
         device.sender.getStream("relay").sendMessage(20);
         device.isSending = false;

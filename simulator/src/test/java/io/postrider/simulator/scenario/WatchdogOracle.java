@@ -2,6 +2,7 @@ package io.postrider.simulator.scenario;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.history.GroupHistory;
@@ -39,6 +40,7 @@ final class WatchdogOracle {
         long sentMs;
         final List<Run> runs = new ArrayList<>(1);
         int alarmCount;
+        int uncertainAlarmCount;
 
         long getFirstRunMs() {
             return findFirstMs(Run::getStartMs);
@@ -94,7 +96,10 @@ final class WatchdogOracle {
             public void onRunCommitted(GroupHistory group, Run run) {
                 Hop hop = findHop(run);
                 if (run.getInvocation().handler() == Handler.TIMER && !devices.isEmpty()) {
-                    devices.get(Integer.parseInt(run.getInvocation().timerName())).lastCommitted.alarmCount++;
+                    Heartbeat last =
+                            devices.get(Integer.parseInt(run.getInvocation().timerName())).lastCommitted;
+                    last.alarmCount++;
+                    last.uncertainAlarmCount += run.getInvocation().uncertainty() == Uncertainty.NONE ? 0 : 1;
                 } else if (hop != null && hop.pathIndex == hop.device.path.size() - 1) {
                     hop.device.lastCommitted = hop.heartbeat;
                 }
@@ -132,6 +137,13 @@ final class WatchdogOracle {
     List<String> listMissedAlarms(ToLongFunction<Run> getTimeMs) {
         return listGaps((last, next) ->
                 last.alarmCount == 0 && next.sentMs - last.findFirstMs(getTimeMs) > TIMEOUT_MS + TOLERANCE_MS);
+    }
+
+    /** Judges by the send times alone. A gap that equals the timeout may have either verdict, and an uncertain alarm any gap. */
+    List<String> listWrongVerdicts() {
+        return listGaps((last, next) -> next.sentMs - last.sentMs > TIMEOUT_MS
+                ? last.alarmCount != 1
+                : next.sentMs - last.sentMs < TIMEOUT_MS && last.alarmCount > last.uncertainAlarmCount);
     }
 
     private List<String> listGaps(BiPredicate<Heartbeat, Heartbeat> condition) {

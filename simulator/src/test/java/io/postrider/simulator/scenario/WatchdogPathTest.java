@@ -619,6 +619,9 @@ class WatchdogPathTest {
     }
 
     private void startDevice(List<String> mailboxes) {
+        if (awaitsAcknowledgements) {
+            device.assumeAcknowledgementWaits();
+        }
         if (streams.isEmpty()) {
             sendMessages();
         }

@@ -12,6 +12,7 @@ import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
+import io.postrider.core.state.SenderClock;
 import io.postrider.protocol.cluster.StageLatency.Stage;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
@@ -20,6 +21,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DataResponse.Reason;
@@ -66,11 +68,12 @@ public final class AppendServer {
             Principal principal,
             boolean isUrgent,
             DataRequest.Append request,
+            @Nullable SenderClock senderClock,
             Consumer<Response> responder,
             long arrivalMs,
             long arrivalNs) {
         String getDevice() {
-            return principal.role() == Role.DEVICE ? principal.getName() : "";
+            return getDeviceName(principal);
         }
     }
 
@@ -85,29 +88,39 @@ public final class AppendServer {
         leadership.track(_ -> () -> leadership.growth.budget.queuedAppends.addUsedBytes(-queuedBytes));
     }
 
+    private static String getDeviceName(Principal principal) {
+        return principal.role() == Role.DEVICE ? principal.getName() : "";
+    }
+
     public void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
+        SenderClock clock = SenderClocks.readClock(leadership, append);
+        scheduler.timers.promises.recordBatch(append, getDeviceName(principal));
         Slice runs = append.runs();
-        Consumer<Response> responder = response ->
-                sender.accept(response instanceof DataResponse.Appended appended ? addTime(appended) : response);
-        Failure failure = validateRuns(runs, principal);
+        Consumer<Response> responder = response -> sender.accept(
+                response instanceof DataResponse.Appended appended
+                        ? addTime(appended, append.clientTime(), clock)
+                        : response);
+        Failure failure = validateRuns(runs, principal, clock == null ? 0 : ClientTime.STAMP_BYTES);
         if (failure != null) {
             responder.accept(failure);
         } else if (moves.hasMoves() && hasMailbox(runs, moves::isHeld)) {
-            holdRuns(append, principal, responder);
+            holdRuns(append, clock, principal, responder);
         } else {
-            enqueueBatch(runs, append, principal, responder);
+            enqueueBatch(runs, append, clock, principal, responder);
         }
     }
 
-    private Response addTime(DataResponse.Appended appended) {
+    private Response addTime(DataResponse.Appended appended, @Nullable ClientTime time, @Nullable SenderClock clock) {
         return new DataResponse.Appended(
                 appended.refusals(),
                 appended.destinationShardIds(),
-                new DataResponse.LeaderTime(leadership.term, leadership.clock.getNowMs()));
+                new DataResponse.LeaderTime(leadership.term, leadership.clock.getNowMs()),
+                time == null || clock == null ? 0 : clock.wallOffsetMs() - time.catchUpMs());
     }
 
     /** Holds the runs of the mailboxes that are about to depart or arrive, and enqueues the others. */
-    private void holdRuns(DataRequest.Append append, Principal principal, Consumer<Response> responder) {
+    private void holdRuns(
+            DataRequest.Append append, @Nullable SenderClock clock, Principal principal, Consumer<Response> responder) {
         byte[] array = append.runs().array();
         int end = append.runs().offset() + append.runs().length();
         SplitBatch split = new SplitBatch(responder);
@@ -118,7 +131,7 @@ public final class AppendServer {
             position = runEnd;
         }
         split.submitParts((key, runs, partResponder) -> {
-            Runnable nextStep = () -> enqueueBatch(runs, append, principal, partResponder);
+            Runnable nextStep = () -> enqueueBatch(runs, append, clock, principal, partResponder);
             if (key == ADMITTED_PART) {
                 nextStep.run();
             } else {
@@ -131,7 +144,11 @@ public final class AppendServer {
     }
 
     private void enqueueBatch(
-            Slice runs, DataRequest.Append append, Principal principal, Consumer<Response> responder) {
+            Slice runs,
+            DataRequest.Append append,
+            @Nullable SenderClock clock,
+            Principal principal,
+            Consumer<Response> responder) {
 
         Batch batch = new Batch(
                 runs,
@@ -140,6 +157,7 @@ public final class AppendServer {
                         || principal.role() == Role.NODE
                         || runs.length() < append.runs().length(),
                 append,
+                clock,
                 responder,
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
@@ -159,7 +177,7 @@ public final class AppendServer {
         }
     }
 
-    private @Nullable Failure validateRuns(Slice runs, Principal principal) {
+    private @Nullable Failure validateRuns(Slice runs, Principal principal, int stampBytes) {
         int maxMessageBytes = leadership.context.getLimits().maxMessageBytes();
         try {
             for (ByteReader reader = new ByteReader(runs); reader.hasRemaining(); ) {
@@ -167,7 +185,8 @@ public final class AppendServer {
                 for (int remaining = LittleEndian.getInt(runs.array(), position + MessageRun.MESSAGE_COUNT);
                         remaining > 0;
                         remaining--) {
-                    int length = reader.readInt();
+                    int length = reader.readInt() - stampBytes;
+                    reader.skip(stampBytes);
                     if (length > maxMessageBytes) {
                         return leadership.context.validator().validateMessageSize("message", length);
                     }
@@ -291,8 +310,7 @@ public final class AppendServer {
         leadership.counters.acceptedBytes += runs.length();
         Map<OutgoingMove, Integer> batchMoves = moves.findMoves(runs);
         leadership.entries.proposeMessages(
-                runs,
-                batch.getDevice(),
+                new Command.AppendRuns(runs, batch.getDevice(), null, batch.senderClock()),
                 // The sender learns of the batch's refused runs only with this part's response.
                 batch.isUrgent() || runs.length() < batch.runs().length(),
                 batchMoves.isEmpty()

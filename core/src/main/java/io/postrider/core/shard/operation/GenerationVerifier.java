@@ -97,7 +97,7 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
         });
         query.setStep(leadership.callShard(
                 client.shardId(),
-                new DataRequest.QueryClient(client.key(), List.of(new ChannelKey(mailboxId, channel.id))),
+                new DataRequest.QueryClient(client.key(), List.of(new ChannelKey(mailboxId, channel.id)), false),
                 response -> {
                     timeout.cancel();
                     callback.accept(

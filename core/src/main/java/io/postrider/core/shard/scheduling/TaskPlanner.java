@@ -3,6 +3,7 @@ package io.postrider.core.shard.scheduling;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Event;
+import io.postrider.core.mailbox.Expirations;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
@@ -12,8 +13,12 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.shard.term.TimerStarts;
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,8 @@ final class TaskPlanner {
     private long copiedFirstOffset;
     private int copiedCount;
     private int copiedPosition;
+    private long copiedMaxTimeMs;
+    private long copiedLastTimeMs;
     private long outboxLimitBytes;
 
     TaskPlanner(Leadership leadership, Lane lane) {
@@ -84,8 +91,13 @@ final class TaskPlanner {
                         && group.mailbox.relayedSilences.awaitsCommits(group.executedOffset)) {
                     return null;
                 }
-                return addMessageTask(
-                        group, Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset)));
+                long eventTimeMs = inbox.readEventTimeMs(group.executedOffset);
+                return group.hasTimerBefore(eventTimeMs)
+                        ? addLogicalTimerTask(group, false)
+                        : addMessageTask(
+                                group,
+                                Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset)),
+                                eventTimeMs != EventRecord.UNSTAMPED);
             }
             Event event = inbox.readEvent(group.executedOffset);
             if (event.kind() == Handler.TIMER) {
@@ -139,7 +151,10 @@ final class TaskPlanner {
         if (!group.hasLiveTimers()) {
             return null;
         }
-        int limit = isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
+        if (group.mailbox.inbox.readEventTimeMs(group.executedOffset) != EventRecord.UNSTAMPED) {
+            return group.hasTimerBefore(tick.sequence()) ? addLogicalTimerTask(group, true) : null;
+        }
+        int limit = getExpirationLimit(group);
         List<String> names = group.beginExpirations(tick, clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
         if (names.isEmpty()) {
             return null;
@@ -152,22 +167,49 @@ final class TaskPlanner {
         return task;
     }
 
-    private WorkBatch.Task addMessageTask(Group group, long endOffset) {
+    private static int getExpirationLimit(Group group) {
+        return isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
+    }
+
+    /** Runs the timers that are due before the time of the group's next event. The cursor cannot show that they ran, so the task commits. */
+    private WorkBatch.Task addLogicalTimerTask(Group group, boolean isTick) {
+        Inbox inbox = group.mailbox.inbox;
+        long eventTimeMs = inbox.readEventTimeMs(group.executedOffset);
+        Expirations expirations = group.getLiveTimers()
+                .beginLogicalExpirations(
+                        eventTimeMs, isTick, clock.getNowMs() + group.mailbox.clockOffsetMs, getExpirationLimit(group));
+        List<String> names = expirations.listNames();
+        WorkBatch.Task task = addTask(group, Handler.TIMER, names.size(), true);
+        task.timerNames = names;
+        task.timerOffsetsMs = new long[names.size()];
+        Arrays.setAll(task.timerOffsetsMs, index -> expirations.getDueMs(index) - expirations.getDueMs(0));
+        task.lastEventTimeMs = expirations.getDueMs(names.size() - 1);
+        task.nowMs = inbox.readNowMs(group.executedOffset) - (eventTimeMs - expirations.getDueMs(0));
+        task.uncertainty = isTick ? inbox.readUncertainty(group.executedOffset) : Uncertainty.NONE;
+        return task;
+    }
+
+    private WorkBatch.Task addMessageTask(Group group, long endOffset, boolean isStamped) {
         long offset = group.executedOffset;
+
         boolean precedesStepEnd = offset < group.stepEndOffset;
-        long limit = Math.min(timerStarts.limitTask(group, endOffset) - offset, LanePolicy.getRunLimit(group));
+        long limit = Math.min(
+                (isStamped ? endOffset : timerStarts.limitTask(group, endOffset)) - offset,
+                LanePolicy.getRunLimit(group));
         if (precedesStepEnd) {
             limit = Math.clamp(group.stepStartOffset - offset, 1, limit);
         }
         if (group.mailbox.relayedSilences != null) {
             limit = group.mailbox.relayedSilences.limitTask(offset, offset + limit) - offset;
         }
-        if (copiedMailbox != group.mailbox || copiedFirstOffset != offset) {
-            copyMessages(group.mailbox, offset, (int) limit);
+        if (copiedMailbox != group.mailbox || copiedFirstOffset != offset || group.hasTimerBefore(copiedMaxTimeMs)) {
+            copyMessages(group, offset, (int) limit);
         }
         int runCount = (int) Math.min(limit, copiedCount);
         WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, isCommitDue(group, offset + runCount));
         task.recordPosition = copiedPosition;
+        task.lastEventTimeMs =
+                runCount == copiedCount ? copiedLastTimeMs : group.mailbox.inbox.readEventTimeMs(offset + runCount - 1);
         if (group.proposedFailureCount > 0 || group.failedOffset == offset) {
             addSpeculativeTasks(group, task, endOffset);
         }
@@ -184,20 +226,23 @@ final class TaskPlanner {
             return;
         }
         for (int count = group.countFailedAttempts() + 1; count < Group.MAX_ATTEMPTS; count++) {
-            addSpeculativeTask(group, attempt.firstOffset, attempt.recordPosition, 1);
+            addSpeculativeTask(group, attempt.firstOffset, attempt.recordPosition, 1, group.executedOffset);
         }
         long nextOffset = group.executedOffset + 1;
         int limit = Math.min(LanePolicy.getRunLimit(group), LanePolicy.RUN_LIMIT_AFTER_SKIP);
-        copyMessages(group.mailbox, nextOffset, (int) Math.min(endOffset - nextOffset, limit));
+        copyMessages(group, nextOffset, (int) Math.min(endOffset - nextOffset, limit));
         if (copiedCount > 0) {
-            addSpeculativeTask(group, attempt.firstOffset + 1, copiedPosition, copiedCount);
+            addSpeculativeTask(
+                    group, attempt.firstOffset + 1, copiedPosition, copiedCount, nextOffset + copiedCount - 1);
         }
         copiedMailbox = null;
     }
 
-    private void addSpeculativeTask(Group group, long firstOffset, int recordPosition, int runCount) {
+    private void addSpeculativeTask(
+            Group group, long firstOffset, int recordPosition, int runCount, long lastInboxOffset) {
         WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, true);
         task.isSpeculative = true;
+        task.lastEventTimeMs = group.mailbox.inbox.readEventTimeMs(lastInboxOffset);
         task.slot = lane.loadSlot(group, group.definition);
         task.firstOffset = firstOffset;
         task.recordPosition = recordPosition;
@@ -211,12 +256,29 @@ final class TaskPlanner {
         return task;
     }
 
-    private void copyMessages(Mailbox mailbox, long firstOffset, int maxCount) {
+    /** Copies messages that precede all timers of the group, and that all have an event time or all lack one. */
+    private void copyMessages(Group group, long firstOffset, int maxCount) {
+        Mailbox mailbox = group.mailbox;
+        copiedMaxTimeMs = EventRecord.UNSTAMPED;
         ByteWriter records = lane.batch.records;
         copiedMailbox = mailbox;
         copiedFirstOffset = firstOffset;
         copiedPosition = records.getSize();
-        copiedCount = mailbox.inbox.copyConsecutiveMessages(firstOffset, maxCount, MAX_TASK_BYTES, records);
+        int maxCopiedCount = mailbox.inbox.copyConsecutiveMessages(firstOffset, maxCount, MAX_TASK_BYTES, records);
+        byte[] array = records.getArray();
+        int position = copiedPosition;
+        for (copiedCount = 0; copiedCount < maxCopiedCount; copiedCount++) {
+            long eventTimeMs = EventRecord.getEventTimeMs(array, position);
+            if (group.hasTimerBefore(eventTimeMs)
+                    || (copiedCount > 0
+                            && (eventTimeMs == EventRecord.UNSTAMPED) != (copiedMaxTimeMs == EventRecord.UNSTAMPED))) {
+                break;
+            }
+            copiedMaxTimeMs = Math.max(copiedMaxTimeMs, eventTimeMs);
+            copiedLastTimeMs = eventTimeMs;
+            position += LittleEndian.getInt(array, position + EventRecord.LENGTH);
+        }
+        records.truncate(position);
     }
 
     private WorkBatch.Task addLifecycleTask(Group group) {

@@ -26,17 +26,19 @@ final class ClientQueryBatcher {
     private static final int MAX_GATEWAY_ABSENCE_MS = 60_000;
 
     private final Leadership leadership;
+    private final boolean asksForPromises;
 
     /** The waiting items of each client that has a request in flight, or has had one within the interval. */
     private final Map<ClientId, List<Item>> queues = new HashMap<>();
 
     private record Item(ChannelKey channel, ObjLongConsumer<Uncertainty> callback) {}
 
-    ClientQueryBatcher(Leadership leadership) {
+    ClientQueryBatcher(Leadership leadership, boolean asksForPromises) {
+        this.asksForPromises = asksForPromises;
         this.leadership = leadership;
     }
 
-    /** {@code callback} later gets a sequence that the client has read after this call. */
+    /** {@code callback} later gets a sequence or promise that the client has read after this call. */
     void querySequence(ClientId client, ChannelKey channel, ObjLongConsumer<Uncertainty> callback) {
         List<Item> queue = queues.get(client);
         if (queue == null) {
@@ -89,7 +91,9 @@ final class ClientQueryBatcher {
         void sendRequest() {
             List<ChannelKey> channels = items.stream().map(Item::channel).toList();
             call = leadership.callShard(
-                    client.shardId(), new DataRequest.QueryClient(client.key(), channels), response -> {
+                    client.shardId(),
+                    new DataRequest.QueryClient(client.key(), channels, asksForPromises),
+                    response -> {
                         if (!(response
                                 instanceof
                                 DataResponse.ClientSequences(
@@ -109,7 +113,9 @@ final class ClientQueryBatcher {
         /** A client that was paused answers before its application sends, and a gateway before it has read its waiting requests. */
         private void onAnswer(List<Long> sequences) {
             long elapsedMs = leadership.clock.getNowMs() - startMs;
-            if (sequences.isEmpty() || (!client.isGateway() && elapsedMs < DataRequest.EndedSilence.MIN_DURATION_MS)) {
+            if (asksForPromises
+                    || sequences.isEmpty()
+                    || (!client.isGateway() && elapsedMs < DataRequest.EndedSilence.MIN_DURATION_MS)) {
                 finishRequest(sequences, Uncertainty.NONE);
             } else {
                 long delayMs = client.isGateway()

@@ -161,7 +161,12 @@ public final class ClientQueryServer {
         }
         // An answer to another leader must not match.
         long id = leadership.context.loop().getRandom().nextLong(DataResponse.SequenceQuery.MAX_ID);
-        client.queries.put(id, new Query(new DataResponse.SequenceQuery(id, request.channels()), elapsedMs, responder));
+        client.queries.put(
+                id,
+                new Query(
+                        new DataResponse.SequenceQuery(id, request.channels(), request.asksForPromises()),
+                        elapsedMs,
+                        responder));
         client.answerPoll();
     }
 

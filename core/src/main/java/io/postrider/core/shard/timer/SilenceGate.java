@@ -354,6 +354,9 @@ public final class SilenceGate {
 
     /** Returns the earliest due time for whose tick the message must wait, or {@link Long#MAX_VALUE}. */
     private long findAwaitedDueMs(Mailbox mailbox, Silence silence) {
+        if (mailbox.hasLogicalTime()) {
+            return Long.MAX_VALUE;
+        }
         long startMs = getDeferralStartMs(mailbox);
         long dueMs = findWatchdogDueMs(mailbox, silence);
         boolean isAwaited = startMs != 0 || awaitsSenders.test(mailbox);

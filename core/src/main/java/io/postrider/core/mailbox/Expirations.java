@@ -1,0 +1,65 @@
+package io.postrider.core.mailbox;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** The expirations of one task in logical time: those due before an event time, with every period of a repeating timer. */
+public final class Expirations {
+    private static final int MAX_COUNT = 1024;
+
+    /** A group that is later than this may be unable to keep up with its timers. */
+    private static final int MAX_LATENESS_MS = 250;
+
+    /** The shortest step between the expirations of such a group, each of which can cost it a batch of its worker. */
+    private static final int MIN_LATE_STEP_MS = 100;
+
+    /** Bounds the runs of one timer before one event. */
+    private static final int MAX_STEP_COUNT = 10_000;
+
+    /** The event time that they precede. */
+    public final long limitMs;
+
+    public final boolean isTick;
+    private final List<Expiration> items = new ArrayList<>(1);
+    private final long minStepMs;
+
+    record Expiration(String name, long dueMs, long repeatMs) {}
+
+    /** {@code dueTimers} must not be empty. {@code runMs} is the recent duration of an expiration. */
+    Expirations(List<Expiration> dueTimers, long limitMs, boolean isTick, long nowMs, long runMs, int maxCount) {
+        this.limitMs = limitMs;
+        this.isTick = isTick;
+        PriorityQueue<Expiration> queue = new PriorityQueue<>(
+                dueTimers.size(), Comparator.comparingLong(Expiration::dueMs).thenComparing(Expiration::name));
+        queue.addAll(dueTimers);
+        minStepMs = nowMs - queue.element().dueMs() > MAX_LATENESS_MS ? Math.max(MIN_LATE_STEP_MS, 2 * runMs) : 1;
+        while (!queue.isEmpty() && items.size() < Math.min(maxCount, MAX_COUNT)) {
+            Expiration next = queue.remove();
+            items.add(next);
+            long dueMs = computeDueMs(next.dueMs(), next.repeatMs());
+            if (next.repeatMs() > 0 && dueMs < limitMs) {
+                queue.add(new Expiration(next.name(), dueMs, next.repeatMs()));
+            }
+        }
+    }
+
+    public List<String> listNames() {
+        return items.stream().map(Expiration::name).toList();
+    }
+
+    public long getDueMs(int index) {
+        return items.get(index).dueMs();
+    }
+
+    /** Returns when a timer is due that an expiration at {@code startMs} sets or repeats. Time advances, so messages cannot starve. */
+    public long computeDueMs(long startMs, long delayMs) {
+        long stepMs = Math.max(delayMs, minStepMs);
+        return Math.max(startMs + stepMs, limitMs - MAX_STEP_COUNT * stepMs);
+    }
+
+    Expiration getItem(int index) {
+        return items.get(index);
+    }
+}

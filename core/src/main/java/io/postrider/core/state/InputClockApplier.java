@@ -1,0 +1,107 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.rpc.ClientId;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the clock of a mailbox to that of its only sender, and keeps it aligned. An event time is a stamp plus an offset that never
+ * changes during a binding, so the gaps between messages are exact. See journal/design/logical-time.md.
+ */
+final class InputClockApplier {
+    private static final int MAX_ERROR_MS = 10;
+
+    /** A larger step, as after a long outage of all replicas, starts a new binding. Timers have then stood still. */
+    private static final int MAX_STEP_MS = 3_600_000;
+
+    /** What the messages of a run get. */
+    enum Stamping {
+        NONE,
+        CONTINUED,
+        /** Event times with an offset that no prediction has known. */
+        STARTED
+    }
+
+    private InputClockApplier() {}
+
+    /** Precedes a run of the selected channel. A predicted run starts no first binding. */
+    static Stamping prepareRun(
+            ShardState state, Mailbox mailbox, int channelId, @Nullable SenderClock clock, boolean isPredicted) {
+        if (mailbox.clockChannelId != channelId) {
+            return clock != null
+                            && !isPredicted
+                            && mailbox.mayBindClock()
+                            && tryBindClock(state, mailbox, channelId, clock)
+                    ? Stamping.STARTED
+                    : Stamping.NONE;
+        }
+        if (clock == null) {
+            mailbox.clockChannelId = 0;
+            return Stamping.NONE;
+        }
+        long leadMs = clock.computeLeadMs(mailbox, state.clockMs);
+        long lagMs = clock.isSameTerm() ? -clock.computeLeadMs(mailbox, clock.minShardClockMs()) : 0;
+        mailbox.inputWallOffsetMs = clock.wallOffsetMs();
+        if (Math.max(leadMs, lagMs) > MAX_STEP_MS) {
+            setOffset(state, mailbox, clock);
+            return Stamping.STARTED;
+        }
+        if (Math.max(leadMs, lagMs) > MAX_ERROR_MS) {
+            stepClock(state, mailbox, leadMs > MAX_ERROR_MS ? leadMs : -lagMs);
+        }
+        return Stamping.CONTINUED;
+    }
+
+    /** Lets the clock of an idle mailbox follow a client's clock that has stopped meanwhile. */
+    static void limitClock(ShardState state, Mailbox mailbox, @Nullable Long maxOffsetMs) {
+        if (maxOffsetMs != null && mailbox.clockOffsetMs - maxOffsetMs > MAX_ERROR_MS) {
+            stepClock(state, mailbox, maxOffsetMs - mailbox.clockOffsetMs);
+        }
+    }
+
+    static void unbindClock(ShardState state, Command.UnbindClock command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null) {
+            mailbox.clockChannelId = 0;
+        }
+    }
+
+    /** The time of arrival must not date a message that an earlier timer may be waiting for. */
+    private static boolean tryBindClock(ShardState state, Mailbox mailbox, int channelId, SenderClock clock) {
+        ClientId client = Objects.requireNonNull(mailbox.channels.findById(channelId)).client;
+        if (client == null
+                || client.key() != clock.clientKey()
+                || (clock.minShardClockMs() == 0 && mayHaveTimer(mailbox))) {
+            return false;
+        }
+        mailbox.clockChannelId = channelId;
+        mailbox.inputWallOffsetMs = clock.wallOffsetMs();
+        setOffset(state, mailbox, clock);
+        return true;
+    }
+
+    private static boolean mayHaveTimer(Mailbox mailbox) {
+        return mailbox.hasPendingStop()
+                || Arrays.stream(mailbox.groups)
+                        .anyMatch(group -> group.hasTimers() || group.cursor < mailbox.inbox.getNextOffset());
+    }
+
+    private static void setOffset(ShardState state, Mailbox mailbox, SenderClock clock) {
+        long shardClockMs = clock.minShardClockMs() == 0 ? state.clockMs : clock.minShardClockMs();
+        mailbox.inputOffsetMs = shardClockMs + mailbox.clockOffsetMs - clock.nowMs();
+    }
+
+    /** A step forward is time in which the mailbox's clock stood still. A timer that counts from a run since then must not lose it. */
+    private static void stepClock(ShardState state, Mailbox mailbox, long stepMs) {
+        long jumpMs = Math.max(0, stepMs);
+        for (Group group : mailbox.groups) {
+            group.postponeRunTimers(jumpMs);
+        }
+        mailbox.clockJumpMs += jumpMs;
+        mailbox.clockOffsetMs += stepMs;
+        state.listener.onClockStepped(mailbox);
+    }
+}

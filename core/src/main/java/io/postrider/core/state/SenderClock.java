@@ -1,0 +1,26 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.EventTimes;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.rpc.ClientTime;
+
+/**
+ * The clock of a client when it created a batch with stamps.
+ *
+ * @param wallOffsetMs converts the client's clock to the scale of the cluster's wall clock
+ * @param minShardClockMs the client's lower bound for the shard's clock at {@code nowMs}, or 0 if it has none
+ * @param isSameTerm whether that bound stems from this leader, so that the shard's clock has not stopped since
+ */
+public record SenderClock(long clientKey, long nowMs, long wallOffsetMs, long minShardClockMs, boolean isSameTerm) {
+    /** Gives {@code times} the event time of the message whose stamp is at {@code position}. */
+    public void readStamp(Mailbox mailbox, byte[] array, int position, EventTimes times) {
+        long sentMs = ClientTime.expandStamp(LittleEndian.getInt(array, position), nowMs);
+        times.setStamp(sentMs + mailbox.inputOffsetMs, sentMs + wallOffsetMs);
+    }
+
+    /** Returns by how much this clock is certainly ahead of that of the bound {@code mailbox}, when the shard has {@code shardClockMs}. */
+    public long computeLeadMs(Mailbox mailbox, long shardClockMs) {
+        return nowMs + mailbox.inputOffsetMs - (shardClockMs + mailbox.clockOffsetMs);
+    }
+}

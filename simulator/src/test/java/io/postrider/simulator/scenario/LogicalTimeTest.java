@@ -1,0 +1,291 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.HistoryListener;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.workload.RandomFaults;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The timers of a mailbox with one sender, judged by the times at which that sender has sent. {@code -Dwatchdog.seedCount} extends it. */
+class LogicalTimeTest {
+    private static final String SEED_SOURCE = "io.postrider.simulator.scenario.WatchdogTest#listSeeds";
+
+    private Scenario scenario;
+    private Scheduler scheduler;
+    private final List<Command> commands = new ArrayList<>();
+    private final List<Run> committedRuns = new ArrayList<>();
+    private int queryCount;
+
+    private void startCluster(long seed, String... mailboxes) {
+        scenario = new Scenario(seed, ClusterSpec.ofMachines(3));
+        scheduler = scenario.scheduler;
+        for (String mailbox : mailboxes) {
+            scenario.createMailbox(mailbox, scenario.getMachine(0), "group");
+        }
+        scenario.history.addListener(new HistoryListener() {
+            @Override
+            public void onCommandCommitted(int shardId, long term, Command command) {
+                commands.add(command);
+            }
+
+            @Override
+            public void onRunCommitted(GroupHistory group, Run run) {
+                committedRuns.add(run);
+            }
+        });
+        scenario.cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.QueryClient) {
+                queryCount++;
+            }
+            return true;
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEED_SOURCE)
+    void faultsMovesAndBacklogsChangeNoVerdict(long seed) {
+        startCluster(seed, "rig/0", "rig/1", "rig/2");
+        WatchdogOracle oracle = new WatchdogOracle(scenario);
+        List<WatchdogOracle.Device> devices =
+                Stream.of("rig/0", "rig/1", "rig/2").map(oracle::startDevice).toList();
+        scheduler.runFor(1000);
+        RandomFaults faults = new RandomFaults(scenario.cluster);
+        for (int count = 0; count < 12; count++) {
+            var _ = scenario.startMove("rig/" + count % 3, scheduler.drawElement(scenario.cluster.getMachines()));
+            faults.injectRandomFault();
+            long durationMs = scheduler.drawChance(0.3) ? 300 : 0;
+            oracle.runHook = run -> run.setDurationMs(durationMs);
+            WatchdogOracle.Device device = scheduler.drawElement(devices);
+            if (device.isSending) {
+                device.startSilence(scheduler.drawLogUniform(700, 3000));
+            }
+            scheduler.runFor(scheduler.drawLogUniform(200, 4000));
+        }
+        faults.stop();
+        oracle.runHook = _ -> {};
+        scheduler.runFor(15_000);
+        devices.forEach(device -> device.isSending = false);
+        scenario.finishAndCheck();
+
+        assertThat(oracle.listWrongVerdicts()).isEmpty();
+        assertThat(listExpirations()).isNotEmpty();
+    }
+
+    @Test
+    void silencesInsideAnOutageOfAllReplicasRaiseTheirAlarms() {
+        startCluster(1, "rig");
+        WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
+        scheduler.runFor(1000);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        for (long silenceMs : new long[] {1050, 850, 2000}) {
+            scheduler.runFor(1000);
+            device.startSilence(silenceMs);
+            scheduler.runFor(silenceMs);
+        }
+        scenario.cluster.removeFaults();
+        scheduler.runFor(20_000);
+
+        assertThat(device.countAlarms()).isEqualTo(2);
+        assertThat(listExpirations()).allMatch(run -> run.getInvocation().uncertainty() == Uncertainty.NONE);
+    }
+
+    @Test
+    void everyPeriodRunsInOrderWithDelayedMessages() {
+        startCluster(1, "rig");
+        setFirstTimer(new Effect.SetTimer("period", 500, true));
+        SendStream stream = scenario.openSender(null).getStream("rig");
+        scenario.startTraffic(stream, 110_000);
+        scheduler.runFor(1000);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
+        scheduler.runFor(4000);
+        scenario.cluster.removeFaults();
+        scheduler.runFor(5200);
+
+        assertThat(committedRuns.stream().map(run -> run.getInvocation().nowMs()))
+                .isSorted();
+        long startMs = committedRuns.getFirst().getInvocation().nowMs();
+        assertThat(listExpirations().stream().map(run -> run.getInvocation().nowMs() - startMs))
+                .containsExactlyElementsOf(LongStream.rangeClosed(1, 20)
+                        .map(index -> 500 * index)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void batchesForOtherMailboxesReplaceQueries() {
+        startCluster(1, "rig", "busy");
+        setFirstTimer(new Effect.SetTimer("period", 1000, true));
+        SenderHistory sender = scenario.openSender(null);
+        scenario.startTraffic(sender.getStream("busy"), 20_000);
+        scheduler.runFor(1000);
+        sender.getStream("rig").sendMessage(20);
+        scheduler.runFor(10_200);
+
+        assertThat(listExpirations()).hasSize(10);
+        assertThat(queryCount).isZero();
+    }
+
+    @Test
+    void idleClientCostsOneQueryPerExpiration() {
+        startCluster(1, "rig");
+        setFirstTimer(new Effect.SetTimer("period", 1000, true));
+        scenario.openStream("rig");
+        scheduler.runFor(10_200);
+
+        assertThat(listExpirations()).hasSize(10);
+        assertThat(queryCount).isBetween(10, 12);
+    }
+
+    @Test
+    void lostBatchHoldsBackThePromisesOfItsStream() {
+        startCluster(1, "rig", "busy");
+        WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
+        SendStream busy = device.sender.getStream("busy");
+        scenario.startTraffic(busy, 20_000);
+        scheduler.runFor(1000);
+        long rigId = scenario.history.findMailbox("rig").state.id;
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append append)
+                || LittleEndian.getLong(append.runs().array(), append.runs().offset()) != rigId;
+        scenario.cluster.getNetwork().addFilter(filter);
+        scheduler.runFor(5000);
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scheduler.runFor(10_000);
+
+        assertThat(device.countAlarms()).isZero();
+    }
+
+    @Test
+    void deadlineThatIsSetAfterAnOutageKeepsItsDelay() {
+        startCluster(1, "rig");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.FAILOVER) {
+                run.emitEffect(new Effect.SetTimer("deadline", 8000, false));
+            }
+        });
+        scenario.startTraffic(scenario.openSender(null).getStream("rig"), 100_000);
+        scheduler.runFor(1000);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        scheduler.runFor(20_000);
+        scenario.cluster.removeFaults();
+        scheduler.runFor(7900);
+        assertThat(listExpirations()).isEmpty();
+
+        scheduler.runFor(30_000);
+        assertThat(listExpirations()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 10})
+    void timerWhoseRunsOutlastItsDelayDoesNotStarveMessages(long delayMs) {
+        startCluster(1, "rig");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            boolean isExpiration = run.getInvocation().handler() == Handler.TIMER;
+            run.setDurationMs(isExpiration ? 150 : 0);
+            if (isExpiration || run.getInvocation().message().sequence() == 1) {
+                run.emitEffect(new Effect.SetTimer("chain", delayMs, false));
+            }
+        });
+        scenario.startTraffic(scenario.openSender(null).getStream("rig"), 100_000);
+        scheduler.runFor(30_000);
+
+        assertThat(committedRuns.size() - listExpirations().size()).isGreaterThan(280);
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEED_SOURCE)
+    void secondSenderThatComesAndGoesChangesNoVerdict(long seed) {
+        startCluster(seed, "rig");
+        WatchdogOracle oracle = new WatchdogOracle(scenario);
+        WatchdogOracle.Device device = oracle.startDevice("rig");
+        for (int count = 0; count < 10; count++) {
+            scheduler.runFor(500);
+            long silenceMs = scheduler.drawElement(List.of(700L, 1300L));
+            device.startSilence(silenceMs);
+            scheduler.runFor(scheduler.getRandom().nextLong(silenceMs + 200));
+            SendStream other = scenario.openStream("rig");
+            scheduler.runFor(1500);
+            device.startSilence(silenceMs);
+            scheduler.runFor(scheduler.getRandom().nextLong(silenceMs + 200));
+            other.sender.getSession().close(() -> {});
+            scheduler.runFor(1500);
+        }
+        scenario.waitUntilHandled("rig");
+
+        assertThat(oracle.listWrongVerdicts()).isEmpty();
+        assertThat(commands).filteredOn(Command.UnbindClock.class::isInstance).hasSize(10);
+        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isTrue();
+    }
+
+    @Test
+    void expirationThatFailsBeforeAMessageIsSkippedInsteadOfThatMessage() {
+        startCluster(1, "rig");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.TIMER) {
+                run.throwError("faulty timer");
+            } else if (run.getInvocation().message().sequence() == 1) {
+                run.emitEffect(new Effect.SetTimer("faulty", 100, false));
+            }
+        });
+        SendStream stream = scenario.openSender(null).getStream("rig");
+        stream.sendMessage(20);
+        scheduler.runFor(50);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
+        scheduler.runFor(100);
+        stream.sendMessage(20);
+        scenario.cluster.removeFaults();
+        scheduler.runFor(2000);
+        scenario.cluster.await(scenario.operator.resumeGroup(Selector.of("rig"), "group", true));
+        scenario.waitUntilHandled("rig");
+
+        assertThat(scenario.history.findMailbox("rig").state.getDeadLetters())
+                .extracting(DeadLetter::subject)
+                .containsExactly("onTimer faulty");
+
+        assertThat(committedRuns).hasSize(2);
+    }
+
+    private void setFirstTimer(Effect.SetTimer timer) {
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null
+                    && message.sequence() == 1
+                    && run.getInvocation().mailbox().equals("rig")) {
+                run.emitEffect(timer);
+            }
+        });
+    }
+
+    private List<Run> listExpirations() {
+        return committedRuns.stream()
+                .filter(run -> run.getInvocation().handler() == Handler.TIMER)
+                .toList();
+    }
+}
