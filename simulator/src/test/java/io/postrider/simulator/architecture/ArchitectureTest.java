@@ -38,6 +38,9 @@ class ArchitectureTest {
     private static final String FILE_ADAPTERS =
             "io\\.postrider\\.replication\\.disk\\.(FileDisk|LocalFile|WatermarkFile).*";
 
+    /** Its blocking methods run on the application's threads, whose interrupt flag it must restore. */
+    private static final String POLL_FUTURE = "io.postrider.protocol.calls.PollFuture";
+
     private static final DescribedPredicate<JavaClass> PROTOCOL_LOGIC = JavaClass.Predicates.resideInAnyPackage(
                     "io.postrider.protocol..",
                     "io.postrider.routing..",
@@ -45,7 +48,9 @@ class ArchitectureTest {
                     "io.postrider.replication..",
                     "io.postrider.server.node..")
             .and(DescribedPredicate.describe(
-                    "are not file adapters", type -> !type.getName().matches(FILE_ADAPTERS)));
+                    "are not adapters",
+                    type -> !type.getName().matches(FILE_ADAPTERS)
+                            && !type.getName().equals(POLL_FUTURE)));
 
     @Test
     void modulesDependOnlyOnEarlierModules() {

@@ -32,6 +32,11 @@ class StreamEntriesTest {
             scenario.scheduler.runForMicros(1700);
             scenario.startTraffic(stream, 50_000);
         }
+
+        assertOneEntryPerBatch();
+    }
+
+    private void assertOneEntryPerBatch() {
         scenario.scheduler.runFor(1000);
         long firstIndex = scenario.history.getShadow(mailbox.shardId).getAppliedIndex();
 
@@ -40,6 +45,21 @@ class StreamEntriesTest {
         assertThat(scenario.history.getShadow(mailbox.shardId).getAppliedIndex() - firstIndex)
                 .isBetween(2L * BATCHES_PER_SECOND - 2, 2L * BATCHES_PER_SECOND + 10);
         scenario.finishAndCheck();
+    }
+
+    @Test
+    void commitsOfSlowerHandlersShareTheEntryOfTheirMessages() {
+        scenario.createMailbox("alerts", scenario.getMachine(0));
+        long[] lastOutputMs = {0};
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (scenario.scheduler.getNowMs() - lastOutputMs[0] > 10) {
+                lastOutputMs[0] = scenario.scheduler.getNowMs();
+                run.setDurationMs(8);
+                scenario.history.emitMessage(run, "alerts", 20);
+            }
+        });
+
+        assertOneEntryPerBatch();
     }
 
     @Test
