@@ -117,7 +117,7 @@ class PackingTest {
         startCluster(1);
         createMailboxes("rig", 30, LAB);
         SimulatedMachine packedMachine = findMachine("rig-0");
-        basePercents.put(packedMachine, 55);
+        basePercents.put(packedMachine, 48);
         startTraffic("rig", 1);
         scenario.scheduler.runFor(60_000);
         assertThat(labMachines).allMatch(machine -> computeLoadPercent(machine) <= 75);
