@@ -1,5 +1,7 @@
 # Moving work off a busy machine
 
+Superseded by [leader-ranking.md](leader-ranking.md), except for `PromptFollower`.
+
 ## Problem
 
 The machine that sends to a hot mailbox was 83 to 93% busy, where its host throttles it. Its node caused about 40 of those points. To find the most

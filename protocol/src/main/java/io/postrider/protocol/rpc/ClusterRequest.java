@@ -62,10 +62,9 @@ public sealed interface ClusterRequest extends Request {
     @Tag(76)
     record RecoverReplica(RecoveryMode mode, long lastLogTerm) implements ClusterRequest {}
 
-    /** Answered with {@code Done} once the follower is ready to lead the addressed shard. It carries the leader's commit delay and load. */
+    /** Answered with {@code Done} once the follower is ready to lead the addressed shard. It carries the delay of the leader's commits. */
     @Tag(77)
-    record OfferLeadership(long planVersion, int sustainedDelayMs, int highDelayMs, int cpuPercent)
-            implements ClusterRequest {}
+    record OfferLeadership(long planVersion, int sustainedDelayMs) implements ClusterRequest {}
 
     /**
      * Announces the sender's address and cluster, and is answered with {@code Discovered}.
@@ -176,9 +175,14 @@ public sealed interface ClusterRequest extends Request {
     @Tag(112)
     record RelayedResponse(long callerId, Slice frame) implements ClusterRequest {}
 
-    /** From a slow leader to a follower. Answered with the {@code CommitLatency} that the shard would have without the leader. */
+    /**
+     * From a leader to a voter that might replace it. Answered with {@code Health}, or with a {@code Failure} if it cannot lead.
+     *
+     * @param isResigning whether the leader would leave because of its delay or load
+     * @param measuresPeer whether the voter must also reach the other follower
+     */
     @Tag(113)
-    record EstimateCommitLatency() implements ClusterRequest {}
+    record GetHealth(boolean isResigning, boolean measuresPeer) implements ClusterRequest {}
 
     /** Makes the preferred node of the addressed shard lead it even if its machine is busy. Answered with {@code Done}. */
     @Tag(114)

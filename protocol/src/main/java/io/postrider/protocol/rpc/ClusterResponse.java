@@ -85,12 +85,15 @@ public sealed interface ClusterResponse extends Response {
     @Tag(150)
     record RelayFailed(long nodeId) implements ClusterResponse {}
 
+    /**
+     * The delays of a voter's own loop and log.
+     *
+     * @param leaderCostPercent what the leadership added to its machine's load before it left for that load, or 0
+     * @param isClaimed whether it leads regardless of that load
+     */
     @Tag(111)
-    record CommitLatency(int latencyMs) implements ClusterResponse {}
-
-    /** Declines an offer of leadership: the preferred node's machine is still busy, so its delegate should keep it. */
-    @Tag(112)
-    record Delegated() implements ClusterResponse {}
+    record Health(int sustainedDelayMs, int highDelayMs, long peerRoundTripMs, int leaderCostPercent, boolean isClaimed)
+            implements ClusterResponse {}
 
     @Tag(120)
     record Tokens(List<DeviceToken> tokens) implements ClusterResponse {}

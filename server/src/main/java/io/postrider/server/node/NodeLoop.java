@@ -314,7 +314,7 @@ final class NodeLoop implements HostListener, LoopContext {
     @Override
     public void onTick(long tickNumber) {
         if (getHost().getDelayMonitor().isActive()) {
-            supervisors.values().forEach(ShardSupervisor::resignIfSlow);
+            supervisors.values().forEach(ShardSupervisor::selectLeader);
         }
         if (tickNumber % ShardSupervisor.TICKS_PER_CHECK == 0) {
             List.copyOf(supervisors.values()).forEach(ShardSupervisor::runPeriodicCheck);

@@ -155,7 +155,7 @@ final class RequestDispatcher implements Network.Receiver {
                     ClusterRequest.GetCachedPlan _,
                     ClusterRequest.GetMembership _,
                     ClusterRequest.OfferLeadership _,
-                    ClusterRequest.EstimateCommitLatency _,
+                    ClusterRequest.GetHealth _,
                     ClusterRequest.ClaimLeadership _,
                     ClusterRequest.RecoverReplica _ -> {
                 ShardSupervisor supervisor = supervisors.get(shardId);

@@ -22,14 +22,11 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.raft.Memberships;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.config.MachineLoad;
-import io.postrider.server.node.placement.Delegation;
-import io.postrider.server.node.placement.EligibilityCheck;
+import io.postrider.server.node.leader.LeaderSelection;
+import io.postrider.server.node.leader.ReplicaHealth;
 import io.postrider.server.node.placement.FollowerLinkCheck;
-import io.postrider.server.node.placement.LeadershipTransfer;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.placement.MembershipReconciler;
-import io.postrider.server.node.placement.ReturnBackoff;
-import io.postrider.server.node.placement.SlowLeaderCheck;
 import io.postrider.server.node.policy.ControllerQuorum;
 import io.postrider.server.node.serving.HeldPings;
 import io.postrider.server.node.serving.HeldWatches;
@@ -66,11 +63,8 @@ final class ShardSupervisor {
     private final HeldPings heldPings;
     private final HeldWatches leaderWatches = new HeldWatches();
     private final ControllerQuorum controllers;
-    private final SlowLeaderCheck slowLeaderCheck;
-    private final EligibilityCheck eligibilityCheck;
+    private final ReplicaHealth health;
     private final FollowerLinkCheck followerLinkCheck;
-    private final ReturnBackoff returnBackoff;
-    private final Delegation delegation;
     private final Stopwatch planAge;
     private final Stopwatch leaderlessAge;
     private @Nullable ShardPlan plan;
@@ -78,7 +72,7 @@ final class ShardSupervisor {
     /** Non-null exactly while this replica leads. */
     private @Nullable MembershipReconciler reconciler;
 
-    private @Nullable LeadershipTransfer transfer;
+    private @Nullable LeaderSelection selection;
 
     private volatile String waitReason = "starting replicas";
     private volatile boolean isVoter;
@@ -102,11 +96,8 @@ final class ShardSupervisor {
         eventLoop = loop.getRouter().getLoop();
         shard = new HostedShard(replica, service, agent.getAddresses(), this::onLeadershipChanged);
         heldPings = new HeldPings(eventLoop, replica, this::answerPing);
-        slowLeaderCheck = new SlowLeaderCheck(loop, replica);
-        eligibilityCheck = new EligibilityCheck(loop, replica);
+        health = new ReplicaHealth(loop, replica);
         followerLinkCheck = new FollowerLinkCheck(loop, replica);
-        returnBackoff = new ReturnBackoff(eventLoop);
-        delegation = new Delegation(loop, replica);
         planAge = new Stopwatch(eventLoop);
         leaderlessAge = new Stopwatch(eventLoop);
         plan = agent.getRegistration().findPlan(replica.getShardId());
@@ -148,11 +139,10 @@ final class ShardSupervisor {
 
     /** Takes over from {@link #scheduleCheck} once its intervals have grown to the maximum. */
     void runPeriodicCheck() {
-        observeLeader();
-        eligibilityCheck.resignIfIneligible();
+        health.observeReplica(plan);
         followerLinkCheck.probeLinks();
-        if (transfer != null && plan != null) {
-            transfer.delegateIfBusy(plan);
+        if (selection != null) {
+            selection.selectLeader();
             service.balanceLoad(describeLoad());
         }
         if (isPlanReached
@@ -183,9 +173,9 @@ final class ShardSupervisor {
         leaderWatches.releaseWatches(shard.createRedirect());
     }
 
-    void resignIfSlow() {
-        if (shard.isLeader()) {
-            slowLeaderCheck.resignIfSlow();
+    void selectLeader() {
+        if (selection != null) {
+            selection.selectLeader();
         }
     }
 
@@ -204,7 +194,7 @@ final class ShardSupervisor {
     /** Starts a transfer to any voter that has caught up, and returns whether this replica still leads. */
     boolean resignLeadership() {
         if (reconciler != null) {
-            LeadershipTransfer.resignLeadership(replica, plan);
+            reconciler.resignLeadership(getPlanOrDefault());
         }
         return shard.isLeader();
     }
@@ -223,10 +213,10 @@ final class ShardSupervisor {
                         shard.isLeader()
                                 ? MembershipReconciler.listSilentNodes(status)
                                 : followerLinkCheck.listSilentNodes()),
-                reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
+                reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan, isDelegate()),
                 status.waitReason(),
                 status.isLagging(),
-                transfer != null && transfer.isDelegate(),
+                isDelegate(),
                 status.digests(),
                 status.followers().stream()
                         .filter(ReplicaStatus.Follower::isColocated)
@@ -243,22 +233,17 @@ final class ShardSupervisor {
                 replica.probeLeader();
                 heldPings.addPing(responder);
             }
-            case ClusterRequest.EstimateCommitLatency _ -> {
-                returnBackoff.observeSlowLeader();
-                slowLeaderCheck.estimateCommitLatency(responder);
-            }
+            case ClusterRequest.GetHealth query -> health.answerQuery(query, responder);
             case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
             case ClusterRequest.GetMembership _ ->
                 responder.accept(new ClusterResponse.KnownMembership(replica.getMembership()));
             case ClusterRequest.ClaimLeadership _ -> {
-                delegation.claimLeadership();
+                health.claimLeadership();
                 responder.accept(Response.DONE);
             }
             case ClusterRequest.OfferLeadership offer
-            when delegation.declinesLeadership(offer.cpuPercent()) -> responder.accept(new ClusterResponse.Delegated());
-            case ClusterRequest.OfferLeadership offer
             when acceptsLeadership(offer) -> {
-                slowLeaderCheck.recordSubstituteDelay(offer.sustainedDelayMs());
+                health.recordPredecessorDelay(offer.sustainedDelayMs());
                 answerOffer(responder);
             }
             case ClusterRequest.RecoverReplica recovery
@@ -324,8 +309,6 @@ final class ShardSupervisor {
     private boolean acceptsLeadership(ClusterRequest.OfferLeadership offer) {
         return !loop.isStopping()
                 && loop.checkEligibility() == null
-                && !SlowLeaderCheck.isTooSlowToLead(
-                        loop.getHost().getDelayMonitor().getDelay(), offer.highDelayMs())
                 && (plan == null
                         || plan.version() <= offer.planVersion()
                         || plan.getDesiredLeaderId() == agent.getConfig().node().id());
@@ -338,11 +321,14 @@ final class ShardSupervisor {
         if (reconciler != null) {
             reconciler.stop();
         }
-        if (shard.isLeader()) {
-            delegation.endDelegation();
+        health.observeReplica(plan);
+        if (selection != null) {
+            selection.stop();
         }
-        transfer = shard.isLeader() ? new LeadershipTransfer(loop, replica, shard, returnBackoff, delegation) : null;
-        reconciler = transfer == null ? null : new MembershipReconciler(loop, replica, transfer);
+        selection = shard.isLeader()
+                ? new LeaderSelection(loop, replica, shard, service, health, this::getPlanOrDefault)
+                : null;
+        reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica) : null;
         scheduleCheck();
     }
 
@@ -359,22 +345,19 @@ final class ShardSupervisor {
         if (reconciler != null && !replica.getMembership().learners().isEmpty()) {
             return true;
         }
-        return transfer != null
-                && !transfer.isDelegate()
+        return selection != null
+                && !selection.isDelegate()
                 && plan != null
                 && plan.getDesiredLeaderId() != agent.getConfig().node().id()
                 && !plan.desired().isEmpty();
     }
 
-    private void observeLeader() {
-        NodeInfo leader = replica.getLeader();
-        if (leader != null && plan != null) {
-            returnBackoff.observeLeader(leader.id(), plan.getDesiredLeaderId());
-        }
+    private boolean isDelegate() {
+        return selection != null && selection.isDelegate();
     }
 
     private void runCheck() {
-        observeLeader();
+        health.observeReplica(plan);
         skippedCheckCount = 0;
         isPlanReached = false;
         checkPeers(replica.getStatus());
@@ -393,7 +376,8 @@ final class ShardSupervisor {
             agent.getDiscovery().reportCatalogMembership(replica.getMembership());
         }
         if (reconciler != null) {
-            reconciler.reconcileShard(plan != null ? plan : createDefaultPlan());
+            reconciler.reconcileShard(getPlanOrDefault());
+            selectLeader();
             reportMembership();
         }
     }
@@ -425,9 +409,11 @@ final class ShardSupervisor {
         }
     }
 
-    /** Lets a leader that has never seen a plan replace lost replicas, and change nothing else. */
-    private ShardPlan createDefaultPlan() {
-        return new ShardPlan(0, replica.getMembership(), true, 0, List.of(), List.of(), List.of());
+    /** The default lets a leader that has never seen a plan replace lost replicas or resign, and change nothing else. */
+    private ShardPlan getPlanOrDefault() {
+        return plan != null
+                ? plan
+                : new ShardPlan(0, replica.getMembership(), true, 0, List.of(), List.of(), List.of());
     }
 
     /** A replica that the node's assignment lacks is either stale, or was added while the catalog was unavailable. */

@@ -5,6 +5,7 @@ import io.postrider.core.context.ShardSettings;
 import io.postrider.core.context.SubscriptionSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.server.node.config.LeaderSettings;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.environment.Scheduler;
@@ -24,7 +25,14 @@ public final class RandomSpecs {
                 drawShardSettings(scheduler),
                 drawReplicationSettings(scheduler),
                 scheduler.drawElement(List.of(1500, 4000, 4000, 10_000)),
-                scheduler.drawElement(List.of(0, 500, 2000)));
+                scheduler.drawElement(List.of(0, 500, 2000)),
+                scheduler.drawChance(0.5)
+                        ? LeaderSettings.DEFAULT
+                        : new LeaderSettings(
+                                (int) scheduler.drawLogUniform(20, 200),
+                                (int) scheduler.drawLogUniform(1000, 6000),
+                                (int) scheduler.drawLogUniform(100, 4000),
+                                (int) scheduler.drawLogUniform(1000, 60_000)));
         return new ClusterSpec(
                         machineCount,
                         machineCount <= 4 && scheduler.drawChance(0.1) ? 2 : 1,

@@ -92,6 +92,37 @@ class DelegationTest {
         assertThat(locateMailbox()).isEqualTo(owner.getName());
     }
 
+    @Test
+    void idleShardStaysOnABusyMachine() {
+        scenario.stopTraffic();
+        scenario.scheduler.runFor(25_000);
+        applyLoad(owner, FULL_LOAD);
+        assertThat(locateMailbox()).isEqualTo(owner.getName());
+    }
+
+    @Test
+    void successorOnABusyMachinePassesTheLeadershipOn() {
+        SimulatedMachine third = addLabMachine();
+        owner.cutPower();
+        scenario.scheduler.runFor(3000);
+        SimulatedMachine successor = locateMailbox().equals(neighbor.getName()) ? neighbor : third;
+        applyLoad(successor, FULL_LOAD);
+        scenario.scheduler.runFor(5000);
+        assertThat(locateMailbox()).isEqualTo((successor == third ? neighbor : third).getName());
+    }
+
+    @Test
+    void alternatingLoadChangesTheLeaderOnlyAFewTimes() {
+        int shardId = scenario.history.findMailbox("rig").shardId;
+        long firstTerm = scenario.cluster.findLeader(shardId).getLeaderTerm();
+        for (int cycle = 0; cycle < 30; cycle++) {
+            applyLoad(owner, FULL_LOAD);
+            applyLoad(owner, MachineLoad.IDLE);
+        }
+        assertThat(scenario.cluster.findLeader(shardId).getLeaderTerm() - firstTerm)
+                .isBetween(2L, 8L);
+    }
+
     private void delegateLeadership() {
         assertThat(locateMailbox()).isEqualTo(owner.getName());
         applyLoad(owner, FULL_LOAD);

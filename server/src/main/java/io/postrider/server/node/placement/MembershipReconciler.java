@@ -34,7 +34,6 @@ public final class MembershipReconciler {
     private final LoopContext loop;
     private final NodeConfig config;
     private final Replica replica;
-    private final LeadershipTransfer transfer;
     private final Stopwatch lastSearchAge;
 
     private @Nullable Stopwatch learnerCaughtUpAge;
@@ -54,11 +53,10 @@ public final class MembershipReconciler {
         LOST
     }
 
-    public MembershipReconciler(LoopContext loop, Replica replica, LeadershipTransfer transfer) {
+    public MembershipReconciler(LoopContext loop, Replica replica) {
         this.loop = loop;
         this.replica = replica;
         config = loop.getConfig();
-        this.transfer = transfer;
         lastSearchAge = new Stopwatch(loop.getRouter().getLoop());
     }
 
@@ -75,14 +73,13 @@ public final class MembershipReconciler {
 
     public void stop() {
         isStopped = true;
-        transfer.stop();
     }
 
-    public List<Long> listAwaitedIds(ShardPlan plan) {
+    public List<Long> listAwaitedIds(ShardPlan plan, boolean isDelegate) {
         Membership membership = replica.getMembership();
         List<Long> nodeIds = new ArrayList<>(NodeInfo.listIds(plan.desired()));
         nodeIds.removeAll(NodeInfo.listIds(membership.voters()));
-        if (plan.getDesiredLeaderId() != config.node().id() && !transfer.isDelegate()) {
+        if (plan.getDesiredLeaderId() != config.node().id() && !isDelegate) {
             nodeIds.add(plan.getDesiredLeaderId());
         }
         if (!membership.learners().isEmpty()
@@ -91,6 +88,16 @@ public final class MembershipReconciler {
             nodeIds.add(config.node().id());
         }
         return nodeIds;
+    }
+
+    /** Starts a transfer to the voter that has caught up and comes first in {@code plan}, because this replica must leave. */
+    public void resignLeadership(ShardPlan plan) {
+        List<Long> desiredIds = NodeInfo.listIds(plan.desired());
+        replica.getStatus().followers().stream()
+                .filter(follower -> follower.isVoter() && follower.isCaughtUp())
+                .map(follower -> follower.node().id())
+                .max(Comparator.comparingInt(desiredIds.reversed()::indexOf))
+                .ifPresent(replica::transferLeadership);
     }
 
     /** Starts at most one step. The replica refuses it while an earlier one is in progress. */
@@ -113,7 +120,6 @@ public final class MembershipReconciler {
             NodeInfo surplus = chooseSurplus(plan, status, resolveVoters(), null);
             removeMember(plan, surplus == null ? voters.getLast() : surplus);
         } else {
-            transfer.returnLeadership(plan, status);
             searchCandidate(plan, status);
         }
     }
@@ -145,7 +151,7 @@ public final class MembershipReconciler {
         }
         if (predecessor != null && predecessor.id() == config.node().id()) {
             // Transferring first keeps the time with four voters short.
-            LeadershipTransfer.resignLeadership(replica, plan);
+            resignLeadership(plan);
         } else if (replica.promoteLearner(node.id())) {
             LOGGER.info("Shard {}: promoting {}", replica.getShardId(), node.getName());
         }
@@ -153,7 +159,7 @@ public final class MembershipReconciler {
 
     private void removeMember(ShardPlan plan, NodeInfo node) {
         if (node.id() == config.node().id()) {
-            LeadershipTransfer.resignLeadership(replica, plan);
+            resignLeadership(plan);
         } else if (replica.removeMember(node.id())) {
             LOGGER.info("Shard {}: removing {}", replica.getShardId(), node.getName());
         }

@@ -1,0 +1,39 @@
+# One ranking for a shard's leader
+
+## Problem
+
+Five classes decided who leads, each with its own query, thresholds and timers. On 499 machines, leadership moved 404 times in three minutes
+with one real fault. In a run on 40 machines, all 14 changes were delegations of a machine with devices, and their returns.
+
+## Design
+
+`Ranking` compares the leader with one voter. The first criterion with a clear difference decides, and each has a band in which it does not.
+
+| Criterion | The leader leaves if | It stays if |
+|---|---|---|
+| Eligibility | Its disk has been full, or it has lacked workers, for 6 s | The voter cannot lead |
+| Delay | Its commits are 40 ms late, and four times later than they would be without it | The voter is twice as late as the leader |
+| Site | Only the voter is at the preferred node's site | The voter is elsewhere |
+| Load | The shard has traffic, the machine is 75% busy with 45 points from other programs, and the voter would be 10 points lower | The voter left for its load, and would be above 65% and not clearly lower |
+| Preference | The voter is the preferred node | Otherwise |
+
+The leader first ranks each voter's best case from what replication knows, and asks only a voter that would win. One query, `GetHealth`, replaces two and the offer's refusals.
+The first two criteria act at once. The others wait for `Hysteresis`, which replaces the backoff of returns and the fixed intervals of delegation and substitution.
+
+What changes: an idle shard no longer leaves a busy machine, any leader can pass a shard on for load or site, a slow leader prefers a successor at the shard's site,
+and leaving for load counts as a resignation, so the return waits 4 s, or 32 s for a busy shard. The thresholds are those of
+[slow-leaders.md](slow-leaders.md), [delegation.md](delegation.md) and [leadership-return.md](leadership-return.md).
+
+## Rejected without a run
+
+- One score, such as the logarithm of the delay plus the load. Load and delay have one cause, so their sum resigns earlier than either, and any weight that lets load
+  outweigh the preference also lets it outweigh the site.
+- Predicting every voter's load with the leader's cost. A restarted machine is busy with its start, and nodes that share a host's cores see one load, so the preferred node would never lead again.
+- Only moving mailboxes. A machine that other programs fill needs the shard's fixed cost gone too, which is one transfer or a thousand moves.
+
+## Measurements
+
+`bench failover` with a kill, flapping, starvation and a slow disk, at 10,000 messages/s on three cores of a busy host, one run before and one after: the same
+changes of leader in the same order, each within 0.6 s of the same time after its fault. Both runs were stopped in a fifth fault, a slow network, after the resignation.
+
+In `DelegationTest`, a load that alternates every 5 s for 300 s changes the leader at most eight times.
