@@ -116,8 +116,9 @@
         <version>3.5.4</version>
         <configuration>
           <environmentVariables>
-            <!-- Test processes are short-lived, so optimizing compilers would take most of their CPU time. -->
-            <POSTRIDER_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</POSTRIDER_NODE_JAVA_OPTIONS>
+            <!-- Test processes are short-lived, so optimizing compilers would take most of their CPU time.
+                 With the few cores that bin/verify gives a test, a node would have only one event loop. -->
+            <POSTRIDER_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Dpostrider.loops=2</POSTRIDER_NODE_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
       </plugin>
