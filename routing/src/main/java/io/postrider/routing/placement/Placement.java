@@ -70,7 +70,7 @@ public final class Placement {
             nextIndex = (nextIndex + 1) % destinations.size();
             ShardUsage destination = PlacementRule.choosePackedShard(turn, getPack(turn), predictor, limitPercent);
             if (predictor.applyAsDouble(destination) <= limitPercent) {
-                destination.addMailbox(0);
+                destination.addUnmeasuredMailbox();
                 return destination;
             }
         }

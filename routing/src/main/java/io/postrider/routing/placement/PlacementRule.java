@@ -22,6 +22,9 @@ public final class PlacementRule {
     /** Smaller differences between two loads are noise. */
     public static final int MARGIN_PERCENT = 5;
 
+    /** Beyond this, the shards of a pack take turns, which also bounds the time of a failover. */
+    public static final int MAX_PACKED_MAILBOX_COUNT = 5000;
+
     /** Bounds the load that is concentrated on one machine before any is measured. */
     static final int MAX_PACK_SIZE = 3;
 
@@ -49,6 +52,7 @@ public final class PlacementRule {
         ShardUsage fullest = null;
         for (ShardUsage usage : pack) {
             if (usage.getLoad().isPacked()
+                    && usage.getMailboxCount() < MAX_PACKED_MAILBOX_COUNT
                     && predictor.applyAsDouble(usage) <= limitPercent
                     && (fullest == null || FULLEST_FIRST.compare(usage, fullest) < 0)) {
                 fullest = usage;

@@ -4,8 +4,9 @@ import io.postrider.protocol.cluster.ShardLoad;
 
 /** A shard's last reported load, and what one caller has assigned to it since. */
 public final class ShardUsage {
-    /** A mailbox without traffic counts as 10 messages/s, so that 5,000 fill a shard. */
-    private static final double NOMINAL_MAILBOX_PERCENT = PlacementRule.MAX_BUSY_PERCENT / 5000.0;
+    /** A mailbox without traffic counts as 10 messages/s until it is measured. */
+    private static final double NOMINAL_MAILBOX_PERCENT =
+            (double) PlacementRule.MAX_BUSY_PERCENT / PlacementRule.MAX_PACKED_MAILBOX_COUNT;
 
     private ShardLoad load;
     private long assignmentCount;
@@ -42,27 +43,30 @@ public final class ShardUsage {
 
     /** Returns the expected load of the leader's machine with another mailbox that takes {@code costPercent} of a core. */
     public double predictPercent(double costPercent) {
-        double openingPercent = load.isActive() || isOpened ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT;
-        return Math.max(
-                getNominalPercent(), load.cpuPercent() + addedPercent + load.scaleCost(costPercent + openingPercent));
+        return load.cpuPercent() + addedPercent + load.scaleCost(costPercent + getOpeningPercent());
     }
 
     /** The load of an inactive shard's machine, such as that of a node's start, says little about the time of the first message. */
     double predictPercentAfterCreation() {
-        return load.isActive() ? predictPercent(0) : getNominalPercent();
+        return load.isActive() ? predictPercent(0) : load.scaleCost(getMailboxCount() * NOMINAL_MAILBOX_PERCENT);
     }
 
+    /** Records a mailbox that takes {@code costPercent} of a core. */
     public void addMailbox(double costPercent) {
-        assignmentCount++;
         addedMailboxCount++;
         if (costPercent > 0) {
-            addedPercent += load.scaleCost(
-                    costPercent + (load.isActive() || isOpened ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT));
+            addedPercent += load.scaleCost(costPercent + getOpeningPercent());
             isOpened = true;
         }
     }
 
-    private double getNominalPercent() {
-        return (getMailboxCount() + 1) * NOMINAL_MAILBOX_PERCENT;
+    void addUnmeasuredMailbox() {
+        assignmentCount++;
+        addedMailboxCount++;
+        addedPercent += load.scaleCost(NOMINAL_MAILBOX_PERCENT);
+    }
+
+    private double getOpeningPercent() {
+        return load.isActive() || isOpened ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT;
     }
 }

@@ -159,6 +159,8 @@ public final class LoadBalancer {
     private List<Command.Relocate> planMerge(ShardLoad load, SiteLoads loads) {
         List<ShardUsage> fullerShards = listOtherShards(load, loads.pack()).stream()
                 .filter(usage -> usage.getLoad().isPacked() && usage.getLoad().isActive())
+                .filter(usage ->
+                        usage.getMailboxCount() + load.mailboxCount() <= PlacementRule.MAX_PACKED_MAILBOX_COUNT)
                 .filter(usage -> usage.getMailboxCount() > load.mailboxCount()
                         || (usage.getMailboxCount() == load.mailboxCount() && usage.getShardId() < load.shardId()))
                 .toList();

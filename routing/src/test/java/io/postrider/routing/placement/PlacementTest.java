@@ -1,0 +1,78 @@
+package io.postrider.routing.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.cluster.ShardLoad;
+import io.postrider.protocol.model.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The distribution of the mailboxes of one bulk call. A shard's id is its index, and each three shards are a pack. */
+class PlacementTest {
+    @ParameterizedTest
+    @CsvSource({"500, 500, 0, 0", "7000, 5000, 2000, 0", "15000, 5000, 5000, 5000", "210000, 70000, 70000, 70000"})
+    void oneCoreShardsFillOneAfterAnother(int mailboxCount, int firstCount, int secondCount, int thirdCount) {
+        assertThat(assignMailboxes(
+                        3, id -> new ShardLoad(id, 100, 1, 1, 0, false, false), mailboxCount, Placement::assignShard))
+                .containsExactly(firstCount, secondCount, thirdCount);
+    }
+
+    @Test
+    void largeSiteUsesEveryThirdMachine() {
+        int[] counts =
+                assignMailboxes(99, id -> new ShardLoad(id, 5, 1, 1, 0, false, false), 990, Placement::assignShard);
+        assertThat(IntStream.of(counts).filter(count -> count > 0)).hasSize(33).containsOnly(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"24", "240000"})
+    void loopsOfLargeMachinesGetEqualSharesWhateverTheLoadOfTheirStart(int mailboxCount) {
+        assertThat(assignMailboxes(
+                        24,
+                        id -> new ShardLoad(id, 4 * id, 16, 8, 0, false, false),
+                        mailboxCount,
+                        Placement::assignShard))
+                .containsOnly(mailboxCount / 24);
+    }
+
+    @Test
+    void bulkMoveDoesNotOverloadTheOnlyMachineWithRoom() {
+        int[] counts = assignMailboxes(
+                3,
+                id -> new ShardLoad(id, id == 0 ? 45 : 75, 1, 1, 100, true, false),
+                51_000,
+                placement -> placement.assignMove().destinationShardId());
+        assertThat(IntStream.of(counts)).allSatisfy(count -> assertThat(count).isBetween(15_000, 20_000));
+    }
+
+    @Test
+    void idleMailboxesDoNotHideAMachineWithRoom() {
+        ShardUsage busy = new ShardUsage(new ShardLoad(0, 60, 1, 1, 10, true, false));
+        ShardUsage crowded = new ShardUsage(new ShardLoad(1, 20, 1, 1, 100_000, true, false));
+        assertThat(PlacementRule.reviseChoice(busy, List.of(busy, crowded), 25)).isSameAs(crowded);
+    }
+
+    private static int[] assignMailboxes(
+            int shardCount, IntFunction<ShardLoad> getLoad, int mailboxCount, ToIntFunction<Placement> assignShard) {
+        List<ShardUsage> shards = IntStream.range(0, shardCount)
+                .mapToObj(getLoad)
+                .map(ShardUsage::new)
+                .toList();
+        List<List<ShardUsage>> packs = new ArrayList<>();
+        for (int index = 0; index < shardCount; index += 3) {
+            packs.add(shards.subList(index, index + 3));
+        }
+        Placement placement = new Placement(Target.ANY, shards, packs, List.of());
+        int[] counts = new int[shardCount];
+        for (int index = 0; index < mailboxCount; index++) {
+            counts[assignShard.applyAsInt(placement)]++;
+        }
+        return counts;
+    }
+}
