@@ -217,7 +217,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K66 | Fixed in part | [A bulk delete did not know the targets of onDetach](k66-detach-order.md) |
 | K67 | Fixed in part | [A move repeated a sweep](k67-repeated-sweep.md) |
 | K68 | Traced; no bug | [Move between batches](../design/move-between-batches.md) |
-| K69 | Not attempted | The wait of 750 ms under CPU pressure is [documented](../../docs/scaling.md), and only costs time |
+| K69 | Fixed | [Small batches no longer wait for 750 ms under CPU pressure](../measurements/stream-costs.md) |
 | K70 | Fixed in part | The restart of a round of timer queries has only an indirect test, and old seeds do not replay their failures |
 | K71 | Fixed | [K22, K44, K45, K48, K71: Open limits of access control](access-limits.md) |
 | K72 | Attempt failed | [K72: a test lost its bound of 200 ms for dead letters](k72-dead-letter-bound.md) |

@@ -1,6 +1,6 @@
 # A sender to many shards
 
-[cpu-pressure.md](cpu-pressure.md) has the signal and the order of batches that replaced those on this page.
+Superseded by [cpu-pressure.md](cpu-pressure.md). The limit on small batches was [removed later](../measurements/stream-costs.md).
 
 ## Problem
 

@@ -22,7 +22,7 @@ public sealed interface DataRequest extends Request {
      *
      * @param runs consecutive runs in the {@link MessageRun} layout
      * @param waitMicros how long the sender has held the oldest of the messages
-     * @param isUrgent whether the messages are repeated or flushed, and so must not wait for those of other senders
+     * @param isUrgent whether the messages are repeated, flushed or the remainder of a split batch, and so must not wait for those of other senders
      * @param connectingShardIds the announced destinations of moves to which the sender has no connection yet
      * @param registrations the channels that have had no acknowledgement yet, whose owners may not know their clients
      * @param sentAfter a time on the leader's clock before which this request was not created, if that is known

@@ -58,12 +58,6 @@ public final class BatchClock {
         return getDelayNs(loop.getNanoTime(), intervalNs);
     }
 
-    /** Runs {@code task} after the senders that are due at the same time. */
-    void scheduleAfterLongestInterval(Runnable task) {
-        long delayNs = getDelayNs(loop.getNanoTime(), MAX_INTERVAL_NS) + 2 * TIMER_DELAY_NS;
-        loop.schedule(delayNs, TimeUnit.NANOSECONDS, () -> loop.execute(task));
-    }
-
     /** Returns when the batch follows that a stream with a response time of {@code roundTripNs} sent at {@code sentAtNs}. */
     long getNextBatchNs(long sentAtNs, long roundTripNs, long fillTimeNs) {
         return sentAtNs + getDelayNs(sentAtNs, getIntervalNs(roundTripNs, fillTimeNs));

@@ -43,7 +43,6 @@ public final class SendContext {
     @Nullable
     Long wallOffsetMs;
 
-    final SmallBatchLimiter smallBatches;
     final StallDetector stalls;
     final EventLoop loop;
     final ShardCaller shards;
@@ -67,7 +66,6 @@ public final class SendContext {
             boolean isClient) {
         this.loop = loop;
         batchClock = new BatchClock(loop, isClient);
-        smallBatches = new SmallBatchLimiter(loop, batchClock);
         clock = new ClientClock(loop, batchClock);
         this.isClient = isClient;
         reporter = new SequenceReporter(loop, shards, clock, delayedChannels);

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * costs the replicas much the same however small it is. The interval follows the response time, so batches grow when
  * the shard slows down. Channels take turns, and a blocked channel is not in the queue.
  */
-final class ShardSender implements SmallBatchLimiter.Applicant {
+final class ShardSender {
     static final int FULL_BATCH_BYTES = 256 << 10;
     private static final int MAX_RUN_BYTES = 64 << 10;
     /** With its headers and the TLS records that enclose it, such a batch fits TCP's initial window. */
@@ -66,8 +66,6 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
     private long fillTimeNs = BatchClock.MAX_SATURATED_INTERVAL_NS;
     private long bytesSinceCompleteBatch;
     private boolean urgent;
-    private boolean awaitsAdmission;
-    private boolean isAdmitted;
     private boolean flushScheduled;
     private @Nullable Cancellable timer;
     private long timerDeadlineNs;
@@ -90,7 +88,7 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
     void addReadyBytes(int byteCount) {
         readyBytes += byteCount;
 
-        if ((awaitsAdmission && !isBatchSmall()) || readyBytes >= fullBatchBytes) {
+        if (readyBytes >= fullBatchBytes) {
             scheduleFlush();
         }
     }
@@ -139,7 +137,7 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
     private void sendDueBatches() {
         long dueNs = context.batchClock.getNextBatchNs(lastCompleteBatchAtNs, minRoundTripNs, fillTimeNs);
         boolean isEarly = isStream() && context.loop.getNanoTime() - dueNs < 0;
-        boolean isDue = !isEarly && bytesByBatch.size() < MAX_PARTIAL_BATCHES_IN_FLIGHT && tryAdmitBatch();
+        boolean isDue = !isEarly && bytesByBatch.size() < MAX_PARTIAL_BATCHES_IN_FLIGHT;
         while (!readyChannels.isEmpty()
                 && bytesInFlight < MAX_BYTES_IN_FLIGHT
                 && (isDue || urgent || readyBytes >= fullBatchBytes)) {
@@ -148,35 +146,6 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
         if (isEarly && !readyChannels.isEmpty()) {
             startTimer(dueNs + BatchClock.TIMER_DELAY_NS);
         }
-    }
-
-    private boolean tryAdmitBatch() {
-        awaitsAdmission = !readyChannels.isEmpty()
-                && !urgent
-                && !isAdmitted
-                && isBatchSmall()
-                && !context.smallBatches.tryAdmitBatch(this);
-        return !awaitsAdmission;
-    }
-
-    private boolean isBatchSmall() {
-        return readyBytes < INITIAL_BATCH_BYTES;
-    }
-
-    @Override
-    public long getReadyBytes() {
-        return readyBytes;
-    }
-
-    @Override
-    public long getFirstReadyAtNs() {
-        return firstReadyAtNs;
-    }
-
-    @Override
-    public void onAdmitted() {
-        isAdmitted = true;
-        scheduleFlush();
     }
 
     /** A caller that awaits each acknowledgement before its next message is not a stream. */
@@ -224,8 +193,6 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
             // Storing a reference in an old array costs a memory fence and work for the collector.
             readyChannels = new ArrayDeque<>(2 * batch.getRunCount());
             minReadyStampMs = Long.MAX_VALUE;
-            isAdmitted = false;
-            context.smallBatches.removeApplicant(this);
         }
         readyBytes = readyChannels.isEmpty() ? 0 : Math.max(0, readyBytes - writer.getSize());
         if (messageCount == 0) {
@@ -233,6 +200,8 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
         }
         long sentAtNs = context.loop.getNanoTime();
         lastBatchAtNs = sentAtNs;
+        // The leader must not take the remainder of a split batch for a small one, which would wait for the next.
+        boolean isRemainder = bytesSinceCompleteBatch > 0 && readyChannels.isEmpty();
         bytesSinceCompleteBatch += writer.getSize();
         if (readyChannels.isEmpty()) {
             // The stream of a mailbox that has just moved here starts with an urgent batch.
@@ -257,7 +226,7 @@ final class ShardSender implements SmallBatchLimiter.Applicant {
                 new DataRequest.Append(
                         writer.toSlice(),
                         waitMicros,
-                        isUrgent,
+                        isUrgent || isRemainder,
                         connectingShardIds,
                         batch.listRegistrations(),
                         leaderClock.estimateTime(nowMs),

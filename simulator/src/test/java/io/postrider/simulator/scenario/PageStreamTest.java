@@ -6,14 +6,17 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.wire.Envelope;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -182,6 +185,30 @@ class PageStreamTest {
                 .extracting(Message::sequence)
                 .containsExactly(2L);
         assertThat(hasDropped[0]).isTrue();
+    }
+
+    @Test
+    void entryFromBeforeTheRequestDoesNotConfirmTheLeader() {
+        NodeInfo leader = cluster.findLeader(mailbox.shardId).getNode().getInfo();
+        List<Runnable> heldFrames = new ArrayList<>();
+        SimulatedNetwork.FrameFilter filter = (_, destination, type, _, delivery) ->
+                type != FrameType.REPLICATION || destination.getNodeId() != leader.id() || !heldFrames.add(delivery);
+        cluster.getNetwork().addFilter(filter);
+        sendMessages(1);
+        List<Runnable> earlierFrames = List.copyOf(heldFrames);
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        var fetch = new DataRequest.Fetch(mailbox.id, "reader", "", 0, 1000, 0, 0);
+        reader.router().callNode(leader, mailbox.shardId, fetch, 60_000, response::complete);
+        scenario.scheduler.runFor(20);
+
+        earlierFrames.forEach(Runnable::run);
+        scenario.waitUntilAnswered(stream);
+        scenario.scheduler.runFor(20);
+        assertThat(response).isNotDone();
+
+        cluster.getNetwork().removeFilter(filter);
+        heldFrames.forEach(Runnable::run);
+        assertThat(cluster.await(response)).isInstanceOf(DataResponse.Page.class);
     }
 
     @Test
