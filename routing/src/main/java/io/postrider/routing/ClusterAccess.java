@@ -5,6 +5,8 @@ import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterAccess {
     /** Calls the leader of {@code shardId}. The response is never {@code NotLeader}. */
     Cancellable callShard(int shardId, Request request, Consumer<Response> callback);
+
+    /** Asks {@code client} through the shard that it polls, or through the nodes of its site. */
+    Cancellable queryClient(ClientId client, DataRequest.QueryClient request, Consumer<Response> callback);
 
     /** Runs {@code onAbsent} if the catalog has no shard {@code shardId}, so that a call to it would never end. */
     Cancellable checkShardAbsence(int shardId, Runnable onAbsent);

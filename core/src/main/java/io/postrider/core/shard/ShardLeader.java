@@ -154,7 +154,7 @@ final class ShardLeader implements ShardListener {
             responder.accept(refusal);
             return;
         }
-        timers.clients.recordNewClients(request);
+        timers.clients.recordNewClients(leadership.state.shardId, request);
         switch (request) {
             case DataRequest.Append append -> {
                 sweeps.sweepIfDue();
@@ -162,9 +162,8 @@ final class ShardLeader implements ShardListener {
             }
             case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
             case DataRequest.Fetch fetch -> runAsOwner(() -> subscriptions.onFetch(fetch, principal, responder));
-            case DataRequest.PollQueries poll -> timers.clients.onPoll(poll, responder);
-            case DataRequest.CloseClient close -> timers.clients.onClose(close, responder);
-            case DataRequest.QueryClient query -> timers.clients.onQuery(query, responder);
+            case DataRequest.PollQueries _, DataRequest.CloseClient _, DataRequest.QueryClient _ ->
+                timers.clients.onRequest(request, responder);
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.CheckHeapSpace check ->
                 responder.accept(

@@ -6,8 +6,10 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -35,6 +37,7 @@ import io.postrider.routing.ShardCaller;
 import io.postrider.routing.placement.TargetResolver;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SendContext;
+import io.postrider.routing.sending.Witnesses;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -59,6 +62,7 @@ public final class Router implements ClusterAccess {
     private final CreationDispatcher creations;
     private final FenceDispatcher fences;
     private final TargetResolver targets;
+    private final Witnesses witnesses;
     private final SendContext sendContext;
 
     /** Creates the router of a node's loop. */
@@ -82,7 +86,8 @@ public final class Router implements ClusterAccess {
         creations = new CreationDispatcher(loop, shards, operations);
         fences = new FenceDispatcher(loop, shards);
         targets = new TargetResolver(loop, caller, shards, topology);
-        sendContext = new SendContext(loop, shards, locator, operations, topology, self == null);
+        witnesses = new Witnesses(loop, caller, shards, topology);
+        sendContext = new SendContext(loop, shards, locator, operations, topology, witnesses, self == null);
     }
 
     /** Creates a router that fetches the topology from {@code seeds}, and later from any node. */
@@ -165,6 +170,11 @@ public final class Router implements ClusterAccess {
         return request instanceof DirectoryRequest.UpdateLocations
                 ? directory.sendRequest(shardId, request, callback)
                 : shards.callShard(shardId, request, callback);
+    }
+
+    @Override
+    public Cancellable queryClient(ClientId client, DataRequest.QueryClient request, Consumer<Response> callback) {
+        return witnesses.queryClient(client, request, callback);
     }
 
     @Override

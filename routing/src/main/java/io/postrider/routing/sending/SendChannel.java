@@ -172,8 +172,10 @@ public final class SendChannel extends MailboxTracker
 
     /** The request names the client, whose id needs the shard of its first mailbox. */
     private void startOpening(SenderSession owner) {
+        String site = owner.getIdentity().site();
         MailboxLocation cached = context.locator.getCachedLocation(getName());
-        ClientId id = cached == null ? context.reporter.getId() : context.reporter.getOrCreateId(cached.shardId());
+        ClientId id =
+                cached == null ? context.reporter.getId() : context.reporter.getOrCreateId(cached.shardId(), site);
         if (id != null) {
             requestChannelId(owner.getOpenOperation(id));
             return;
@@ -183,7 +185,7 @@ public final class SendChannel extends MailboxTracker
             if (location == null) {
                 retryOrFail(Objects.requireNonNull(result.failure()), () -> startOpening(owner));
             } else {
-                requestChannelId(owner.getOpenOperation(context.reporter.getOrCreateId(location.shardId())));
+                requestChannelId(owner.getOpenOperation(context.reporter.getOrCreateId(location.shardId(), site)));
             }
         });
     }
@@ -442,7 +444,7 @@ public final class SendChannel extends MailboxTracker
         unansweredRunCount++;
         if (needsRegistration) {
             if (client == null) {
-                client = context.reporter.getOrCreateId(getShardId());
+                client = context.reporter.getOrCreateId(getShardId(), "");
             }
             batch.addRegistration(client, getKey());
         }

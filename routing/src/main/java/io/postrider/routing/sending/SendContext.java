@@ -63,12 +63,13 @@ public final class SendContext {
             Locator locator,
             OperationDispatcher operations,
             TopologySource topology,
+            Witnesses witnesses,
             boolean isClient) {
         this.loop = loop;
         batchClock = new BatchClock(loop, isClient);
         clock = new ClientClock(loop, batchClock);
         this.isClient = isClient;
-        reporter = new SequenceReporter(loop, shards, clock, delayedChannels);
+        reporter = new SequenceReporter(loop, shards, witnesses, clock, delayedChannels);
         stalls = new StallDetector(loop, batchClock);
         this.shards = shards;
         this.locator = locator;

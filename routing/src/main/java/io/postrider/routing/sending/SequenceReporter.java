@@ -4,8 +4,7 @@ import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
-import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.routing.ShardCaller;
 import java.util.ArrayList;
@@ -20,12 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the owners of mailboxes what a client has sent, so that their timers wait for it. See journal/design/timers.md. */
 public final class SequenceReporter {
-    /** Several polls must fit into the time after which the cluster gives up on a client. */
-    private static final int RETRY_INTERVAL_MS = 400;
-
-    private static final int PRESSURE_DELAYS_PER_ANSWER = 24;
-    private static final long MAX_ANSWER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(360);
-
     /** Passes the messages that the application has sent on other threads to their channels. */
     public Runnable messageCollector = () -> {};
 
@@ -38,41 +31,58 @@ public final class SequenceReporter {
     private final Map<ChannelKey, SendChannel> channels = new HashMap<>();
     private final Set<SendChannel> openingChannels = new HashSet<>();
 
-    /** The oldest unanswered poll, which keeps the search for a leader going, and the newest. */
-    private final List<Cancellable> calls = new ArrayList<>();
-
-    private Cancellable timer = Cancellable.NONE;
+    private final Witnesses witnesses;
+    private final List<QueryPoll> polls = new ArrayList<>();
     private @Nullable ClientId id;
-    private long lastAnswerAtNs;
 
-    SequenceReporter(EventLoop loop, ShardCaller shards, ClientClock clock, DelayedChannels delayedChannels) {
+    SequenceReporter(
+            EventLoop loop,
+            ShardCaller shards,
+            Witnesses witnesses,
+            ClientClock clock,
+            DelayedChannels delayedChannels) {
         this.clock = clock;
         this.delayedChannels = delayedChannels;
         this.loop = loop;
         this.shards = shards;
-        lastAnswerAtNs = loop.getNanoTime();
+        this.witnesses = witnesses;
     }
 
     /** Tells the cluster that no timer needs to wait for this client. {@code onClosed} runs soon, also without a response. */
     public void close(Runnable onClosed) {
-        cancelCalls();
+        int[] openCount = {polls.size()};
+        CancellableSlot timeout = new CancellableSlot();
         Runnable finish = () -> {
-            cancelCalls();
+            timeout.cancel();
+            polls.forEach(QueryPoll::cancelCalls);
             onClosed.run();
         };
-        timer = loop.schedule(id == null ? 0 : RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS, finish);
-        if (id != null) {
-            calls.add(shards.callShard(id.shardId(), new DataRequest.CloseClient(id.key()), _ -> finish.run()));
-        }
+        timeout.setStep(
+                loop.schedule(polls.isEmpty() ? 0 : QueryPoll.RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS, finish));
+        polls.forEach(poll -> poll.close(() -> {
+            if (--openCount[0] == 0) {
+                finish.run();
+            }
+        }));
     }
 
-    /** The first channel determines the polled shard, so most devices depend on no other shard than their mailbox's. */
-    ClientId getOrCreateId(int shardId) {
-        ClientId client = id;
-        if (client == null) {
-            client = new ClientId(shardId, loop.getRandom().nextLong(), isGateway);
-            id = client;
-            pollQueries(client, List.of());
+    /** The first channel determines the polled shard, so most devices depend on no other shard than their mailbox's. Its sender names the site. */
+    ClientId getOrCreateId(int shardId, String site) {
+        if (id != null) {
+            return id;
+        }
+        long key = loop.getRandom().nextLong();
+        List<Long> witnessIds = isGateway ? List.of() : witnesses.chooseNodeIds(site, key);
+        ClientId client = new ClientId(shardId, key, isGateway, witnessIds);
+        id = client;
+        polls.add(new QueryPoll(
+                loop, key, (request, callback) -> shards.callShard(shardId, request, callback), this::answerQueries));
+        for (long nodeId : witnessIds) {
+            polls.add(new QueryPoll(
+                    loop,
+                    key,
+                    (request, callback) -> witnesses.callWitness(nodeId, client, request, callback),
+                    this::answerQueries));
         }
         return client;
     }
@@ -96,42 +106,12 @@ public final class SequenceReporter {
         channels.remove(channel.getKey(), channel);
     }
 
-    private void pollQueries(ClientId client, List<DataRequest.SequenceAnswer> answers) {
-        int timeoutMs = RETRY_INTERVAL_MS + (calls.isEmpty() ? DataRequest.PollQueries.HOLD_MS : 0);
-        timer = loop.schedule(timeoutMs, TimeUnit.MILLISECONDS, () -> pollQueries(client, answers));
-        if (calls.size() > 1) {
-            calls.removeLast().cancel();
-        }
-        calls.add(shards.callShard(
-                client.shardId(),
-                new DataRequest.PollQueries(client.key(), answers),
-                response -> onResponse(client, response)));
-    }
-
-    private void onResponse(ClientId client, Response response) {
-        if (response instanceof DataResponse.SequenceQueries(List<DataResponse.SequenceQuery> queries)) {
-            cancelCalls();
-            Runnable answer = () -> {
-                lastAnswerAtNs = loop.getNanoTime();
-                long collectionMs = loop.getMonotonicMs();
-                messageCollector.run();
-                pollQueries(
-                        client,
-                        queries.stream()
-                                .map(query -> query.asksForPromises()
-                                        ? createPromises(query, collectionMs)
-                                        : answerQuery(query))
-                                .toList());
-            };
-            // Each owner has one query in flight, so a later answer saves its packets too.
-            long intervalNs = Math.min(PRESSURE_DELAYS_PER_ANSWER * loop.getPressureDelayNs(), MAX_ANSWER_INTERVAL_NS);
-            long delayNs = lastAnswerAtNs + intervalNs - loop.getNanoTime();
-            if (delayNs > 0) {
-                timer = loop.schedule(delayNs, TimeUnit.NANOSECONDS, answer);
-            } else {
-                answer.run();
-            }
-        }
+    private List<DataRequest.SequenceAnswer> answerQueries(List<DataResponse.SequenceQuery> queries) {
+        long collectionMs = loop.getMonotonicMs();
+        messageCollector.run();
+        return queries.stream()
+                .map(query -> query.asksForPromises() ? createPromises(query, collectionMs) : answerQuery(query))
+                .toList();
     }
 
     private DataRequest.SequenceAnswer createPromises(DataResponse.SequenceQuery query, long collectionMs) {
@@ -164,11 +144,5 @@ public final class SequenceReporter {
             sequences.add(openingMailboxIds.contains(key.mailboxId()) ? DataRequest.SequenceAnswer.OPEN : 0);
         }
         return new DataRequest.SequenceAnswer(query.id(), sequences);
-    }
-
-    private void cancelCalls() {
-        timer.cancel();
-        calls.forEach(Cancellable::cancel);
-        calls.clear();
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.server.node;
 
+import io.postrider.core.shard.timer.ClientQueryServer;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
@@ -28,6 +29,7 @@ import io.postrider.server.node.serving.HeldWatches;
 import io.postrider.server.node.serving.RequestRelay;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Passes each request that one event loop receives to a shard's leader, to a replica's supervisor or to the agent. */
@@ -36,6 +38,7 @@ final class RequestDispatcher implements Network.Receiver {
     private final Router router;
     private final Map<Integer, ShardSupervisor> supervisors;
     private final RequestRelay relay;
+    private final ClientQueryServer witness;
     private final LoopContext loop;
     private final HeldWatches nodeWatches = new HeldWatches();
 
@@ -66,6 +69,8 @@ final class RequestDispatcher implements Network.Receiver {
         this.agent = agent;
         this.router = router;
         this.supervisors = supervisors;
+        witness = new ClientQueryServer(
+                router.getLoop(), (delayMs, task) -> router.getLoop().schedule(delayMs, TimeUnit.MILLISECONDS, task));
         relay = new RequestRelay(router, agent.getAddresses(), network);
         network.addDisconnectListener(peer -> {
             nodeWatches.removeWatch(peer);
@@ -147,6 +152,14 @@ final class RequestDispatcher implements Network.Receiver {
             }
             case ClusterRequest.WatchLeader _, ClusterRequest.WatchNode _ ->
                 responder.accept(new Failure(ErrorCode.INVALID_ARGUMENT, "a watch request cannot be relayed"));
+            case ClusterRequest.CallWitness call -> {
+                Failure revocation = agent.getRevocations().checkToken(principal);
+                if (revocation == null) {
+                    witness.onRequest(call.request(), responder);
+                } else {
+                    responder.accept(revocation);
+                }
+            }
             case ClusterRequest.CheckEligibility _ ->
                 responder.accept(Objects.requireNonNullElse(loop.checkEligibility(), Response.DONE));
             case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);

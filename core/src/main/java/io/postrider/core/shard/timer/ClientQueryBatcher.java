@@ -7,6 +7,7 @@ import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,24 +91,24 @@ final class ClientQueryBatcher {
 
         void sendRequest() {
             List<ChannelKey> channels = items.stream().map(Item::channel).toList();
-            call = leadership.callShard(
-                    client.shardId(),
-                    new DataRequest.QueryClient(client.key(), channels, asksForPromises),
-                    response -> {
-                        if (!(response
-                                instanceof
-                                DataResponse.ClientSequences(
-                                        List<Long> sequences,
-                                        boolean hasTimedOut,
-                                        long absentMs))) {
-                            call = leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::sendRequest);
-                        } else if (hasTimedOut) {
-                            boolean isIrrelevant = client.isGateway() && absentMs >= MAX_GATEWAY_ABSENCE_MS;
-                            finishRequest(sequences, isIrrelevant ? Uncertainty.NONE : Uncertainty.CLIENT_TIMEOUT);
-                        } else {
-                            onAnswer(sequences);
-                        }
-                    });
+            DataRequest.QueryClient query = new DataRequest.QueryClient(client.key(), channels, asksForPromises);
+            call = leadership.track(complete -> leadership
+                    .context
+                    .cluster()
+                    .queryClient(client, query, response -> complete.accept(() -> onResponse(response))));
+        }
+
+        private void onResponse(Response response) {
+            if (!(response
+                    instanceof
+                    DataResponse.ClientSequences(List<Long> sequences, boolean hasTimedOut, long absentMs))) {
+                call = leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::sendRequest);
+            } else if (hasTimedOut) {
+                boolean isIrrelevant = client.isGateway() && absentMs >= MAX_GATEWAY_ABSENCE_MS;
+                finishRequest(sequences, isIrrelevant ? Uncertainty.NONE : Uncertainty.CLIENT_TIMEOUT);
+            } else {
+                onAnswer(sequences);
+            }
         }
 
         /** A client that was paused answers before its application sends, and a gateway before it has read its waiting requests. */

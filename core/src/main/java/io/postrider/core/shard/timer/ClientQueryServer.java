@@ -1,6 +1,5 @@
 package io.postrider.core.shard.timer;
 
-import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
@@ -8,16 +7,18 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.EventLoop;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the queries of mailboxes' owners to the clients that poll this shard, and decides when a client is gone.
+ * Passes the queries of mailboxes' owners to the clients that poll this shard or node, and decides when a client is gone.
  *
  * <p>It counts time in checks, so a pause of this node does not count against a client.
  */
@@ -35,12 +36,13 @@ public final class ClientQueryServer {
     private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), false, 0);
     private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientSequences(List.of(), true, 0);
 
-    private final Leadership leadership;
+    private final EventLoop loop;
+    private final BiConsumer<Integer, Runnable> scheduler;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     /** The channels of named senders outlast their clients. A client that is forgotten counts as timed out. */
     private final LongLinkedOpenHashSet closedKeys = new LongLinkedOpenHashSet();
 
-    /** When the latest clients timed out, on the shard's clock. The others have been absent since the start of the term, or for longer than these. */
+    /** When the latest clients timed out, on the loop's clock. The others have been absent since the start of the term, or for longer than these. */
     private final Long2LongLinkedOpenHashMap timeoutTimesMs = new Long2LongLinkedOpenHashMap();
 
     private final long termStartMs;
@@ -73,13 +75,27 @@ public final class ClientQueryServer {
         }
     }
 
-    ClientQueryServer(Leadership leadership) {
-        this.leadership = leadership;
-        termStartMs = leadership.clock.getNowMs();
+    /** {@code scheduler} runs a task after the given milliseconds. */
+    public ClientQueryServer(EventLoop loop, BiConsumer<Integer, Runnable> scheduler) {
+        this.loop = loop;
+        this.scheduler = scheduler;
+        termStartMs = loop.getMonotonicMs();
         scheduleCheck();
     }
 
-    public void onPoll(DataRequest.PollQueries request, Consumer<Response> responder) {
+    public void onRequest(DataRequest request, Consumer<Response> responder) {
+        switch (request) {
+            case DataRequest.PollQueries poll -> onPoll(poll, responder);
+            case DataRequest.CloseClient close -> onClose(close, responder);
+            case DataRequest.QueryClient query -> onQuery(query, responder);
+            default ->
+                responder.accept(new Failure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        request.getClass().getSimpleName() + " is no request of a client query"));
+        }
+    }
+
+    private void onPoll(DataRequest.PollQueries request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
         // An HTTP device may use its id again. One poll can overlap the close, and finds its client still recorded.
         if (!client.isClosed) {
@@ -112,27 +128,27 @@ public final class ClientQueryServer {
     }
 
     /** Starts the timeout of the clients that {@code request} names. It can precede their first poll, which over HTTP needs another connection. */
-    public void recordNewClients(DataRequest request) {
+    public void recordNewClients(int shardId, DataRequest request) {
         if (request instanceof DataRequest.Append append) {
-            append.registrations().forEach(registration -> recordNewClient(registration.client()));
+            append.registrations().forEach(registration -> recordNewClient(shardId, registration.client()));
         } else if (request instanceof DataRequest.Execute execute) {
             for (DataRequest.OperationGroup group : execute.groups()) {
                 if (group.operation() instanceof Operation.OpenChannel open && open.client() != null) {
-                    recordNewClient(open.client());
+                    recordNewClient(shardId, open.client());
                 }
             }
         }
     }
 
-    private void recordNewClient(ClientId id) {
-        if (id.shardId() == leadership.state.shardId && !timeoutTimesMs.containsKey(id.key())) {
+    private void recordNewClient(int shardId, ClientId id) {
+        if (id.shardId() == shardId && !timeoutTimesMs.containsKey(id.key())) {
             Client client = getOrCreateClient(id.key());
             client.lastPollMs = client.hasContact ? client.lastPollMs : elapsedMs;
             client.hasContact = true;
         }
     }
 
-    public void onClose(DataRequest.CloseClient request, Consumer<Response> responder) {
+    private void onClose(DataRequest.CloseClient request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
         client.isClosed = true;
         closedKeys.add(request.clientKey());
@@ -145,22 +161,21 @@ public final class ClientQueryServer {
     }
 
     /** A client that has not polled in this term has until its timeout, counted from the start of the term. */
-    public void onQuery(DataRequest.QueryClient request, Consumer<Response> responder) {
+    private void onQuery(DataRequest.QueryClient request, Consumer<Response> responder) {
         Client client = getOrCreateClient(request.clientKey());
         boolean isClosed = isClosed(request.clientKey(), client);
         if (isClosed || hasTimedOut(client)) {
             long timeoutMs = client.hasContact
-                    ? leadership.clock.getNowMs()
+                    ? loop.getMonotonicMs()
                     : timeoutTimesMs.getOrDefault(request.clientKey(), termStartMs);
             responder.accept(
                     isClosed
                             ? CLIENT_CLOSED
-                            : new DataResponse.ClientSequences(
-                                    List.of(), true, leadership.clock.getNowMs() - timeoutMs));
+                            : new DataResponse.ClientSequences(List.of(), true, loop.getMonotonicMs() - timeoutMs));
             return;
         }
         // An answer to another leader must not match.
-        long id = leadership.context.loop().getRandom().nextLong(DataResponse.SequenceQuery.MAX_ID);
+        long id = loop.getRandom().nextLong(DataResponse.SequenceQuery.MAX_ID);
         client.queries.put(
                 id,
                 new Query(
@@ -187,7 +202,7 @@ public final class ClientQueryServer {
     private void scheduleCheck() {
         if (!isCheckScheduled) {
             isCheckScheduled = true;
-            leadership.schedule(CHECK_INTERVAL_MS, this::checkClients);
+            scheduler.accept(CHECK_INTERVAL_MS, this::checkClients);
         }
     }
 
@@ -210,7 +225,7 @@ public final class ClientQueryServer {
         }
         clients.forEach((key, client) -> {
             if (client.hasContact && hasTimedOut(client)) {
-                timeoutTimesMs.putAndMoveToLast(key, leadership.clock.getNowMs());
+                timeoutTimesMs.putAndMoveToLast(key, loop.getMonotonicMs());
             }
         });
         while (timeoutTimesMs.size() > MAX_CLOSED_CLIENTS) {
