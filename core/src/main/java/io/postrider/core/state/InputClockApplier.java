@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class InputClockApplier {
     private static final int MAX_ERROR_MS = 10;
 
+    /** A batch that may be older leaves a mailbox with timers unbound. */
+    private static final int MAX_BINDING_AGE_MS = 500;
+
     /** A larger step, as after a long outage of all replicas, starts a new binding. Timers have then stood still. */
     private static final int MAX_STEP_MS = 3_600_000;
 
@@ -69,13 +72,18 @@ final class InputClockApplier {
         }
     }
 
-    /** The time of arrival must not date a message that an earlier timer may be waiting for. */
+    /**
+     * The batch counts as created on arrival, so no timer that it sets is early. Its messages must not overtake an existing timer by
+     * their delay, so the mailbox's clock then steps back by the greatest possible age of the batch.
+     */
     private static boolean tryBindClock(ShardState state, Mailbox mailbox, int channelId, SenderClock clock) {
         ClientId client = Objects.requireNonNull(mailbox.channels.findById(channelId)).client;
-        if (client == null
-                || client.key() != clock.clientKey()
-                || (clock.minShardClockMs() == 0 && mayHaveTimer(mailbox))) {
+        long maxAgeMs = mayHaveTimer(mailbox) ? state.clockMs - clock.minShardClockMs() : 0;
+        if (client == null || client.key() != clock.clientKey() || maxAgeMs > MAX_BINDING_AGE_MS) {
             return false;
+        }
+        if (maxAgeMs > 0) {
+            stepClock(state, mailbox, -maxAgeMs);
         }
         mailbox.clockChannelId = channelId;
         mailbox.inputWallOffsetMs = clock.wallOffsetMs();
@@ -90,8 +98,7 @@ final class InputClockApplier {
     }
 
     private static void setOffset(ShardState state, Mailbox mailbox, SenderClock clock) {
-        long shardClockMs = clock.minShardClockMs() == 0 ? state.clockMs : clock.minShardClockMs();
-        mailbox.inputOffsetMs = shardClockMs + mailbox.clockOffsetMs - clock.nowMs();
+        mailbox.inputOffsetMs = state.clockMs + mailbox.clockOffsetMs - clock.nowMs();
     }
 
     /** A step forward is time in which the mailbox's clock stood still. A timer that counts from a run since then must not lose it. */

@@ -183,6 +183,21 @@ class LogicalTimeTest {
     }
 
     @Test
+    void timerOfASenderThatClosesIsNotEarlyAfterAnIdleConnection() {
+        startCluster(1, "rig", "other");
+        setFirstTimer(new Effect.SetTimer("deadline", 1000, false));
+        SenderHistory sender = scenario.openStream("other").sender;
+        scheduler.runFor(300_000);
+        scenario.sendMessages(sender.getStream("rig"), 1);
+        sender.getSession().close(() -> {});
+        scheduler.runFor(950);
+        assertThat(listExpirations()).isEmpty();
+
+        scheduler.runFor(200);
+        assertThat(listExpirations()).hasSize(1);
+    }
+
+    @Test
     void deadlineThatIsSetAfterAnOutageKeepsItsDelay() {
         startCluster(1, "rig");
         scenario.cluster.getHandlers().setBehavior(run -> {
