@@ -10,6 +10,7 @@ import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.TimerOrigin;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -367,9 +368,7 @@ public final class Group extends GroupExecution {
     }
 
     private boolean repeatsTimerEffect(List<Effect> effects) {
-        return isTimerEffectRepeatable
-                && effects.size() == 1
-                && effects.getFirst().equals(lastTimerEffect);
+        return isTimerEffectRepeatable && effects.size() == 1 && Objects.equals(effects.getFirst(), lastTimerEffect);
     }
 
     private void rememberTimerEffect(Effect.SetTimer effect, boolean isEventBased, int senderMask) {

@@ -47,6 +47,19 @@ public final class Prefetcher {
         checksum += sum;
     }
 
+    /** Loads the next events of each mailbox's first group. The groups must be in the cache. */
+    public void prefetchNextEvents(Mailbox[] mailboxes, int fromIndex, int toIndex) {
+        int referenceCount = 0;
+        for (int index = fromIndex; index < toIndex; index++) {
+            Mailbox mailbox = mailboxes[index];
+            if (mailbox.hasGroups()) {
+                referenceCount =
+                        mailbox.collectOuterReferences(mailbox.groups[0].executedOffset, references, referenceCount);
+            }
+        }
+        mailboxes[fromIndex].store.prefetchRecords(references, 0, referenceCount);
+    }
+
     /** Loads the replicated fields of the groups, their briefcases and the references of the oldest events. */
     public void prefetchBriefcases(@Nullable Mailbox[] mailboxes, int count) {
         prefetchColdFields(mailboxes, count);
