@@ -11,6 +11,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.script.remote.MemoryShortage;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** The end of a worker process fails only the code that causes it. */
 class WorkerCrashTest {
@@ -95,6 +98,26 @@ class WorkerCrashTest {
             assertThat(attachGroup(worker, "{ createBriefcase() { " + BUSY_LOOP + ABORT_PROCESS + " } }")
                             .join())
                     .isInstanceOf(crashCount < 3 ? TaskResult.Evicted.class : TaskResult.Failed.class);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void runThatUsesUpTheMachinesMemoryFails() throws InterruptedException {
+        HandlerWorker worker = engine.openWorker(false);
+        for (int killCount = 1; killCount <= 3; killCount++) {
+            CompletableFuture<TaskResult> result = attachGroup(
+                    worker,
+                    "{ createBriefcase() { " + BUSY_LOOP
+                            + " const bytes = new Uint8Array(5.5e8).fill(1); while (bytes[0]); } }");
+            while (!result.isDone()) {
+                if (ProcessHandle.current().children().anyMatch(MemoryShortage::isLarge)) {
+                    MemoryShortage.reportShortage();
+                }
+                Thread.sleep(50);
+            }
+
+            assertThat(result.join()).isInstanceOf(killCount < 3 ? TaskResult.Evicted.class : TaskResult.Failed.class);
         }
     }
 

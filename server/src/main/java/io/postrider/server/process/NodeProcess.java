@@ -13,6 +13,7 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.SupersededException;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
+import io.postrider.script.remote.WorkerMemoryGuard;
 import io.postrider.server.http.HttpServer;
 import io.postrider.server.http.NodeMonitor;
 import io.postrider.server.node.NodeRuntime;
@@ -182,6 +183,7 @@ final class NodeProcess implements NodeMonitor {
 
     /** Logs each change of the node's state, and bounds the log and the heap. Never returns. */
     void runMaintenance() throws InterruptedException {
+        WorkerMemoryGuard.start();
         String loggedReason = null;
         HeapExpansion heapExpansion = new HeapExpansion();
         // Earlier marking would save no memory in a heap that is resident from the start.
