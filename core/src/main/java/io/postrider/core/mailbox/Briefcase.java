@@ -24,6 +24,9 @@ public final class Briefcase {
     private static final int MAX_HASHED_BYTES = 2 << 10;
     private static final int CACHE_LINE_BYTES = 64;
 
+    /** Counts as part of the group, so that an admitted group needs no further space for a small briefcase. */
+    static final int PREPAID_HEAP_BYTES = 112;
+
     /** The map entry and the objects of one key, and the leader's node in the graph of pages. */
     private static final int KEY_HEAP_BYTES = 192;
 
@@ -58,7 +61,7 @@ public final class Briefcase {
 
     /** The leader keeps a second copy, with which it compares the next result. */
     private static long measureValueHeap(int capacity) {
-        return 2 * ProcessHeap.measureArray(capacity);
+        return Math.max(0, 2 * ProcessHeap.measureArray(capacity) - PREPAID_HEAP_BYTES);
     }
 
     private static long measureKeyHeap(@Nullable KeyChange key) {

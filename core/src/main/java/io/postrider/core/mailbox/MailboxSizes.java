@@ -10,7 +10,7 @@ import java.util.List;
  * leader holds. {@code HeapAccountTest} compares them with the real heap.
  */
 public final class MailboxSizes {
-    public static final int GROUP_BYTES = 320;
+    public static final int GROUP_BYTES = 320 + Briefcase.PREPAID_HEAP_BYTES;
     public static final int CHANNEL_BYTES = 288;
     public static final int SUBSCRIPTION_BYTES = 256;
     public static final int TIMER_BYTES = 256;

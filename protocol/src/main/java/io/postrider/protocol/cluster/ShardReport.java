@@ -83,6 +83,7 @@ public record ShardReport(
             LAGGING_GROUP,
             STUCK_HANDLER,
             HEAP_SHORTAGE,
+            HEAP_PAUSE,
             FAILING_GROUP,
             LAGGING_OUTBOX,
             STALLED_SUBSCRIPTION

@@ -357,6 +357,7 @@ final class StatusBuilder {
             case LAGGING_OUTBOX -> "has a lagging outbox";
             case STALLED_SUBSCRIPTION -> "has a stalled subscription";
             case HEAP_SHORTAGE -> null;
+            case HEAP_PAUSE -> "waits for heap space";
             case STALLED_MOVE -> "has a stalled move";
             case BACKLOG_NEAR_LIMIT -> "has a backlog near its limit";
         };

@@ -38,7 +38,7 @@ class FullHeapTest {
         assertThat(countHandled(rigs)).isBetween(1L, MAILBOX_COUNT - 1L);
         assertThat(rigs).allMatch(rig -> rig.state.findSuspendedGroup() == null);
         assertThat(cluster.await(scenario.operator.getStatus()).reasons())
-                .anyMatch(reason -> reason.contains("group 'check' is paused: the mailbox needs"));
+                .anyMatch(reason -> reason.contains("group 'check' is paused: it needs"));
         assertThat(getMaxUsedBytes()).isLessThan(HEAP_BYTES / 100 * 78);
 
         cluster.await(scenario.operator.deleteMailbox(Selector.of("rig/0*"), true));
@@ -75,6 +75,19 @@ class FullHeapTest {
         large.cluster.await(large.startMove("rig", large.getMachine(4)));
 
         large.waitUntilHandled("rig");
+    }
+
+    @Test
+    void newSenderReachesALargeMailboxDuringAShortage() {
+        scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        cluster.getHandlers().setBehavior(run -> run.writeField(HEAP_BYTES / 20));
+        scenario.openStream("rig");
+        scenario.waitUntilHandled("rig");
+        cluster.getHandlers().setBehavior(_ -> {});
+        long freeBytes = HEAP_BYTES / 100 * 68 - getMaxUsedBytes();
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(freeBytes));
+
+        assertThat(scenario.openStream("rig").acceptedCount).isOne();
     }
 
     @Test

@@ -178,12 +178,10 @@ public final class ShardReporter {
     private void addHeapPauses(ProblemList problems) {
         HeapPauses pauses = leadership.heapPauses;
         for (Group group : pauses.getPausedGroups()) {
-            problems.addProblem(
-                    Problem.Kind.BACKLOG_NEAR_LIMIT, group.mailbox.name, "", () -> pauses.describePause(group));
+            problems.addProblem(Problem.Kind.HEAP_PAUSE, group.mailbox.name, "", () -> pauses.describePause(group));
         }
         for (Mailbox mailbox : pauses.getRefusingMailboxes()) {
-            problems.addProblem(
-                    Problem.Kind.BACKLOG_NEAR_LIMIT, mailbox.name, "", () -> pauses.describeRefusal(mailbox));
+            problems.addProblem(Problem.Kind.HEAP_PAUSE, mailbox.name, "", () -> pauses.describeRefusal(mailbox));
         }
     }
 

@@ -324,8 +324,9 @@ public final class GrowthControl {
                                 + reason);
     }
 
+    /** The rest of the mailbox does not count, so that a new sender or reader can reach a large one. */
     private @Nullable String reserveCollection(Mailbox mailbox, long byteCount, long growthBytes) {
         String reason = budget.checkCollectionSize(byteCount);
-        return reason != null ? reason : leadership.heap.reserveGrowth(mailbox, growthBytes);
+        return reason != null ? reason : leadership.heap.reserveGrowth(mailbox, byteCount, growthBytes);
     }
 }

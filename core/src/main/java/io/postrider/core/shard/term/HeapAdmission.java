@@ -107,13 +107,17 @@ public final class HeapAdmission {
         }
     }
 
-    /** Charges {@code byteCount} more bytes for {@code mailbox} and returns null, or returns the reason for a refusal. */
-    public @Nullable String reserveGrowth(Mailbox mailbox, long byteCount) {
+    /**
+     * Charges {@code byteCount} more bytes for {@code mailbox} and returns null, or returns the reason for a refusal.
+     *
+     * @param totalBytes the new size of what grows, of which the largest are refused first
+     */
+    public @Nullable String reserveGrowth(Mailbox mailbox, long totalBytes, long byteCount) {
         if (byteCount <= 0) {
             return null;
         }
-        if (!isWithinShare(HeapLevel.GROWTH, mailbox.chargedHeapBytes + byteCount, byteCount)) {
-            return describeShortage(HeapLevel.GROWTH, mailbox.chargedHeapBytes + byteCount, byteCount);
+        if (!isWithinShare(HeapLevel.GROWTH, totalBytes, byteCount)) {
+            return describeShortage(HeapLevel.GROWTH, totalBytes, byteCount);
         }
         leadership.state.heap.chargeInAdvance(mailbox, byteCount);
         return null;
@@ -131,7 +135,7 @@ public final class HeapAdmission {
         HeapUsage follower = findRefusingFollower(level, mailboxBytes, growthBytes);
         boolean isOwnHeap =
                 follower == null || mailboxBytes > level.computeShareBytes(addBytes(budget.getUsage(), growthBytes));
-        return "the mailbox needs " + mailboxBytes + " bytes, but " + (isOwnHeap ? "the node's heap " : FOLLOWER_HEAP)
+        return "it needs " + mailboxBytes + " bytes, but " + (isOwnHeap ? "the node's heap " : FOLLOWER_HEAP)
                 + HeapBudget.describeUsage(follower == null || isOwnHeap ? budget.getUsage() : follower, level);
     }
 

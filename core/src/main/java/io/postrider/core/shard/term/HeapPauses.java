@@ -100,7 +100,8 @@ public final class HeapPauses {
     }
 
     private boolean admitGrowth(Group group, long byteCount) {
-        boolean isAdmitted = heap.reserveGrowth(group.mailbox, byteCount) == null;
+        boolean isAdmitted =
+                heap.reserveGrowth(group.mailbox, group.mailbox.chargedHeapBytes + byteCount, byteCount) == null;
         if (!isAdmitted) {
             pauseGroup(group, new Pause(byteCount, null));
         }
