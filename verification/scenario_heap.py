@@ -172,10 +172,11 @@ class HeapScenario(SmallHeapTestCase):
     def test_many_small_briefcases_halt_no_node_before_or_after_a_reboot(self):
         self.run_script(
             """var groups = listNames('group', 12).map((name) => defineGroup(name.replace('/', '-'), {
-                 onMessage(message, { briefcase }) { briefcase.bytes = new Uint8Array(960); },
+                 onMessage({ body }, { briefcase }) { if (body.index === 2) briefcase.bytes = new Uint8Array(960); },
                }));
                var names = listNames('box', 16_000);
                createMailboxes(names, { groups });
+               sendNumbered(names, 1);
                sendNumbered(names, 1)"""
         )
         self.assert_converges(self.has_paused_group, True)

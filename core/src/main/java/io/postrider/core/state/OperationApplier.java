@@ -41,7 +41,9 @@ final class OperationApplier {
             OperationResult result = mailbox == null ? null : applyOnce(mailbox, group.operation(), item.requestId());
             results.add(result == null ? IN_PROGRESS : result);
             if (mailbox != null && state.findMailbox(mailbox.id) != null) {
-                mailbox.isResized |= !(group.operation() instanceof Operation.Acknowledge);
+                if (!(group.operation() instanceof Operation.Acknowledge)) {
+                    state.heap.measureMailbox(mailbox);
+                }
                 state.finishUpdate(mailbox);
             }
         }

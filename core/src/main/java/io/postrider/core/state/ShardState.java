@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.HeapAccount;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a data shard. Its collections are ordered, so that equal replicas write equal snapshots. */
@@ -118,8 +121,16 @@ public final class ShardState {
         return hints.get(mailboxId);
     }
 
-    int getHintCount() {
-        return hints.size();
+    /** Brings the charge of everything but the served mailboxes up to date. */
+    public void measureUnservedState() {
+        heap.measureUnservedState(
+                Stream.of(
+                                departures.values().stream().map(Departure::mailbox),
+                                reservations.values().stream().map(Reservation::mailbox),
+                                recovery.suspendedCopies.values().stream().map(SuspendedCopy::mailbox))
+                        .flatMap(Function.identity()),
+                codes.measureCodes(),
+                hints.size() + deletions.size() + deletionNotices.size() + closures.size());
     }
 
     /** Returns the mailbox if this shard serves it or has a suspended copy of it. */
@@ -215,9 +226,7 @@ public final class ShardState {
             if (formatVersion >= 3) {
                 mailbox.releaseUnreadableEvents();
             }
-            if (mailbox.isResized && findMailbox(mailbox.id) == mailbox) {
-                heap.measureMailbox(mailbox);
-            }
+            heap.measureIfResized(mailbox);
             listener.onMailboxChanged(mailbox);
         }
     }

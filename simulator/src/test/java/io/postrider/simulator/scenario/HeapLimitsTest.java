@@ -33,9 +33,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HeapLimitsTest {
     private static final int HEAP_BYTES = 128 << 10;
 
-    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(HEAP_BYTES));
-    private final SimulatedCluster cluster = scenario.cluster;
-    private final MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+    private Scenario scenario;
+    private SimulatedCluster cluster;
+    private MailboxHistory rig;
+
+    HeapLimitsTest() {
+        startCluster(HEAP_BYTES);
+    }
 
     @Test
     void longBacklogIsRefusedUntilItDrainsWhileOtherMailboxesContinue() {
@@ -335,11 +339,11 @@ class HeapLimitsTest {
 
     @Test
     void handlersWaitWhileTheCommitWindowIsFull() {
+        // The log lines would fill the tiny heap.
+        startCluster(8 << 20);
         SendStream stream = scenario.openStream("rig");
         scenario.waitUntilHandled("rig");
         delayReplication(1);
-        // Offsets the log lines, which would fill this heap.
-        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(-HEAP_BYTES));
         List<Long> unappliedRunCounts = new ArrayList<>();
         setMessageHandler(run -> {
             unappliedRunCounts.add(run.getInvocation().message().offset() - rig.state.groups[0].cursor);
@@ -373,6 +377,12 @@ class HeapLimitsTest {
                 .hasSizeLessThan(20)
                 .contains("session/0");
         assertThat(rig.state.getDeadLetters()).isEmpty();
+    }
+
+    private void startCluster(int heapBytes) {
+        scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(heapBytes));
+        cluster = scenario.cluster;
+        rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
     }
 
     /** Makes handlers much faster than the log, so that several commits are in flight. */

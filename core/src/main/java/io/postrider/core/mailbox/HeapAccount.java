@@ -1,13 +1,9 @@
-package io.postrider.core.state;
+package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.heap.HeapCharge;
 import io.postrider.core.heap.ProcessHeap;
-import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.MailboxSizes;
-import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.protocol.model.GroupCode;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -16,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Charges the state of one replica to its node's {@link HeapBudget}. It is not replicated.
+ * Charges the state of one replica to its node's {@link HeapBudget}. It is not replicated, so appliers only write to it.
  *
  * <p>A mailbox is measured again only after a change of its size, so an ordinary message costs nothing. Each sweep measures its
  * mailboxes too, which bounds the life of any error to a minute.
@@ -38,7 +34,7 @@ public final class HeapAccount {
 
     private long unservedBytes;
 
-    HeapAccount(HeapBudget budget) {
+    public HeapAccount(HeapBudget budget) {
         charge = new HeapCharge(budget);
     }
 
@@ -73,26 +69,23 @@ public final class HeapAccount {
         }
     }
 
-    void removeMailbox(Mailbox mailbox) {
+    /** Does nothing for a mailbox that the shard no longer serves. */
+    public void measureIfResized(Mailbox mailbox) {
+        if (mailbox.isResized && mailbox.chargedHeapBytes > 0) {
+            measureMailbox(mailbox);
+        }
+    }
+
+    public void removeMailbox(Mailbox mailbox) {
         setCharge(mailbox, 0);
         releaseValues(mailbox);
         lastValues = null;
     }
 
-    /** Measures what {@code state} holds besides the mailboxes that it serves. */
-    public void measureUnservedState(ShardState state) {
-        long byteCount = Stream.of(
-                                state.departures.values().stream().map(Departure::mailbox),
-                                state.reservations.values().stream().map(Reservation::mailbox),
-                                state.recovery.suspendedCopies.values().stream().map(SuspendedCopy::mailbox))
-                        .flatMapToLong(copies -> copies.mapToLong(HeapAccount::measureCopy))
-                        .sum()
-                + state.codes.measureCodes()
-                + (long) RECORD_BYTES
-                        * (state.getHintCount()
-                                + state.deletions.size()
-                                + state.deletionNotices.size()
-                                + state.closures.size());
+    /** Measures what the shard holds besides the mailboxes that it serves. */
+    public void measureUnservedState(Stream<Mailbox> copies, long codeBytes, int recordCount) {
+        long byteCount =
+                copies.mapToLong(HeapAccount::measureCopy).sum() + codeBytes + (long) RECORD_BYTES * recordCount;
         charge.addBytes(byteCount - unservedBytes);
         unservedBytes = byteCount;
     }
