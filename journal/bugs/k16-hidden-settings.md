@@ -10,7 +10,8 @@ that the rest of this entry describes is deleted, because each of its rules miss
 | Then also configured it (9 packages) | 7; zod and d3-format passed | 9 |
 
 The second row is the cost: such a script must define its groups first. The `this` of a bound function is compared too.
-A closure that a package creates after it has loaded, or in a nested function, is still not reported.
+A first version still accepted a script that only configured d3-format, which replaces a closure by one with the same text; the identity of those is now compared too.
+Fourteen modules that configure or use one of these packages while they load are accepted, and give the script's values. The scopes that nested functions create are still not all reported.
 
 A known limitation, which a tester (a model) reproduced: after a script calls a package's `setLimit(50)`, handlers use the default. Nodes evaluate the package again, and `defineGroup` compared only what it exports.
 

@@ -13,3 +13,13 @@ const bound = {
   'main.js': formatScript(`import { getMax, setMax } from './limits.js'; setMax(50)`, 'getMax()'),
 };
 assertMatches(await findProjectError(bound), /would have another value/);
+
+// As in d3-format, the setting is a new closure with the text of the old one.
+const replaced = {
+  'node_modules/formats/index.js': `export let format;
+    const createFormat = (unit) => (value) => value + unit;
+    export const setUnit = (unit) => (format = createFormat(unit));
+    setUnit('C');`,
+  'main.js': formatScript(`import { format, setUnit } from 'formats'; setUnit('F')`, 'format(1)'),
+};
+assertMatches(await findProjectError(replaced), /format in .* would have another value/);

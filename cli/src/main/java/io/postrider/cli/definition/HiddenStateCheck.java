@@ -80,7 +80,7 @@ final class HiddenStateCheck {
     Difference findDifference(Path file, Value bundle, int moduleIndex) {
         Map<Set<String>, List<LoadedScope>> scopesByNames = new LinkedHashMap<>();
         for (LoadedScope scope : loader.listLoadedScopes(file)) {
-            Difference difference = scope.isForeign() ? findChangeSinceLoad(file, scope) : null;
+            Difference difference = scope.isForeign() || scope.isPackage() ? findChangeSinceLoad(file, scope) : null;
             if (difference != null) {
                 return difference;
             }
@@ -104,7 +104,10 @@ final class HiddenStateCheck {
         return null;
     }
 
-    /** The copies of a foreign scope cannot be identified, because a bundle omits modules and evaluates them in another order. */
+    /**
+     * The copies of a foreign scope cannot be identified, because a bundle omits modules and evaluates them in another order. A
+     * replaced closure of a package looks like its copy.
+     */
     private @Nullable Difference findChangeSinceLoad(Path file, LoadedScope scope) {
         for (String name : scope.getters().getMemberKeys()) {
             if (isCompared(file, scope, name)) {

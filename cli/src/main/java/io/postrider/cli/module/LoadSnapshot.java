@@ -44,10 +44,11 @@ public final class LoadSnapshot {
         functions.invokeMember("endLoading");
     }
 
-    void watchVariables(Value getters) {
+    /** Without {@code includesData}, only a closure that was replaced by one with the same text counts as a change. */
+    void watchVariables(Value getters, boolean includesData) {
         getters.getMemberKeys().stream()
                 .map(getters::getMember)
-                .forEach(getter -> functions.invokeMember("watchValue", getter, getter, true));
+                .forEach(getter -> functions.invokeMember("watchValue", getter, getter, includesData));
     }
 
     private static String formatId(ModuleFile file, String name, boolean isExport) {

@@ -75,8 +75,8 @@ public final class ModuleLoader {
                     ModuleFile file = getFile(Path.of(arguments[0].asString()));
                     LoadedScope scope = new LoadedScope(
                             file.isPackage(), arguments[1].asInt(), arguments[2], arguments[3].asBoolean());
-                    if (scope.isForeign) {
-                        getSnapshot().watchVariables(scope.getters);
+                    if (scope.isForeign || scope.isPackage) {
+                        getSnapshot().watchVariables(scope.getters, scope.isForeign);
                     }
                     return scopesByPath
                             .computeIfAbsent(file.path, _ -> new ArrayList<>())

@@ -24,7 +24,7 @@ import java.util.TreeMap;
 final class FixtureCluster implements AutoCloseable {
     private static final List<String> ADDRESSES = List.of("a.invalid:7400", "b.invalid:7400", "c.invalid:7400");
 
-    private static final Limits LIMITS = new Limits(4 << 20, 64, 256, 1 << 20, 10_000, 8192, 1 << 20, 60);
+    static final Limits LIMITS = new Limits(4 << 20, 64, 256, 1 << 20, 10_000, 8192, 1 << 20, 60);
 
     private final List<Process> processes = new ArrayList<>();
     private final ClusterFile clusterFile;

@@ -122,6 +122,7 @@ class FormatVersion1Test {
 
         try (FixtureCluster cluster = startCluster(NodeMain.class, "data");
                 PostriderClient client = cluster.connectClient()) {
+            assertThat(client.readLimits().join()).isEqualTo(FixtureCluster.LIMITS);
             for (String prefix : PREFIXES) {
                 checkContent(client, prefix, specConflictRemedy);
                 if (formatVersion >= FIRST_FORMAT_WITH_JAVA_CONTENT) {
