@@ -11,7 +11,9 @@ that the rest of this entry describes is deleted, because each of its rules miss
 
 The second row is the cost: such a script must define its groups first. The `this` of a bound function is compared too.
 A first version still accepted a script that only configured d3-format, which replaces a closure by one with the same text; the identity of those is now compared too.
-Fourteen modules that configure or use one of these packages while they load are accepted, and give the script's values. The scopes that nested functions create are still not all reported.
+Fourteen modules that configure or use one of these packages while they load are accepted, and give the script's values. 
+**Still open.** The scopes of methods and of some nested functions are not reported (`settingInTheClosureOfAPackagesMethodIsRefused`, an expected failure). Reporting every
+scope with a changing variable fixed that test, but refused an unused lodash, whose `shortOut` counter depends on the clock. Comparing such scopes only with their own values at the end of loading was not tried.
 
 A known limitation, which a tester (a model) reproduced: after a script calls a package's `setLimit(50)`, handlers use the default. Nodes evaluate the package again, and `defineGroup` compared only what it exports.
 

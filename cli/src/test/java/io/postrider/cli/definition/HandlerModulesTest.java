@@ -103,6 +103,12 @@ class HandlerModulesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
+    void settingInTheClosureOfAPackagesMethodIsRefused(@TempDir Path directory) {
+        scriptPassesItsAssertions("method-setting", directory);
+    }
+
+    @Test
     void addedPrivatePropertyOfAPackageInstanceIsStored(@TempDir Path directory) {
         scriptPassesItsAssertions("private-package-state", directory);
     }
