@@ -7,6 +7,8 @@ import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.model.TimerOrigin;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An action that a handler run requested. It is released when the run's commit record applies. */
 public sealed interface Effect {
@@ -23,6 +25,22 @@ public sealed interface Effect {
             @Field(4) int laterRunCount) implements Effect {
         public SetTimer(String name, long delayMs, boolean repeat) {
             this(name, delayMs, repeat, TimerOrigin.EVENT, 0);
+        }
+
+        /** Each reset of a watchdog calls this, and C1 compiles the generated method to a chain of method handles. */
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof SetTimer timer
+                    && delayMs == timer.delayMs
+                    && repeat == timer.repeat
+                    && origin == timer.origin
+                    && laterRunCount == timer.laterRunCount
+                    && name.equals(timer.name);
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hash(name, delayMs, repeat, origin, laterRunCount);
         }
 
         public SetTimer withOrigin(TimerOrigin newOrigin, int newLaterRunCount) {

@@ -97,12 +97,23 @@ public final class SilenceGate {
             Mailbox mailbox = mailboxes[index % mailboxes.length];
             long endMs = time != null && time.term() == leadership.term ? time.clockMs() - ended.ageMs() : UNKNOWN_TIME;
             Silence silence = new Silence(ended.sequence(), ended.durationMs(), endMs, ended.uncertainty());
-            if (mailbox != null && !admitMessage(mailbox, ended.channelId(), device, silence)) {
+            if (mailbox != null
+                    && needsSilences(mailbox)
+                    && !admitMessage(mailbox, ended.channelId(), device, silence)) {
                 deferred = deferred.isEmpty() ? new HashMap<>() : deferred;
                 deferred.merge(new ChannelKey(ended.mailboxId(), ended.channelId()), ended.sequence(), Math::min);
             }
         }
         return deferred;
+    }
+
+    /** Event times order the timers of a mailbox in logical time, but not those downstream of it. */
+    private boolean needsSilences(Mailbox mailbox) {
+        return !mailbox.hasLogicalTime()
+                || mailbox.downstreamTimeoutMs != 0
+                || mailbox.lastForwardingWaitMs != 0
+                || mailbox.watched
+                || deferrals.containsKey(mailbox.id);
     }
 
     private void findMailboxes(List<DataRequest.EndedSilence> silences, int fromIndex, @Nullable Mailbox[] mailboxes) {
