@@ -163,7 +163,7 @@ public sealed interface Command {
      * Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock.
      *
      * @param nowMs if not 0, the same time on the wall clock's scale, and each expiration has its due time as its event time
-     * @param maxClockOffsetMs if not null, a bound that the clock of the only sender gives for that of the mailbox
+     * @param senderClock if not null, a reading of the only sender's clock, which that of the mailbox follows
      */
     @Tag(40)
     record Tick(
@@ -171,7 +171,7 @@ public sealed interface Command {
             long timeMs,
             Uncertainty uncertainty,
             @Field(3) long nowMs,
-            @Field(4) @Nullable Long maxClockOffsetMs)
+            @Field(5) @Nullable SenderClock senderClock)
             implements Command {}
 
     /** Ends the event times of a mailbox that has got a second sender. */

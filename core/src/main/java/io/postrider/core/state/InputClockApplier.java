@@ -1,10 +1,9 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.protocol.rpc.ClientId;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +44,12 @@ final class InputClockApplier {
             mailbox.clockChannelId = 0;
             return Stamping.NONE;
         }
+        return alignClock(state, mailbox, clock);
+    }
+
+    private static Stamping alignClock(ShardState state, Mailbox mailbox, SenderClock clock) {
         long leadMs = clock.computeLeadMs(mailbox, state.clockMs);
-        long lagMs = clock.isSameTerm() ? -clock.computeLeadMs(mailbox, clock.minShardClockMs()) : 0;
+        long lagMs = clock.hasExactBound() ? -clock.computeLeadMs(mailbox, clock.minShardClockMs()) : 0;
         mailbox.inputWallOffsetMs = clock.wallOffsetMs();
         if (Math.max(leadMs, lagMs) > MAX_STEP_MS) {
             setOffset(state, mailbox, clock);
@@ -58,11 +61,16 @@ final class InputClockApplier {
         return Stamping.CONTINUED;
     }
 
-    /** Lets the clock of an idle mailbox follow a client's clock that has stopped meanwhile. */
-    static void limitClock(ShardState state, Mailbox mailbox, @Nullable Long maxOffsetMs) {
-        if (maxOffsetMs != null && mailbox.clockOffsetMs - maxOffsetMs > MAX_ERROR_MS) {
-            stepClock(state, mailbox, maxOffsetMs - mailbox.clockOffsetMs);
+    /** Aligns the clock of an idle mailbox, unless it has another sender by now. */
+    static void prepareTick(ShardState state, Mailbox mailbox, SenderClock clock) {
+        if (isChannelOf(mailbox, mailbox.clockChannelId, clock)) {
+            alignClock(state, mailbox, clock);
         }
+    }
+
+    private static boolean isChannelOf(Mailbox mailbox, int channelId, SenderClock clock) {
+        Channel channel = mailbox.channels.findById(channelId);
+        return channel != null && channel.client != null && channel.client.key() == clock.clientKey();
     }
 
     static void unbindClock(ShardState state, Command.UnbindClock command) {
@@ -77,9 +85,9 @@ final class InputClockApplier {
      * their delay, so the mailbox's clock then steps back by the greatest possible age of the batch.
      */
     private static boolean tryBindClock(ShardState state, Mailbox mailbox, int channelId, SenderClock clock) {
-        ClientId client = Objects.requireNonNull(mailbox.channels.findById(channelId)).client;
+
         long maxAgeMs = mayHaveTimer(mailbox) ? state.clockMs - clock.minShardClockMs() : 0;
-        if (client == null || client.key() != clock.clientKey() || maxAgeMs > MAX_BINDING_AGE_MS) {
+        if (!isChannelOf(mailbox, channelId, clock) || maxAgeMs > MAX_BINDING_AGE_MS) {
             return false;
         }
         if (maxAgeMs > 0) {

@@ -6,13 +6,13 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.rpc.ClientTime;
 
 /**
- * The clock of a client when it created a batch with stamps.
+ * The clock of a client when it created a batch with stamps, or answered a query.
  *
  * @param wallOffsetMs converts the client's clock to the scale of the cluster's wall clock
  * @param minShardClockMs the client's lower bound for the shard's clock at {@code nowMs}, or 0 if it has none
- * @param isSameTerm whether that bound stems from this leader, so that the shard's clock has not stopped since
+ * @param hasExactBound whether that bound holds: it stems from this leader, whose clock has not stopped, and {@code nowMs} was the present
  */
-public record SenderClock(long clientKey, long nowMs, long wallOffsetMs, long minShardClockMs, boolean isSameTerm) {
+public record SenderClock(long clientKey, long nowMs, long wallOffsetMs, long minShardClockMs, boolean hasExactBound) {
     /** Gives {@code times} the event time of the message whose stamp is at {@code position}. */
     public void readStamp(Mailbox mailbox, byte[] array, int position, EventTimes times) {
         long sentMs = ClientTime.expandStamp(LittleEndian.getInt(array, position), nowMs);

@@ -34,7 +34,9 @@ final class TimerApplier {
             if (tick.nowMs() != 0) {
                 times.setStamp(tick.timeMs(), tick.nowMs());
             }
-            InputClockApplier.limitClock(state, mailbox, tick.maxClockOffsetMs());
+            if (tick.senderClock() != null) {
+                InputClockApplier.prepareTick(state, mailbox, tick.senderClock());
+            }
             mailbox.inbox.addTick(times, tick.timeMs(), tick.uncertainty());
             state.finishUpdate(mailbox);
         }

@@ -46,6 +46,33 @@ class DeliveryTest extends ClientFixture {
     private final Map<String, Integer> expectedDigests = new ConcurrentHashMap<>();
 
     @Test
+    void silenceBehindASlowRunRaisesItsAlarmBeforeTheNextMessage() throws InterruptedException {
+        createMailbox(mailbox, PostriderClient.defineGroup("watchdog", """
+                {
+                  createBriefcase: () => [],
+                  onMessage({ body }, ctx) {
+                    if (body === 'slow') for (const endMs = Date.now() + 600; Date.now() < endMs; );
+                    if (body === 'heartbeat') ctx.setTimer('silence', 100);
+                    ctx.briefcase.push(body);
+                  },
+                  onTimer: (name, ctx) => ctx.briefcase.push(name),
+                }
+                """));
+        client.waitUntilHandled(selector).join();
+        try (PostriderClient device = connectClient()) {
+            Sender sender = device.openSender().join();
+            sender.openChannels(List.of(mailbox)).join();
+            sender.send(mailbox, "slow");
+            sender.send(mailbox, "heartbeat");
+            Thread.sleep(300);
+            sender.send(mailbox, "late");
+            sender.flush().join();
+        }
+
+        assertThat(awaitBriefcase(mailbox, "watchdog")).isEqualTo(List.of("slow", "heartbeat", "silence", "late"));
+    }
+
+    @Test
     void keepsOrderWhileMailboxHopsThirtyTimes() {
         createMailbox(mailbox, DIGEST);
         long firstEpoch = describeMailbox(mailbox).location().epoch();

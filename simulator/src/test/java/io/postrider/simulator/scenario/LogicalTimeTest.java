@@ -1,6 +1,7 @@
 package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.state.Command;
@@ -195,6 +196,60 @@ class LogicalTimeTest {
 
         scheduler.runFor(200);
         assertThat(listExpirations()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {30_000, 4_000_000})
+    void idleMailboxFollowsItsClientAfterAnOutageOfAllReplicas(long outageMs) {
+        startCluster(1, "rig");
+        setFirstTimer(new Effect.SetTimer("period", 1000, true));
+        scenario.openStream("rig");
+        scheduler.runFor(2000);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        scheduler.runFor(outageMs);
+        scenario.cluster.removeFaults();
+        scheduler.runFor(15_000);
+
+        Run first = committedRuns.getFirst();
+        Run last = listExpirations().getLast();
+        assertThat(last.getInvocation().nowMs() - first.getInvocation().nowMs())
+                .isCloseTo(last.getStartMs() - first.getStartMs(), within(100L));
+    }
+
+    @Test
+    void deviceThatAwaitsACallRaisesNoAlarm() {
+        startCluster(1, "rig");
+        WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
+        scheduler.runFor(1050);
+        device.isSending = false;
+        scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
+        scheduler.scheduleMs(4000, scenario.cluster::removeFaults);
+        scenario.cluster.await(device.sender.client.operations().openSubscription("rig", "reader"));
+        device.startSilence(700);
+        scheduler.runFor(5000);
+        assertThat(device.countAlarms()).isZero();
+
+        device.startSilence(1100);
+        scheduler.runFor(5000);
+        assertThat(device.countAlarms()).isOne();
+    }
+
+    @Test
+    void pauseOfAClientThatAwaitsAnAcknowledgementIsASilence() {
+        startCluster(1, "rig");
+        WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
+        device.sender.assumeAcknowledgementWaits();
+        scheduler.runFor(1000);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
+        scheduler.runFor(150);
+        device.startSilence(2000);
+        device.sender.client.process().pause();
+        scheduler.runFor(1990);
+        device.sender.client.process().resume();
+        scenario.cluster.removeFaults();
+        scheduler.runFor(5000);
+
+        assertThat(device.countAlarms()).isOne();
     }
 
     @Test

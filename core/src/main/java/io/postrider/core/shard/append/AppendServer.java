@@ -33,6 +33,7 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -94,7 +95,10 @@ public final class AppendServer {
 
     public void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
         SenderClock clock = SenderClocks.readClock(leadership, append);
-        scheduler.timers.promises.recordBatch(append, getDeviceName(principal));
+        if (clock != null) {
+            scheduler.timers.promises.recordBatch(
+                    Objects.requireNonNull(append.clientTime()), clock, getDeviceName(principal));
+        }
         Slice runs = append.runs();
         Consumer<Response> responder = response -> sender.accept(
                 response instanceof DataResponse.Appended appended

@@ -3,12 +3,11 @@ package io.postrider.core.shard.timer;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.SenderClock;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClientTime;
-import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.DataResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -42,9 +41,9 @@ public final class ClientPromises {
     /**
      * The mailbox has all messages whose event times are below {@code timeMs}.
      *
-     * @param maxClockOffsetMs if not null, the offset at which the mailbox's clock would be at least the client's
+     * @param clock null only in {@link #NONE}
      */
-    record Promise(long timeMs, @Nullable Long maxClockOffsetMs) {
+    record Promise(long timeMs, @Nullable SenderClock clock) {
         static final Promise NONE = new Promise(0, null);
     }
 
@@ -52,8 +51,8 @@ public final class ClientPromises {
         String device = "";
         long clientNowMs;
 
-        /** An upper bound for the client's clock minus the shard's. */
-        long maxOffsetMs;
+        @Nullable
+        SenderClock clock;
 
         long promiseMs;
         List<Long> delayedMailboxIds = List.of();
@@ -78,11 +77,7 @@ public final class ClientPromises {
     }
 
     /** Takes the promise of a batch that has just arrived. {@code device} is the name of a device's token, or empty. */
-    public void recordBatch(DataRequest.Append append, String device) {
-        ClientTime time = append.clientTime();
-        if (time == null) {
-            return;
-        }
+    public void recordBatch(ClientTime time, SenderClock clock, String device) {
         long nowMs = leadership.clock.getNowMs();
         Stream stream = streams.getAndMoveToLast(time.clientKey());
         if (stream == null) {
@@ -100,11 +95,11 @@ public final class ClientPromises {
         // An older batch may precede the client's knowledge that a mailbox is here. The clock can stop, but not with
         // its lag.
         if (time.nowMs() + time.lagMs() >= stream.clientNowMs) {
-            DataResponse.LeaderTime sentAfter = append.sentAfter();
+
             stream.device = device;
             stream.clientNowMs = time.nowMs() + time.lagMs();
-            stream.promiseMs = sentAfter != null && sentAfter.term() == leadership.term ? time.promiseMs() : 0;
-            stream.maxOffsetMs = sentAfter == null ? 0 : time.nowMs() - sentAfter.clockMs();
+            stream.promiseMs = clock.hasExactBound() ? time.promiseMs() : 0;
+            stream.clock = clock;
             stream.delayedMailboxIds = time.delayedMailboxIds();
         }
     }
@@ -122,9 +117,7 @@ public final class ClientPromises {
     /** Returns the promise of the last batch. */
     Promise findPushedPromise(Mailbox mailbox) {
         Stream stream = findCoveringStream(mailbox);
-        return stream == null
-                ? Promise.NONE
-                : new Promise(stream.promiseMs + mailbox.inputOffsetMs, stream.maxOffsetMs + mailbox.inputOffsetMs);
+        return stream == null ? Promise.NONE : new Promise(stream.promiseMs + mailbox.inputOffsetMs, stream.clock);
     }
 
     /** Returns when to look for a further batch, or 0 if a timer with {@code dueMs} and {@code delayMs} should not wait for one. */
@@ -155,7 +148,8 @@ public final class ClientPromises {
                 boolean isCurrent = mailbox.hasLogicalTime()
                         && mailbox.clockChannelId == channel.id
                         && client.equals(channel.client);
-                listener.accept(mailbox, isCurrent ? evaluateAnswer(mailbox, wait, uncertainty, answer) : Promise.NONE);
+                listener.accept(
+                        mailbox, isCurrent ? evaluateAnswer(mailbox, client, wait, uncertainty, answer) : Promise.NONE);
             }
         });
     }
@@ -172,7 +166,7 @@ public final class ClientPromises {
         }
     }
 
-    private Promise evaluateAnswer(Mailbox mailbox, Wait wait, Uncertainty uncertainty, long answer) {
+    private Promise evaluateAnswer(Mailbox mailbox, ClientId client, Wait wait, Uncertainty uncertainty, long answer) {
         boolean isGone = answer == ClientQueryBatcher.CLIENT_GONE;
         long promiseMs = (answer >> 1) + mailbox.inputOffsetMs;
         long nowMs = leadership.clock.getNowMs();
@@ -187,7 +181,10 @@ public final class ClientPromises {
             waits.remove(mailbox.id);
             return Promise.NONE;
         }
-        return new Promise(promiseMs, (answer & 1) == 0 ? null : promiseMs - wait.queryStartMs);
+        return new Promise(
+                promiseMs,
+                new SenderClock(
+                        client.key(), answer >> 1, mailbox.inputWallOffsetMs, wait.queryStartMs, (answer & 1) != 0));
     }
 
     /** A stream covers a mailbox once the client has sent it a message on this shard. */
