@@ -58,6 +58,19 @@ class TransportTest {
     }
 
     @Test
+    void knowsOfAClientOnItsMachine() throws InterruptedException {
+        addEndpoint(new TestEndpoint(CLUSTER, 8, 0))
+                .sendFrame(server.info, 0, FrameType.REQUEST, Slice.of(new byte[1]));
+        TestEndpoint.takeNext(server.frames);
+        assertThat(server.transport.hasLocalClients()).isFalse();
+
+        addEndpoint(new TestEndpoint(CLUSTER.withRole(Role.DEVICE)))
+                .sendFrame(server.info, 0, FrameType.REQUEST, Slice.of(new byte[1]));
+        TestEndpoint.takeNext(server.frames);
+        assertThat(server.transport.hasLocalClients()).isTrue();
+    }
+
+    @Test
     void closingReleasesAConnectionThatIsStillDialling() {
         TestEndpoint client = addEndpoint(new TestEndpoint(CLUSTER));
         client.callOnLoop(0, loop -> {
