@@ -47,3 +47,12 @@ calls 5%, and the hand-off and V8's collections 15%. The disassembly shows strai
 
 **TurboFan** gave 628 instead of 785 ns in the same run, and 2,084 instead of 1,465 in the first half second. It stays off on one core, where that
 half second is when a mailbox arrives.
+
+Two builds on one core at the same time gave no clear gain for a young generation of 1 MiB (774 against 814 ns), or for Maglev's inlining depth or size alone. Both together gave
+7%, and were not kept, because each deoptimization would then discard more code.
+
+## Deoptimizations when a hot mailbox arrives
+
+`--log-deopt` showed that a worker's first hot mailbox discarded 14 compiled functions at once, and 6 more when a group's briefcase became paged. The first result above 16 KiB discarded 23 to 28, because
+V8 had taken the output buffer for a constant. `type-feedback.js` now takes these paths before anything is compiled: maps, long arrays in the size check, partial pages and a growing buffer.
+In the same run, the arrival then discarded 5 functions, and the paged briefcase 1. Most of those are handlers and readers that meet a new type. The effect on latency was not resolved on one host.
