@@ -146,7 +146,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N139 | Attempt failed | [An assignment cannot shadow a property of a frozen prototype](shadowed-properties.md) |
 | N140 | Fixed | [`status` reported a shard without a leader during a planned transfer](status-during-transfer.md) |
 | N141 | Fixed | [Concurrent descriptions of a large mailbox halted a node](concurrent-descriptions.md) |
-| N142 | Attempt failed | [A proxy that answers only some unknown keys is copied without its traps](partial-proxy.md) |
+| N142 | Fixed | [A proxy that answers only some unknown keys is copied without its traps](partial-proxy.md) |
 | N143 | Attempt failed | [A field's arrow function has no name in handlers](field-function-name.md) |
 | N144 | Fixed | [A reused page id suspended a group after a move](reused-page-id.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
