@@ -41,3 +41,5 @@ These are thousands of messages a second while a group drains 500,000, from one 
 **Still open.** Timing decides for larger briefcases and for other codecs, where the check would take time in proportion to the briefcase for each message, and for a Java constant or omitted field that a later run resets.
 
 **Test.** `CommitTimingTest` and `JavaReloadTest.transientUnstorableStateGivesTheSameResultOrFailsACommit`. The expected failure is `transientExcessBesideManyValuesFailsWithEveryScheduleOrWithNone`.
+
+**Later.** [Compiled code](../design/javascript-message-path.md) now computes the bound for a code's usual layout, and the traversal serves the others.

@@ -56,3 +56,17 @@ Two builds on one core at the same time gave no clear gain for a young generatio
 `--log-deopt` showed that a worker's first hot mailbox discarded 14 compiled functions at once, and 6 more when a group's briefcase became paged. The first result above 16 KiB discarded 23 to 28, because
 V8 had taken the output buffer for a constant. `type-feedback.js` now takes these paths before anything is compiled: maps, long arrays in the size check, partial pages and a growing buffer.
 In the same run, the arrival then discarded 5 functions, and the paged briefcase 1. Most of those are handlers and readers that meet a new type. The effect on latency was not resolved on one host.
+
+## In a cluster
+
+Three one-core nodes with TLS and fixed pacing had 6,000 messages/s and one mailbox with 50,000. Release 0.6.0 and that release with the compiled bound, the
+readers and the [store's write buffer](hot-message-copies.md) ran at the same time on the same cores, three times. All runs were exact. These are percent of a core:
+
+| | 0.6.0 | Changed |
+|---|---|---|
+| The hot leader's worker | 12.0, 12.2, 12.0 | 7.1, 7.0, 7.0 |
+| Another worker | 2.8 | 2.6 |
+| The hot leader's loop | 15.3, 15.6, 16.3 | 14.8, 15.0, 15.2 |
+| p99, ms | 83, 37, 34 | 82, 51, 49 |
+
+So a hot message costs its worker about 890 instead of 1,860 ns, and the leader's two threads take 21% less. No core was saturated, and the p99 did not improve.

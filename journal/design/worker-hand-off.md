@@ -29,3 +29,6 @@ Two builds ran at the same time on the same three cores, with 2,000 messages/s p
 | Context switches per second | 302 to 306 | 198 to 202 |
 
 The remaining switches are three per batch in the isolate's thread, and 32 polls.
+
+`bench isolation` ran with both intervals at the same time on four saturated cores, once. With polls and without, the p99 was 182 and 174 ms beside one slow group, 129 and 128 beside one looping group, and 127 and 114 beside
+one allocating group. Beside 300 of each it was 251 and 333, 481 and 344, and 3,025 and 2,832.
