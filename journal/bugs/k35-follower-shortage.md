@@ -1,5 +1,7 @@
 # K35: a follower cannot refuse its leader's state
 
+Superseded by [the heap account](../design/heap-account.md), except for the age of a report.
+
 A tester (a model) found that only the leader's heap is checked, although a follower may hold other shards too.
 
 **Failed attempt.** A follower reported its shortage, and its leader then refused creations, attachments, replacements,

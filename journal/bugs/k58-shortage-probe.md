@@ -12,4 +12,4 @@ still gets mailboxes.
 
 **Cost.** A creation whose shard stays down until the caller's timeout no longer happens afterwards.
 
-**Limit.** A confirmation of space is valid for 1 s, so the creations of that second can exceed the limit.
+**Limit.** A confirmation of space was valid for 1 s, so the creations of that second could exceed the limit. With [the heap account](../design/heap-account.md), it reserves a number of bytes.

@@ -1,5 +1,7 @@
 # A leader kept the heap charge of briefcases that had left
 
+Superseded by [the heap account](../design/heap-account.md).
+
 **Found by.** A tester (a model), on real processes. It was a regression of [the second fix of K35](k35-follower-shortage.md), and was never released.
 
 **Symptom.** After a bulk deletion or move, groups on another node were suspended at 29% of the heap, and `resumeGroup` did not help.

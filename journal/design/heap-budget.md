@@ -1,5 +1,7 @@
 # Heap budget
 
+Superseded by [the heap account](heap-account.md) in how a shortage is found and what it stops.
+
 Problem: only briefcases and mailboxes were limited per node. `benchmarks/heap-growth.js` grows each other kind of state as a careless
 script would. With a 256 MiB heap, five of the seven cases that were tried halted two or three nodes, because every replica holds the same state.
 
