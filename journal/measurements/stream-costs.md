@@ -29,6 +29,15 @@ Rates are per machine and second, wake-ups are the times that an event loop was 
 
 A machine without devices writes 55 entries a second. The stream causes 38, outboxes and other urgent batches 10, commits 3, and the opening of new routes 3.
 
+## One large machine
+
+The default campaign on 32 cores, in three alternating runs of 25 s, shows no difference beyond the noise.
+
+| Pacing | All messages, p50 / p99 | p99 while moving | Messages per CPU second |
+|---|---|---|---|
+| The earlier rule | 36 / 85, 28 / 84, 40 / 228 | 91, 119, 341 | 143,000 to 149,000 |
+| One entry per batch (465e0dfd) | 32 / 116, 36 / 106, 33 / 96 | 144, 160, 134 | 141,000 to 145,000 |
+
 ## CPU pressure
 
 "Late" starts the delay at 0.12 idle cores instead of 0.35. The limiter was `SmallBatchLimiter`, which made small batches wait for up to 750 ms.

@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
 
 /**
  * The layout of consecutive messages of one channel in an append request.
@@ -28,6 +29,13 @@ public final class MessageRun {
         LittleEndian.putLong(array, runPosition + FIRST_SEQUENCE, firstSequence);
         LittleEndian.putInt(array, runPosition + CHANNEL_ID, channelId);
         LittleEndian.putInt(array, runPosition + MESSAGE_COUNT, messageCount);
+    }
+
+    /** Returns whether the well-formed {@code runs} have more than one message. */
+    public static boolean hasSeveralMessages(Slice runs) {
+        return runs.length() > 0
+                && (LittleEndian.getInt(runs.array(), runs.offset() + MESSAGE_COUNT) > 1
+                        || findEnd(runs.array(), runs.offset()) < runs.offset() + runs.length());
     }
 
     /** Returns the position after the well-formed run that starts at {@code runPosition}. */

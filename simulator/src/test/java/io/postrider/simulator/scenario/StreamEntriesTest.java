@@ -2,6 +2,7 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.client.Subscription;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.List;
@@ -18,6 +19,8 @@ class StreamEntriesTest {
     private final SendStream mainStream = scenario.openStream("rig");
     private final List<SendStream> remoteStreams =
             IntStream.range(0, 20).mapToObj(_ -> scenario.openStream("rig")).toList();
+
+    private int pageCount;
 
     @BeforeEach
     void startMainStream() {
@@ -63,12 +66,62 @@ class StreamEntriesTest {
     }
 
     @Test
+    void acknowledgementsOfWholePagesJoinTheMainStream() {
+        readPages(scenario.cluster.await(scenario.operator.openSubscription("rig", "reader")));
+
+        assertOneEntryPerBatch();
+        assertThat(pageCount).isGreaterThanOrEqualTo(3 * BATCHES_PER_SECOND - 5);
+    }
+
+    private void readPages(Subscription subscription) {
+        var _ = subscription
+                .poll(60_000)
+                .thenCompose(
+                        messages -> subscription.acknowledge(messages.getLast().offset()))
+                .thenRun(() -> {
+                    pageCount++;
+                    readPages(subscription);
+                });
+    }
+
+    @Test
     void smallBatchWaitsAtMostUntilTheMainStreamIsOverdue() {
         scenario.stopTraffic();
         assertThat(measureAcknowledgementMs()).isLessThan(45);
 
         scenario.scheduler.runFor(50);
         assertThat(measureAcknowledgementMs()).isLessThan(15);
+    }
+
+    /** Such a caller's next batch cannot arrive while its previous call waits, so the wait must not lengthen itself. */
+    @Test
+    void callerThatAwaitsEachCallIsNoStream() {
+        scenario.stopTraffic();
+        Subscription subscription = scenario.cluster.await(scenario.operator.openSubscription("rig", "reader"));
+        long equalSizesMs = measureRoundsMs(() -> sendAndWait(4000));
+        long mixedSizesMs = measureRoundsMs(() -> sendAndWait(20));
+        long acknowledgementsMs = measureRoundsMs(() -> {
+            long offset =
+                    scenario.cluster.await(subscription.poll(1000)).getLast().offset();
+            scenario.cluster.await(subscription.acknowledge(offset));
+        });
+
+        assertThat(mixedSizesMs).isLessThan(equalSizesMs * 9 / 8);
+        assertThat(acknowledgementsMs).isLessThan(equalSizesMs * 9 / 8);
+    }
+
+    private long measureRoundsMs(Runnable secondStep) {
+        long startMs = scenario.scheduler.getNowMs();
+        for (int index = 0; index < 100; index++) {
+            sendAndWait(4000);
+            secondStep.run();
+        }
+        return scenario.scheduler.getNowMs() - startMs;
+    }
+
+    private void sendAndWait(int byteCount) {
+        remoteStreams.getFirst().sendMessage(byteCount);
+        scenario.waitUntilAnswered(remoteStreams.getFirst());
     }
 
     private long measureAcknowledgementMs() {

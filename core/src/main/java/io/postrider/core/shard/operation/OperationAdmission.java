@@ -13,11 +13,13 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -172,19 +174,30 @@ final class OperationAdmission {
     private void proposeOperation(Operation operation, List<Item> items, Runnable onApplied) {
         List<DataRequest.Item> requests =
                 items.stream().map(item -> item.request).toList();
-        leadership.propose(
-                new Command.ApplyOperation(new DataRequest.OperationGroup(operation, requests)),
-                24L * items.size(),
-                response -> {
-                    List<OperationResult> results = ((DataResponse.Executed) response).results();
-                    for (int index = 0; index < results.size(); index++) {
-                        items.get(index).isLogged = true;
-                        if (!(results.get(index) instanceof OperationResult.Pending)) {
-                            // The request log keeps a large result until the response has space for it.
-                            items.get(index).tryFinish(results.get(index));
-                        }
-                    }
-                    onApplied.run();
-                });
+        Consumer<Response> callback = response -> {
+            List<OperationResult> results = ((DataResponse.Executed) response).results();
+            for (int index = 0; index < results.size(); index++) {
+                items.get(index).isLogged = true;
+                if (!(results.get(index) instanceof OperationResult.Pending)) {
+                    // The request log keeps a large result until the response has space for it.
+                    items.get(index).tryFinish(results.get(index));
+                }
+            }
+            onApplied.run();
+        };
+        Command command = new Command.ApplyOperation(new DataRequest.OperationGroup(operation, requests));
+        if (operation instanceof Operation.Acknowledge acknowledge
+                && requests.stream().allMatch(request -> coversAllMessages(acknowledge, request))) {
+            // Its reader gets no further message before the next entry anyway.
+            leadership.entries.proposeLazily(command, 24L * items.size(), callback);
+        } else {
+            leadership.propose(command, 24L * items.size(), callback);
+        }
+    }
+
+    private boolean coversAllMessages(Operation.Acknowledge acknowledge, DataRequest.Item request) {
+        Mailbox mailbox = leadership.state.findMailbox(request.mailboxId());
+        return mailbox != null
+                && acknowledge.offset() == mailbox.readerOffsets.toReaderOffset(mailbox.inbox.getNextOffset()) - 1;
     }
 }

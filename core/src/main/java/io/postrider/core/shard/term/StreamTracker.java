@@ -1,5 +1,7 @@
 package io.postrider.core.shard.term;
 
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.MessageRun;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,6 +16,7 @@ final class StreamTracker {
 
     private long lastBatchNs;
     private long meanBatchBytes;
+    private boolean isPipelined;
 
     /** A decaying maximum, because several senders together have uneven gaps. */
     private long maxGapNs = MAX_WAIT_NS;
@@ -22,17 +25,24 @@ final class StreamTracker {
         lastBatchNs = nowNs - MAX_WAIT_NS;
     }
 
-    /** Returns whether a batch of {@code byteCount} bytes belongs to the main stream. */
-    boolean recordBatch(long nowNs, int byteCount) {
+    /** Returns whether the batch {@code runs} belongs to the main stream. */
+    boolean recordBatch(long nowNs, Slice runs) {
+        int byteCount = runs.length();
         long gapNs = Math.min(nowNs - lastBatchNs, MAX_WAIT_NS);
         if (2L * byteCount < meanBatchBytes && gapNs < MAX_WAIT_NS) {
             return false;
         }
         lastBatchNs = nowNs;
         maxGapNs = Math.max(gapNs, maxGapNs - maxGapNs / (2 * SMOOTHING_COUNT));
+        isPipelined = MessageRun.hasSeveralMessages(runs);
         // One large message is not a stream.
         meanBatchBytes += (Math.min(byteCount, 4 * meanBatchBytes + 1024) - meanBatchBytes) / SMOOTHING_COUNT;
         return true;
+    }
+
+    /** Returns false if the last batch had a single message, whose sender may await each of its calls. */
+    boolean isPipelined() {
+        return isPipelined;
     }
 
     /** Returns the time until the stream's next batch is overdue, or 0 if there is no stream. */
