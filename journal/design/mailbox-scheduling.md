@@ -23,6 +23,7 @@ Two builds ran at the same time on three one-core nodes, with 6,000 mailboxes, 4
 | Event loops, ns per message | 13,198 | 12,693 |
 
 `peer` at overload, on 12 cores of a host that made them wait a third of the time, resolved nothing: 1.52, 1.75 and 2.11 million messages/s before, and 0.91, 1.68 and 2.27 after.
+On three cores, with a generator on one, which may be the limit, it gave 739, 676 and 720 thousand before, and 690, 659 and 759 after.
 
 ## What one record for all groups could still gain
 
