@@ -37,3 +37,16 @@ Each row is one exact run. Rows of one group had the same machines and seed. Tim
 
 **Packing alone saves 14.7 points** and a third of the packets. On cold nodes it lengthened the moving tail: the three slowest hot moves took 0.7 to 1.0 s,
 to machines that had led no mailbox yet.
+
+With warm nodes, the leader ranking and the other changes up to b08b4718, on 80 machines in 32 sites, one run each on the same machines. Their host took little time (steal 0.4 to 1.0 points in the first two).
+
+| Messages/s; mailboxes | Busy: all; with devices; without | Packets/s | All messages | While moving: hot; ordinary | Leader changes without a fault |
+|---|---|---|---|---|---|
+| 210,000; 16,000 | 28.2; 27.2; 28.8 | 471 | 21 / 48 | 30 / 95; 25 / 52 | 0 |
+| 346,000; 32,000, with a power loss of a packed leader | 38.1; 38.4; 37.9 | 685 | 22 / 77 | 32 / 121; 28 / 281 | 6: three machines passed a shard on for their load, and got it back |
+| 1,600,000; 160,000: exact, **not sustained** | 76.1; 81.6; 72.4 | 1,355 | 127 / 38,797 | 1,045 / 51,872; 323 / 16,892 | Over 20 |
+
+In the last run nearly every packed leader passed 75% and first shed mailboxes about 18 s after the load began. That did not save the sites whose two machines were both full.
+0.6.0 did not sustain this load either, on other machines (81 and 86% busy, 190 / 24,642). Whether shedding helps or harms at this density was not measured.
+
+The next question for the cluster: why does one hot move in four take 90 to 105 ms although no machine is 60% busy, and is an active shard the better destination?
