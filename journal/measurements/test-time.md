@@ -1,5 +1,7 @@
 # The time of the test suite
 
+Superseded by [parallel-test-suite.md](parallel-test-suite.md).
+
 ## Problem
 
 `.ci/run` must finish in 15 minutes on two cores, and took 12.5 to 13.3. Its steps ran one after another. Compilation and
