@@ -56,6 +56,6 @@
 - The last black-box check had no delays between sites, at most 12 nodes per cluster, and no `recover` on separate machines.
 - `WatchdogPathTest` has both false and missed alarms, which should be two classes with one fixture. `MarkingTriggerTest` and `HeapExpansionTest` each start a JVM with their own code.
 - `SessionWatchdog` and `Watchdog` each have a loop for probes. `RemoteWorker` retries a refused connection, where `ProcessPool` should not offer an ended process.
-- `projection.js` and `escape-analysis.js` each scan source text without a parser. `LeaderWarmUp` and `ArrivalWarmUp` have similar code.
+- `projection.js` and `escape-analysis.js` each scan source text without a parser.
 - `CpuPressure` takes a lock that all loops share, reads `/proc` on an event loop, and does not see a container's CPU quota. `SharedWorker` and `--no-turbofan` are special cases for one core.
 - The status summary at 2,000 nodes and the dashboard at 600 machines were tested with generated reports.

@@ -22,3 +22,27 @@ The runtime's code is the same for every user, and a group's code is known only 
 | Repeat messages on a new briefcase, as Java code did | Only for briefcases above 8 KiB. A handler that checks sequences takes other branches then, and V8 discards its code at the first real message. |
 | One resident isolate per event loop on large machines too | Not built. V8 has spare cores to compile on there, and the built-in group would spoil the call sites' feedback for TurboFan. |
 | Start the synthetic load with the process | It competes with forming the cluster. |
+
+## Measurements
+
+Three nodes on one core each, on loopback with TLS, on a host that other work kept busy. "Before" is 0.6.0. All runs were exact. Times are in milliseconds.
+
+A mailbox with 50,000 messages/s made ten moves on a fresh cluster. Each cell has the move's duration and the longest gap between outputs. The client is cold at its first move too.
+
+| Run | Build | First move | Second | Median of the last seven |
+|---|---|---|---|---|
+| Three sites | Before | 223; 139 | 696; 118 | 100; 39 |
+| | After | 140; 31 | 136; 24 | 38; 13 |
+| Three sites, on a later build | Before | 498; 64 | 191; 99 | 46; 19 |
+| | After | 172; 82 | 224; 53 | 45; 28 |
+| Two sites, so the second move is a return | Before | 517; 79 | 44; 21 | 47; 21 |
+| | After | 144; 76 | 106; 26 | 41; 20 |
+
+A first move takes about 170 instead of 500 ms, but **not what the tenth takes**, and its gap was shorter in only one run of three. A log of one such move showed few class
+initializations, but hundreds of methods of a move that were compiled only then: the synthetic load calls them a few times, and the JVM drops a queued compilation that is not called again within 50 ms.
+The TLS handshakes and the client's own cold code were not timed apart.
+
+The leader of 1,000 mailboxes with 30,000 messages/s was killed, and a follower that had led none took over. In one run each, the highest latency was 1,162 before and 333 after.
+The later build also has other changes of this release.
+
+The synthetic load costs a node about 1.5 CPU seconds after it serves. Three nodes served after 4 s with and without it, in steps of 2 s. From 20 s later, an idle node and its worker took 0.3 to 1.3% of a core.

@@ -7,6 +7,9 @@ import java.net.InetSocketAddress;
 
 /** Parses and formats node addresses without resolving names. */
 public final class Addresses {
+    /** The boolean system property that makes connections on loopback use TLS, like those between machines. */
+    public static final String LOOPBACK_TLS_PROPERTY = "postrider.loopbackTls";
+
     public static final int DEFAULT_PORT = 7400;
 
     private Addresses() {}

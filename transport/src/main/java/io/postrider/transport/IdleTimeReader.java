@@ -9,16 +9,26 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Reads the idle time of the CPUs on which this process may run. The kernel measures that, whereas it only samples busy times. */
+/**
+ * Reads the idle time of the CPUs on which this process may run. The kernel measures that, whereas it only samples busy times.
+ * Threads with a positive nice value, such as a compiler's, yield to a process with the normal priority, so their time is idle for it.
+ */
 public final class IdleTimeReader {
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final String AFFINITY_PREFIX = "Cpus_allowed_list:";
 
+    /** The index of the nice value in /proc/self/stat, among the fields after the command name. */
+    private static final int NICE_INDEX = 16;
+
     private final Path statFile;
+    private final boolean hasNormalPriority;
     private final Set<String> cpuNames = new HashSet<>();
 
     public IdleTimeReader(Path procDirectory) {
         statFile = procDirectory.resolve("stat");
+        hasNormalPriority = readLines(procDirectory.resolve("self/stat")).stream()
+                .map(line -> line.substring(line.lastIndexOf(')') + 2).split(" ", -1))
+                .anyMatch(fields -> fields.length > NICE_INDEX && Integer.parseInt(fields[NICE_INDEX]) <= 0);
         for (String line : readLines(procDirectory.resolve("self/status"))) {
             if (line.startsWith(AFFINITY_PREFIX)) {
                 for (String range :
@@ -37,7 +47,7 @@ public final class IdleTimeReader {
         return cpuNames.size();
     }
 
-    /** Returns the sum of the idle and iowait times, or 0 without {@code /proc}. */
+    /** Returns the sum of the idle, iowait and yielding times, or 0 without {@code /proc}. */
     public long readIdleNs() {
         long tickCount = 0;
         for (String line : readLines(statFile)) {
@@ -47,6 +57,7 @@ public final class IdleTimeReader {
             String[] fields = line.split(" ", -1);
             if (cpuNames.contains(fields[0])) {
                 tickCount += Long.parseLong(fields[4]) + Long.parseLong(fields[5]);
+                tickCount += hasNormalPriority ? Long.parseLong(fields[2]) : 0;
             }
         }
         return tickCount * TICK_NS;

@@ -36,13 +36,17 @@ public final class NodeLauncher {
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX" + logLabel,
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info"));
-        command.addAll(ClassArchive.NODE.listJvmOptions());
         Stream<String> inherited = Arrays.stream(
                         System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split("\\s+"))
                 .filter(option -> !option.isEmpty());
-        command.addAll(share.createJvmOptions(
-                Stream.concat(inherited, jvmOptions.stream()).toList(),
-                DataDirectory.hasLog(Path.of(options.dataDirectory()))));
+        List<String> overrides =
+                new ArrayList<>(Stream.concat(inherited, jvmOptions.stream()).toList());
+        List<String> profileOptions = share.usesProfiles(overrides) ? ClassArchive.listNodeProfileOptions() : List.of();
+        overrides.addAll(0, profileOptions);
+        if (profileOptions.isEmpty()) {
+            command.addAll(ClassArchive.NODE.listJvmOptions());
+        }
+        command.addAll(share.createJvmOptions(overrides, DataDirectory.hasLog(Path.of(options.dataDirectory()))));
         command.addAll(List.of(
                 "-cp", System.getProperty("java.class.path"), NodeMain.class.getName(), options.formatArgument()));
         if (share.isSecondary()) {

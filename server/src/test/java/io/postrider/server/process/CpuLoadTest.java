@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CpuLoadTest {
     @TempDir
@@ -47,6 +49,20 @@ class CpuLoadTest {
         assertThat(sampleLoad(load, 8200)).isEqualTo(new MachineLoad(100, 40));
         assertThat(sampleLoad(load, 7000)).isEqualTo(new MachineLoad(100, 30));
         assertThat(sampleLoad(load, 7400)).isEqualTo(new MachineLoad(100, 42));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 30", "10, 90"})
+    void countsNiceTimeAsIdleOnlyAtNormalPriority(int niceValue, int expectedPercent) throws IOException {
+        Files.createDirectory(directory.resolve("self"));
+        Files.writeString(directory.resolve("self/status"), "Cpus_allowed_list:\t0\n");
+        Files.writeString(
+                directory.resolve("self/stat"),
+                "7 (a (b) c) S 1 7 7 0 -1 0 0 0 0 0 5 5 0 0 20 " + niceValue + " 9 0\n");
+        Files.writeString(directory.resolve("stat"), "cpu0 0 100 0 100 0 0 0 0 0 0\n");
+        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
+        Files.writeString(directory.resolve("stat"), "cpu0 60 220 0 120 0 0 0 0 0 0\n");
+        assertThat(sampleLoad(load, 0).busyPercent()).isEqualTo(expectedPercent);
     }
 
     @Test
