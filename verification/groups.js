@@ -70,8 +70,10 @@ export const watchdog = defineGroup('watchdog', {
     const isMoving = params.sites && Math.random() < 0.02;
     if (isMoving) ctx.moveMailbox({ site: params.sites[briefcase.count % params.sites.length] });
   },
-  onTimer(timer, { briefcase, nowMs, location: { machine } }) {
-    briefcase.alarms.push({ lastSentAtMs: briefcase.lastSentAtMs, alarmAtMs: nowMs, machine, nextSentAtMs: null });
+  onTimer(timer, { briefcase, location: { machine } }) {
+    // ctx.nowMs can be the due time, which would hide a late alarm.
+    const alarmAtMs = Date.now();
+    briefcase.alarms.push({ lastSentAtMs: briefcase.lastSentAtMs, alarmAtMs, machine, nextSentAtMs: null });
   },
 });
 

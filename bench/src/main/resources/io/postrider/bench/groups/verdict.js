@@ -44,7 +44,8 @@
     const { briefcase, params, mailbox } = ctx;
     if (name === 'tick') {
       briefcase.tickCount++;
-      const elapsedMs = ctx.nowMs - briefcase.startedAtMs;
+      // ctx.nowMs can be the due time, which would hide a late expiration.
+      const elapsedMs = Date.now() - briefcase.startedAtMs;
       briefcase.maxTickGapMs = Math.max(briefcase.maxTickGapMs, elapsedMs - briefcase.lastTickMs);
       briefcase.lastTickMs = elapsedMs;
       return;
