@@ -137,6 +137,7 @@ public final class Channel {
         waiters.add(new Waiter(deliveredBytes, barrier));
         if (channel != null) {
             channel.skipPacing();
+            channel.markAwaited();
         }
         notifyWaiters();
     }

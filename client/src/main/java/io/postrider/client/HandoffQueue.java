@@ -44,6 +44,7 @@ final class HandoffQueue {
     private long acceptedBytes;
     private long publishedReleasedBytes;
     private boolean drainScheduled;
+    private int blockedProducerCount;
 
     // Only the loop uses these two.
     private long releasedBytes;
@@ -65,6 +66,9 @@ final class HandoffQueue {
             if (isFull(channel)) {
                 clock.assumeAcknowledgementWaits();
                 return false;
+            }
+            if (blockedProducerCount > 0) {
+                clock.endEventTimes();
             }
             long nowNs = loop.getNanoTime();
             batchClock.lastOfferNs.lazySet(nowNs);
@@ -104,7 +108,12 @@ final class HandoffQueue {
                 if (remainingMs <= 0) {
                     return false;
                 }
-                lock.wait(remainingMs);
+                blockedProducerCount++;
+                try {
+                    lock.wait(remainingMs);
+                } finally {
+                    blockedProducerCount--;
+                }
             }
         }
         return true;

@@ -155,6 +155,7 @@ final class SingleMessageSender {
             messages.add(message);
             openCallCount++;
             channel.send(message.body);
+            channel.markAwaited();
         }
 
         boolean mayBeVetoed() {

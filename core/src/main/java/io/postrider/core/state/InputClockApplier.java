@@ -34,13 +34,14 @@ final class InputClockApplier {
             ShardState state, Mailbox mailbox, int channelId, @Nullable SenderClock clock, boolean isPredicted) {
         if (mailbox.clockChannelId != channelId) {
             return clock != null
+                            && clock.hasEventTimes()
                             && !isPredicted
                             && mailbox.mayBindClock()
                             && tryBindClock(state, mailbox, channelId, clock)
                     ? Stamping.STARTED
                     : Stamping.NONE;
         }
-        if (clock == null) {
+        if (clock == null || !clock.hasEventTimes()) {
             mailbox.clockChannelId = 0;
             return Stamping.NONE;
         }

@@ -13,6 +13,16 @@ import io.postrider.protocol.rpc.ClientTime;
  * @param hasExactBound whether that bound holds: it stems from this leader, whose clock has not stopped, and {@code nowMs} was the present
  */
 public record SenderClock(long clientKey, long nowMs, long wallOffsetMs, long minShardClockMs, boolean hasExactBound) {
+    /** The key of a clock whose stamps become no event times. */
+    public static final long NO_CLIENT = 0;
+
+    /** The offset of the wall clocks changes only beyond this error, so that {@code ctx.nowMs} keeps the gaps between messages. */
+    public static final int MAX_WALL_ERROR_MS = 1000;
+
+    public boolean hasEventTimes() {
+        return clientKey != NO_CLIENT;
+    }
+
     /** Gives {@code times} the event time of the message whose stamp is at {@code position}. */
     public void readStamp(Mailbox mailbox, byte[] array, int position, EventTimes times) {
         long sentMs = ClientTime.expandStamp(LittleEndian.getInt(array, position), nowMs);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * its send time on this clock.
  *
  * @param lagMs by how much the clock is behind the client's wall clock, because it has stopped
- * @param catchUpMs the part of {@code lagMs} that {@code ctx.nowMs} has made up for
+ * @param hasEventTimes whether the stamps may become event times
  * @param wallOffsetMs what an earlier response gave as the cluster's wall clock minus the client's, or null
  * @param promiseMs all messages with an earlier stamp are acknowledged, if the client sends them to this shard; 0 promises nothing
  * @param delayedMailboxIds the exceptions to the promise
@@ -17,7 +17,7 @@ public record ClientTime(
         long clientKey,
         long nowMs,
         long lagMs,
-        long catchUpMs,
+        boolean hasEventTimes,
         @Nullable Long wallOffsetMs,
         long promiseMs,
         List<Long> delayedMailboxIds) {

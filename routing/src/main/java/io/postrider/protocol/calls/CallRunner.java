@@ -9,6 +9,7 @@ import io.postrider.routing.sending.ClientClock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,6 +17,18 @@ import java.util.function.Consumer;
 /** Starts calls on the event loop for any thread, and fails the unfinished ones when the client closes. */
 public final class CallRunner {
     private static final Failure CLOSED = new Failure(ErrorCode.CANCELLED, "the client is closed");
+
+    /** Only a delay of the cluster makes these slow, so the client's clock stops during them. Other calls can wait by design. */
+    private static final Set<String> PROMPT_CALLS = Set.of(
+            "openSender",
+            "openChannel",
+            "openChannels",
+            "sendMessage",
+            "flush",
+            "close",
+            "getLastSequence",
+            "getBriefcase",
+            "describeMailbox");
 
     private final EventLoop loop;
     private final ClientClock clock;
@@ -33,12 +46,13 @@ public final class CallRunner {
 
     /** Runs {@code body} on the loop. An exception that it throws fails the call. */
     public <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {
-        return runCall(name, options, new CompletableFuture<>(), loop.getMonotonicMs(), body);
+        long startMs = PROMPT_CALLS.contains(name) ? loop.getMonotonicMs() : ClientClock.NOT_WAITING;
+        return runCall(name, options, new CompletableFuture<>(), startMs, body);
     }
 
-    /** Runs a call that can wait for a timer, and so stops the client's clock only while a message is unacknowledged. */
+    /** Runs a call that can wait for the reply of a handler. */
     <T> CompletableFuture<T> runPoll(CallOptions options, CompletableFuture<T> future, Consumer<Call<T>> body) {
-        clock.assumeAcknowledgementWaits();
+        clock.endEventTimes();
         return runCall("poll", options, future, ClientClock.NOT_WAITING, body);
     }
 
@@ -69,7 +83,7 @@ public final class CallRunner {
                 loop.execute(() -> call.fail(new CancellationException()));
             }
         });
-        loop.execute(() -> startCall(call, body));
+        loop.execute(() -> startCall(name, call, body));
         return future;
     }
 
@@ -84,9 +98,12 @@ public final class CallRunner {
         calls.forEach(Call::reportFailure);
     }
 
-    private <T> void startCall(Call<T> call, Consumer<Call<T>> body) {
+    private <T> void startCall(String name, Call<T> call, Consumer<Call<T>> body) {
         if (call.future.isDone()) {
             return;
+        }
+        if (name.equals("waitUntilHandled") && clock.hasStampedMessage()) {
+            clock.endEventTimes();
         }
         clock.startChecks();
         call.startTimeout();

@@ -409,6 +409,7 @@ public class ClusterClient {
     public final CompletableFuture<Subscription> openSubscription(
             String mailbox, String name, @Nullable String reader) {
         return runner.runCall("openSubscription", options, call -> {
+            router.getSendContext().clock.endEventTimes();
             Arguments.checkName("subscription", name, getCachedLimits());
             if (reader != null) {
                 Arguments.checkName("reader", reader, getCachedLimits());

@@ -19,12 +19,6 @@ public final class ClientClock {
 
     private static final int MAX_ROUND_TRIP_MS = 250;
 
-    /** After a stop, {@code ctx.nowMs} gains this fraction until it is current. */
-    private static final int CATCH_UP_DIVISOR = 16;
-
-    /** Bounds that for an application that is blocked most of the time. */
-    private static final int MAX_WALL_LAG_MS = 600_000;
-
     /** Returns when the oldest unfinished call of the application began, or {@link #NOT_WAITING}. */
     public LongSupplier callStartSource = () -> NOT_WAITING;
 
@@ -33,12 +27,12 @@ public final class ClientClock {
     private final CoalescedTask check;
     private final long epochOffsetMs;
     private volatile boolean mayAwaitAcknowledgements;
+    private volatile boolean hasEventTimes = true;
+
+    /** The channels whose acknowledgements a call awaits. */
+    int awaitedChannelCount;
+
     private long lagMs;
-
-    /** The part of the lag that {@code ctx.nowMs} had at {@link #lastStopEndMs}. */
-    private long wallLagMs;
-
-    private long lastStopEndMs;
 
     /** No stamp is below an earlier stamp or promise. */
     private long lastIssuedMs;
@@ -51,6 +45,9 @@ public final class ClientClock {
     private long acknowledgementWaitStartMs = NOT_WAITING;
     private boolean isChecking;
     private boolean isStopped;
+    private boolean isStoppedByCall;
+    private boolean hasAcknowledgementSinceStop;
+    private long lagBeforeStopMs;
 
     ClientClock(EventLoop loop, BatchClock batchClock) {
         this.loop = loop;
@@ -59,7 +56,7 @@ public final class ClientClock {
         check = CoalescedTask.createDelayed(loop, CHECK_INTERVAL_MS, this::checkWaits);
     }
 
-    /** Records that the application can wait for an acknowledgement, or for its consequence, outside a call. Any thread may call this. */
+    /** Records that the application can wait for an acknowledgement outside a call. Any thread may call this. */
     public void assumeAcknowledgementWaits() {
         mayAwaitAcknowledgements = true;
     }
@@ -68,9 +65,25 @@ public final class ClientClock {
         return mayAwaitAcknowledgements;
     }
 
+    /**
+     * Keeps all further messages from getting event times, because the application waits in a way that one clock cannot show: for a
+     * handler, or on one thread while another sends. A fault would then look like a silence. Any thread may call this.
+     */
+    public void endEventTimes() {
+        hasEventTimes = false;
+    }
+
+    boolean hasEventTimes() {
+        return hasEventTimes;
+    }
+
+    public boolean hasStampedMessage() {
+        return lastSendMs != Long.MIN_VALUE;
+    }
+
     /** Must follow the start of each wait. */
     public void startChecks() {
-        if (!isChecking && lastSendMs != Long.MIN_VALUE) {
+        if (!isChecking && hasStampedMessage()) {
             isChecking = true;
             lastCheckMs = loop.getMonotonicMs();
             check.request();
@@ -79,8 +92,17 @@ public final class ClientClock {
 
     /** {@code sendMs} is on the loop's clock. */
     long stampMessage(long sendMs) {
+        if (awaitedChannelCount > 0) {
+            endEventTimes();
+        }
         lastSendMs = sendMs;
-        if (isStopped) {
+        if (isStopped && !isStoppedByCall && !hasAcknowledgementSinceStop) {
+            // The application was not waiting, so this silence was real, and its later waits cannot be told from
+            // silences.
+            lagMs = lagBeforeStopMs;
+            isStopped = false;
+            endEventTimes();
+        } else if (isStopped) {
             addLag(lastCheckMs, sendMs);
             isStopped = false;
         }
@@ -108,11 +130,6 @@ public final class ClientClock {
         return lagMs;
     }
 
-    /** Returns the part of the lag that {@code ctx.nowMs} has made up for. */
-    long getCatchUpMs(long nowMs) {
-        return lagMs - computeWallLagMs(isStopped ? lastStopEndMs : nowMs);
-    }
-
     /** Sets the shortest recent round trip of the stream that has sent last. */
     void setRoundTripMs(long value) {
         roundTripMs = Math.min(value, MAX_ROUND_TRIP_MS);
@@ -126,7 +143,12 @@ public final class ClientClock {
         }
     }
 
+    void recordAcknowledgement() {
+        hasAcknowledgementSinceStop = true;
+    }
+
     void removeWaitingChannel() {
+        recordAcknowledgement();
         if (--waitingChannelCount == 0) {
             acknowledgementWaitStartMs = NOT_WAITING;
         }
@@ -137,27 +159,29 @@ public final class ClientClock {
         return nowMs - lastCheckMs >= CHECK_INTERVAL_MS + MIN_BLOCK_MS;
     }
 
-    private long computeWallLagMs(long nowMs) {
-        return Math.max(0, wallLagMs - Math.max(0, nowMs - lastStopEndMs) / CATCH_UP_DIVISOR);
-    }
-
     private void addLag(long startMs, long endMs) {
         if (endMs > startMs && !followsPause(endMs)) {
-            wallLagMs = Math.min(MAX_WALL_LAG_MS, computeWallLagMs(startMs) + endMs - startMs);
+
             lagMs += endMs - startMs;
-            lastStopEndMs = endMs;
         }
     }
 
     private void checkWaits() {
         long nowMs = loop.getMonotonicMs();
         lastPauseEndMs = followsPause(nowMs) ? nowMs : lastPauseEndMs;
+        long callStartMs = callStartSource.getAsLong();
         long waitStartMs = Math.min(
-                callStartSource.getAsLong(), mayAwaitAcknowledgements ? acknowledgementWaitStartMs : NOT_WAITING);
+                callStartMs, mayAwaitAcknowledgements && hasEventTimes ? acknowledgementWaitStartMs : NOT_WAITING);
         long lastOfferMs = Math.max(lastSendMs, Math.floorDiv(batchClock.lastOfferNs.get(), 1_000_000));
         long stopMs = waitStartMs == NOT_WAITING
                 ? NOT_WAITING
                 : Math.max(Math.max(waitStartMs, lastOfferMs), lastPauseEndMs) + MIN_BLOCK_MS + roundTripMs;
+        if (!isStopped) {
+            lagBeforeStopMs = lagMs;
+            hasAcknowledgementSinceStop = false;
+            isStoppedByCall = false;
+        }
+        isStoppedByCall |= callStartMs != NOT_WAITING;
         addLag(isStopped ? lastCheckMs : Math.max(stopMs, lastCheckMs), nowMs);
         isStopped = stopMs <= nowMs;
         lastCheckMs = nowMs;

@@ -101,6 +101,7 @@ public final class SendChannel extends MailboxTracker
     private long uncertainUntilMs = Long.MIN_VALUE;
 
     private final boolean isStamping;
+    private int awaitedMessageCount;
 
     /** Whether the current attempt has had an acknowledgement, which shows that the mailbox was on its shard. */
     private boolean isSettled;
@@ -335,6 +336,21 @@ public final class SendChannel extends MailboxTracker
         return acknowledgedSequence + buffer.getMessageCount();
     }
 
+    /** Records that a call awaits the acknowledgement of all buffered messages. */
+    public void markAwaited() {
+        if (isStamping && !buffer.isEmpty()) {
+            context.clock.awaitedChannelCount += awaitedMessageCount == 0 ? 1 : 0;
+            awaitedMessageCount = buffer.getMessageCount();
+        }
+    }
+
+    private void releaseAwaitedMessages(int messageCount) {
+        if (awaitedMessageCount > 0) {
+            awaitedMessageCount = Math.max(0, awaitedMessageCount - messageCount);
+            context.clock.awaitedChannelCount -= awaitedMessageCount == 0 ? 1 : 0;
+        }
+    }
+
     /** Sends the buffered messages without waiting for more. */
     public void skipPacing() {
         if (queuedShardId != NOT_QUEUED) {
@@ -367,6 +383,7 @@ public final class SendChannel extends MailboxTracker
         if (isStamping && !buffer.isEmpty()) {
             context.clock.removeWaitingChannel();
         }
+        releaseAwaitedMessages(buffer.getMessageCount());
         buffer.clear();
         updateDelay();
         if (needsRegistration || client != null || session != null) {
@@ -511,6 +528,8 @@ public final class SendChannel extends MailboxTracker
         }
         int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
+        releaseAwaitedMessages(messageCount);
+        context.clock.recordAcknowledgement();
         if (isStamping && buffer.isEmpty()) {
             context.clock.removeWaitingChannel();
         }

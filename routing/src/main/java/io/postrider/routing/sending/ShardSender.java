@@ -264,7 +264,7 @@ final class ShardSender {
                 client == null ? 0 : client.key(),
                 context.clock.readTime(nowMs),
                 context.clock.getLagMs(),
-                context.clock.getCatchUpMs(nowMs),
+                context.clock.hasEventTimes(),
                 wallOffsetMs == null ? context.wallOffsetMs : wallOffsetMs,
                 promiseMs,
                 delayedMailboxIds);

@@ -5,6 +5,7 @@ import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
@@ -50,13 +51,19 @@ public final class Witnesses {
         this.topology = topology;
     }
 
-    /** Returns nodes on different machines of {@code site}, or none if the cluster has no such site. */
+    /** Returns nodes on different machines of {@code site}, or none if the loss of one machine would look like a partition. */
     List<Long> chooseNodeIds(String site, long clientKey) {
+        List<Long> nodeIds = chooseNodeIds(site, clientKey, List.of());
+        return nodeIds.size() < 2 ? List.of() : nodeIds;
+    }
+
+    private List<Long> chooseNodeIds(String site, long clientKey, List<Long> excludedIds) {
         Map<String, Long> idsByMachine = new LinkedHashMap<>();
         topology.getSnapshot().getNodes().stream()
                 .filter(node -> node.state() == Topology.NodeState.ACTIVE
                         && node.info().site().equals(site))
                 .map(Topology.NodeEntry::info)
+                .filter(node -> !excludedIds.contains(node.id()))
                 .sorted(Comparator.comparing(NodeInfo::isSecondary)
                         .thenComparingLong(node -> HashCommon.mix(node.id() ^ clientKey)))
                 .forEach(node -> idsByMachine.putIfAbsent(node.machine(), node.id()));
@@ -145,7 +152,7 @@ public final class Witnesses {
                     .forEach(silentNodeIds::add);
             hasAskedWitnesses = true;
             scheduleVerdict();
-            for (long nodeId : silentNodeIds) {
+            for (long nodeId : List.copyOf(silentNodeIds)) {
                 CancellableSlot slot = new CancellableSlot();
                 steps.add(slot);
                 askWitness(nodeId, slot);
@@ -153,14 +160,45 @@ public final class Witnesses {
         }
 
         private void askWitness(long nodeId, CancellableSlot slot) {
+            if (findNode(nodeId) == null) {
+                silentNodeIds.remove(nodeId);
+                scheduleVerdict();
+                return;
+            }
             slot.setStep(callWitness(nodeId, client, request, response -> {
                 if (response instanceof DataResponse.ClientSequences && !hasTimedOut(response)) {
                     finishQuery(response);
                     return;
                 }
-                slot.setStep(loop.schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> askWitness(nodeId, slot)));
+                Runnable retry = () -> slot.setStep(
+                        loop.schedule(RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> askWitness(nodeId, slot)));
+                if (response instanceof Failure && hasShardTimedOut && !hasWitnessTimedOut) {
+                    askPeer(nodeId, slot, retry);
+                    return;
+                }
+                retry.run();
                 if (hasTimedOut(response) && silentNodeIds.remove(nodeId)) {
                     timeout = response;
+                    hasWitnessTimedOut = true;
+                    scheduleVerdict();
+                }
+            }));
+        }
+
+        /** If another node of an unreachable witness's site responds, no partition explains the timeout that the shard has reported. */
+        private void askPeer(long witnessId, CancellableSlot slot, Runnable retry) {
+            NodeInfo witness = findNode(witnessId);
+            List<Long> peerIds = witness == null
+                    ? List.of()
+                    : chooseNodeIds(witness.site(), loop.getRandom().nextLong(), client.witnessIds());
+            if (peerIds.isEmpty()) {
+                topology.refresh(() -> {});
+                retry.run();
+                return;
+            }
+            slot.setStep(callWitness(peerIds.getFirst(), client, request, response -> {
+                retry.run();
+                if (hasTimedOut(response) && !hasWitnessTimedOut) {
                     hasWitnessTimedOut = true;
                     scheduleVerdict();
                 }

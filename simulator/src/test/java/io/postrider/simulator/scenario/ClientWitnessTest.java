@@ -18,19 +18,25 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SenderHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A device at a site of one machine, whose first channel leads to a mailbox of another site. */
+/** A device at a site of two machines, whose first channel leads to a mailbox of another site. */
 class ClientWitnessTest {
-    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(5));
+    private final Scenario scenario = new Scenario(1, createSpec());
     private final Scheduler scheduler = scenario.scheduler;
     private final SimulatedNetwork network = scenario.cluster.getNetwork();
     private final List<Uncertainty> alarms = new ArrayList<>();
     private final SenderHistory device;
     private final int polledShardId;
+
+    private static ClusterSpec createSpec() {
+        ClusterSpec spec = ClusterSpec.ofMachines(8);
+        return new ClusterSpec(8, 1, 1, 4, spec.limits(), spec.settings(), 1024);
+    }
 
     ClientWitnessTest() {
         polledShardId = scenario.createMailbox("first", scenario.getMachine(1)).shardId;
@@ -99,11 +105,23 @@ class ClientWitnessTest {
     }
 
     @Test
+    void deviceThatIsLostWithOneMachineOfItsSiteRaisesItsAlarm() {
+        startHeartbeats(false);
+        scenario.stopTraffic();
+        device.client.kill();
+        scenario.getMachine(0).cutPower();
+        scheduler.runFor(8500);
+
+        assertThat(alarms).containsExactly(Uncertainty.CLIENT_TIMEOUT);
+    }
+
+    @Test
     void siteThatIsLostWithItsDeviceRaisesOneMarkedAlarmAfterTenMinutes() {
         startHeartbeats(false);
         scenario.stopTraffic();
         device.client.kill();
         scenario.getMachine(0).cutPower();
+        scenario.getMachine(4).cutPower();
         scheduler.runFor(595_000);
         assertThat(alarms).isEmpty();
         scheduler.runFor(15_000);
@@ -120,9 +138,12 @@ class ClientWitnessTest {
     }
 
     private void separateSite() {
-        for (SimulatedMachine machine : scenario.cluster.getMachines().subList(1, 5)) {
-            for (Host host :
-                    List.of(device.client.host(), scenario.getMachine(0).getHost())) {
+        for (SimulatedMachine machine :
+                IntStream.of(1, 2, 3, 5, 6, 7).mapToObj(scenario::getMachine).toList()) {
+            for (Host host : List.of(
+                    device.client.host(),
+                    scenario.getMachine(0).getHost(),
+                    scenario.getMachine(4).getHost())) {
                 host.blockFramesTo(machine.getHost());
                 machine.getHost().blockFramesTo(host);
             }

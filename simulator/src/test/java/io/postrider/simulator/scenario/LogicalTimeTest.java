@@ -13,6 +13,7 @@ import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
@@ -219,19 +220,52 @@ class LogicalTimeTest {
     @Test
     void deviceThatAwaitsACallRaisesNoAlarm() {
         startCluster(1, "rig");
-        WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
-        scheduler.runFor(1050);
-        device.isSending = false;
+        setFirstTimer(new Effect.SetTimer("silence", 1000, false));
+        SenderHistory device = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), null);
+        scenario.cluster.waitUntil("the sender is open", device::isOpen);
+        device.getStream("rig").sendMessage(20);
+        scheduler.runFor(100);
         scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
         scheduler.scheduleMs(4000, scenario.cluster::removeFaults);
-        scenario.cluster.await(device.sender.client.operations().openSubscription("rig", "reader"));
-        device.startSilence(700);
-        scheduler.runFor(5000);
-        assertThat(device.countAlarms()).isZero();
+        scenario.cluster.await(device.client.operations().getBriefcase("rig", "group"));
+        scheduler.runFor(700);
+        assertThat(listExpirations()).isEmpty();
 
-        device.startSilence(1100);
-        scheduler.runFor(5000);
+        scheduler.runFor(1000);
+        assertThat(listExpirations()).hasSize(1);
+    }
+
+    @Test
+    void clientThatMayAwaitAReplyLeavesLogicalTime() {
+        startCluster(1, "rig", "replies");
+        WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
+        scheduler.runFor(1000);
+        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isTrue();
+        scenario.cluster.await(device.sender.client.operations().openSubscription("replies", "reader"));
+        scheduler.runFor(1000);
+        device.startSilence(1300);
+        scheduler.runFor(3000);
+
+        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isFalse();
         assertThat(device.countAlarms()).isOne();
+    }
+
+    @Test
+    void clientThatSendsDespiteAnOverdueAcknowledgementLeavesLogicalTime() {
+        startCluster(1, "rig");
+        int shardId = scenario.createMailbox("archive", scenario.getMachine(1)).shardId;
+        WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
+        SendStream archive = device.sender.getStream("archive");
+        scenario.sendMessages(archive, 1);
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || RequestFrame.CODEC.decode(frame).shardId() != shardId);
+        archive.sendMessage(20);
+        device.startSilence(500);
+        scheduler.runFor(1000);
+
+        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isFalse();
     }
 
     @Test

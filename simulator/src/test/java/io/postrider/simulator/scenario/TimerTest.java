@@ -65,8 +65,12 @@ class TimerTest {
         assertThat(countRuns(Handler.TIMER)).isOne();
     }
 
-    @Test
-    void timerExpiresWhileEveryEntryIsSlow() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void timerExpiresWhileEveryEntryIsSlow(boolean hasSecondSender) {
+        if (hasSecondSender) {
+            scenario.openStream("rig");
+        }
         setMessageHandler(run -> {
             if (run.getInvocation().message().sequence() == 2) {
                 run.emitEffect(new Effect.SetTimer("deadline", 5000, false));
@@ -78,6 +82,7 @@ class TimerTest {
         scenario.scheduler.runFor(15_000);
 
         assertThat(mailbox.getGroup("check").countRuns(Handler.TIMER)).isOne();
+        assertThat(commands.stream().anyMatch(Command.Tick.class::isInstance)).isEqualTo(hasSecondSender);
         scenario.finishAndCheck();
     }
 

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Relates the clock of a batch's client to the clocks of this leader. */
 final class SenderClocks {
-    /** The offset of the wall clocks changes only beyond this error, so that {@code ctx.nowMs} keeps the gaps between messages. */
-    private static final int MAX_WALL_ERROR_MS = 1000;
 
     private SenderClocks() {}
 
@@ -29,11 +27,16 @@ final class SenderClocks {
         long minOffsetMs = maxOffsetMs - (isSameTerm ? shardClockMs - minShardClockMs : 0);
         long offsetMs = Objects.requireNonNullElse(time.wallOffsetMs(), 0L);
         // A batch of unknown age cannot show that an earlier response was wrong.
-        boolean isTooLow = offsetMs < minOffsetMs - MAX_WALL_ERROR_MS && (isSameTerm || time.wallOffsetMs() == null);
-        if (isTooLow || offsetMs > maxOffsetMs + MAX_WALL_ERROR_MS) {
+        boolean isTooLow =
+                offsetMs < minOffsetMs - SenderClock.MAX_WALL_ERROR_MS && (isSameTerm || time.wallOffsetMs() == null);
+        if (isTooLow || offsetMs > maxOffsetMs + SenderClock.MAX_WALL_ERROR_MS) {
             offsetMs = isTooLow ? minOffsetMs : maxOffsetMs;
         }
         return new SenderClock(
-                time.clientKey(), time.nowMs(), offsetMs + time.catchUpMs(), minShardClockMs, isSameTerm);
+                time.hasEventTimes() ? time.clientKey() : SenderClock.NO_CLIENT,
+                time.nowMs(),
+                offsetMs + time.lagMs(),
+                minShardClockMs,
+                isSameTerm);
     }
 }

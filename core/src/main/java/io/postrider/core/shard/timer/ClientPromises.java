@@ -181,10 +181,14 @@ public final class ClientPromises {
             waits.remove(mailbox.id);
             return Promise.NONE;
         }
+        boolean isPresent = (answer & 1) != 0;
+        // The offset of the mailbox's last batch lacks the time for which the client's clock has stopped since.
+        long minWallOffsetMs = leadership.context.loop().getWallClockMs() - (nowMs - wait.queryStartMs) - (answer >> 1);
+        long wallOffsetMs = isPresent && minWallOffsetMs > mailbox.inputWallOffsetMs + SenderClock.MAX_WALL_ERROR_MS
+                ? minWallOffsetMs
+                : mailbox.inputWallOffsetMs;
         return new Promise(
-                promiseMs,
-                new SenderClock(
-                        client.key(), answer >> 1, mailbox.inputWallOffsetMs, wait.queryStartMs, (answer & 1) != 0));
+                promiseMs, new SenderClock(client.key(), answer >> 1, wallOffsetMs, wait.queryStartMs, isPresent));
     }
 
     /** A stream covers a mailbox once the client has sent it a message on this shard. */

@@ -76,8 +76,8 @@ public final class EventTimeEffects {
     }
 
     private boolean countsFromRun(Effect.SetTimer timer, int runIndex) {
-        if (timer.origin() != TimerOrigin.RUN_UNLESS_PENDING) {
-            return timer.origin() == TimerOrigin.RUN;
+        if (timer.origin() == TimerOrigin.EVENT) {
+            return false;
         }
         if (runIndex != deadlineRunIndex) {
             deadlineRunIndex = runIndex;
@@ -86,7 +86,7 @@ public final class EventTimeEffects {
         if (!group.getLiveTimers().isPending(timer.name())) {
             deadlineNames.add(timer.name());
         }
-        return deadlineNames.contains(timer.name());
+        return timer.origin() == TimerOrigin.RUN || deadlineNames.contains(timer.name());
     }
 
     private long readEventTimeMs(int runIndex) {
