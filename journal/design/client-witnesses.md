@@ -8,7 +8,7 @@ were 42 to 50 s late. A local shard avoids the first fault and causes the second
 
 ## Decision
 
-A client also polls up to three nodes on different machines of its first sender's site, its witnesses. Their ids are part of its `ClientId`.
+A client also polls up to three nodes on different machines of its first sender's site, its witnesses, if that site has at least two machines. Their ids are part of its `ClientId`.
 `ClientQueryServer` logs nothing, so each event loop of a node runs one, without a leader or a quorum.
 
 | The owner's query | Result |
@@ -16,7 +16,8 @@ A client also polls up to three nodes on different machines of its first sender'
 | The shard answers within 0.7 s | No witness is asked. |
 | The shard or any witness relays an answer | That answer counts. |
 | A witness reports a timeout | The client is gone: at once if all servers agree, after 1 s if another witness is silent, and after 8 s if the shard is. |
-| No witness responds | The site may be lost or cut off. Timers wait for 10 minutes, and expire with `outage`. |
+| The shard reports a timeout, and only another node of the site responds | The client is gone, because no partition explains that. |
+| No node of the site responds | The site may be lost or cut off. Timers wait for 10 minutes, and expire with `outage`. |
 | All witnesses have left the cluster | The shard decides. |
 
 ## Options
@@ -25,14 +26,16 @@ A client also polls up to three nodes on different machines of its first sender'
 |---|---|
 | Only witnesses, and no shard | A site of one machine has no failover. Its crash would stop the timers of clients that merely carry its label. |
 | Poll the witnesses only while the shard is silent | It costs nothing without a fault. But a witness without polls then says nothing about a client whose shard only the owner cannot reach. |
+| A single witness | It was the first version. The loss of that one machine looked like a partition, so a dead client stopped all timers of its mailboxes for 10 minutes, also those of other senders. |
 | Find the site by round trips | It needs a probe of every site at each start. |
 
 ## Cost and limits
 
 - A client with a site has up to three more connections, and one more poll a second on each.
-- A sender without a site, Python and plain HTTP have no witnesses, and keep both faults.
+- A sender without a site of two machines, Python and plain HTTP have no witnesses, and keep both faults.
 - A device that dies together with all nodes of its site raises its alarm after 10 minutes instead of 6 s. That limit cannot be set yet.
 
 ## Evidence
 
-`ClientWitnessTest` covers each row in the simulator, except the last.
+`ClientWitnessTest` covers the rows in the simulator, except those of another node and of departed witnesses. With real processes, the 30 s cut gave 0 false alarms of 150 and
+one alarm for each of 30 silent devices. Without the site's quorum, alarms were at most 1.4 s late, and repeating timers 0.1 s. Each is one run.
