@@ -325,8 +325,8 @@ public final class GrowthControl {
     }
 
     /** The rest of the mailbox does not count, so that a new sender or reader can reach a large one. */
-    private @Nullable String reserveCollection(Mailbox mailbox, long byteCount, long growthBytes) {
-        String reason = budget.checkCollectionSize(byteCount);
-        return reason != null ? reason : leadership.heap.reserveGrowth(mailbox, byteCount, growthBytes);
+    private @Nullable String reserveCollection(Mailbox mailbox, long totalBytes, long byteCount) {
+        String reason = budget.checkCollectionSize(totalBytes);
+        return reason != null ? reason : leadership.heap.reserveGrowth(mailbox, totalBytes, byteCount);
     }
 }
