@@ -70,6 +70,27 @@ The first table prices 120 packets a second at 2.5 points, so a site's 400 small
 | Datagrams for small batches and their responses | Not built. They would remove the third packet, an estimated 3 points. They need their own encryption, retransmission and a fallback for firewalls. |
 | A shorter path through the event loop | Not built. `perf` shows no Java method above 0.3 points. Of a leader's loop with 22 points, the kernel takes 5, and Netty with TLS about 3. Interface dispatch, type checks and the allocation of lambdas take another 3, which C2 would remove. |
 
+## The tail of hot moves
+
+A second group of 35 machines ran 10ca159a with three hot mailboxes, at 290,000 messages/s and in periods of 6 s. The table takes the highest latency of one hot mailbox's moving messages in one period.
+
+| Run | Variant | Samples | Quartiles | Above 100 ms |
+|---|---|--:|---|--:|
+| 300 s | Unchanged | 41 | 42, 47, 69 | 7 |
+| | **Batches grow by the acknowledged bytes after a move**, instead of by a 16th per response | 41 | 40, 46, 61 | 4 |
+| | No pressure on the client's interval | 35 | 42, 51, 91 | 8 |
+| | No pressure on entries | 42 | 42, 54, 80 | 8 |
+| | Under pressure, other commands than batches have their own budget of entries | 40 | 41, 64, 106 | 11 |
+| 170 s | Unchanged | 53 | 41, 51, 82 | 9 |
+| | **Faster growth** | 54 | 37, 46, 58 | 3 |
+
+Only the faster growth was kept. In the simulator, a stream of 3 MB/s sends 11 batches instead of 23 in the ten intervals after its move. It follows TCP's slow start, and has not been measured over a slow link. The counts are small, and the runs' p99s while moving, over all variants, were **398 and 661 ms**.
+
+Two machines of one site lost 13 and 25% of their time to the host. They had two fifths of the first run's stalled tasks, and led the source or destination of at least six of its eight slowest moves.
+On such machines, tasks of any kind and log writes stalled for a median of 20 ms. Collections above 10 ms took 2 s in all, against 70 s for stalled tasks. Hot mailboxes should avoid machines with steal time.
+
+Without the limiter, these machines sustained 1,200,000 messages/s with 55 / 427 ms, in one run.
+
 ## Wrong guesses
 
 - We expected wake-up preemption between our threads and the tunnels to matter. `SCHED_BATCH` removed 2% of the context switches.

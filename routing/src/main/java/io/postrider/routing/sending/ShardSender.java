@@ -244,7 +244,8 @@ final class ShardSender {
                     }
                     minRoundTripNs =
                             BatchClock.updateRoundTripNs(minRoundTripNs, context.loop.getNanoTime() - sentAtNs);
-                    fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + fullBatchBytes / 16);
+                    // TCP's window grows by the acknowledged bytes too.
+                    fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + bytesByBatch.getOrDefault(batch, 0));
                     releaseBatch(batch);
                     batch.deliverResponse(context, response);
                 }));
