@@ -36,4 +36,10 @@ and leaving for load counts as a resignation, so the return waits 4 s, or 32 s f
 `bench failover` with a kill, flapping, starvation and a slow disk, at 10,000 messages/s on three cores of a busy host, one run before and one after: the same
 changes of leader in the same order, each within 0.6 s of the same time after its fault. Both runs were stopped in a fifth fault, a slow network, after the resignation.
 
+On 80 machines with packing ([packing.md](packing.md)), no leader changed in 100 s at 210,000 messages/s. At 346,000, three machines passed a shard on for their load
+and got it back after the hold, which is 4.5 changes per 100 machines and minute against a target of one.
+
+**Wrong guess.** We took two thirds of a node's own CPU time as the cost of its leadership, as delegation had. But machines with devices were about 40% busy as followers, and the one
+that led its site's shard reached 75%, of which at most 30 points were its node's. So the return was predicted at 60% and accepted. The cost is now all of the node's time. This has not run on a cluster.
+
 In `DelegationTest`, a load that alternates every 5 s for 300 s changes the leader at most eight times.

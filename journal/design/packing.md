@@ -49,4 +49,18 @@ With warm nodes, the leader ranking and the other changes up to b08b4718, on 80 
 In the last run nearly every packed leader passed 75% and first shed mailboxes about 18 s after the load began. That did not save the sites whose two machines were both full.
 0.6.0 did not sustain this load either, on other machines (81 and 86% busy, 190 / 24,642). Whether shedding helps or harms at this density was not measured.
 
-The next question for the cluster: why does one hot move in four take 90 to 105 ms although no machine is 60% busy, and is an active shard the better destination?
+In each of the last two runs, at least one site's mailboxes were packed on its machine with devices. Those had started before their node, and were probably not connected to it at the creation.
+
+## The remaining tail
+
+In the first of those runs, one hot move in four reached 90 to 105 ms although no machine was 60% busy. We guessed that an idle destination is too cold, and that the packed
+shard would be better whenever it has room. One traced run on 60 machines alternated the two rules every 4 s. Its host took 8 points on average and up to 48, and the p99 while moving was 357.
+
+| A hot mailbox goes to | Moves | Median of a move's highest latency | Above 100 ms | Median duration |
+|---|---|---|---|---|
+| The least busy machine (kept) | 28 | 71 | 8 | 158 |
+| The packed shard if it stays within 70% | 27 | 66 | 9 | 120 |
+
+The guess was wrong for latency. The least busy machine stays, because it also spares the site's ordinary mailboxes; that gain was not measured.
+The source's steps were short in the slow moves, and no Java pause above 12 ms overlapped any of the 14 slowest. Most of their time passed after the arrival, when a destination took 20 to 200 ms for its
+first runs, or the sender's batches stayed below 20 KB for 50 to 110 ms. `Reserve` took up to 400 ms, which lengthens the call but delays no message.

@@ -107,7 +107,8 @@ public final class Transport implements AutoCloseable {
     void countClient(Channel channel) {
         if (channel.remoteAddress() instanceof InetSocketAddress remote
                 && channel.localAddress() instanceof InetSocketAddress local
-                && remote.getAddress().equals(local.getAddress())) {
+                && (remote.getAddress().isLoopbackAddress()
+                        || remote.getAddress().equals(local.getAddress()))) {
             localClientCount.incrementAndGet();
             channel.closeFuture().addListener(_ -> localClientCount.decrementAndGet());
         }

@@ -49,7 +49,11 @@ class DelegationTest {
                 .isTrue();
         scenario.scheduler.runFor(90_000);
         assertThat(locateMailbox()).isEqualTo(neighbor.getName());
-        applyLoad(owner, new MachineLoad(45, 35));
+        // The leadership took 30 points, with which this would be above 65%.
+        applyLoad(owner, new MachineLoad(40, 30));
+        scenario.scheduler.runFor(60_000);
+        assertThat(locateMailbox()).isEqualTo(neighbor.getName());
+        applyLoad(owner, new MachineLoad(35, 25));
         assertThat(locateMailbox()).isEqualTo(owner.getName());
     }
 

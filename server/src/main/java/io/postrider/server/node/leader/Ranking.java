@@ -58,9 +58,9 @@ final class Ranking {
             long toleratedDelayMs,
             MachineLoad load,
             boolean hasRecentFailures) {
-        /** The rest of the node's time is that of its followers. */
+        /** The node's time includes its followers, but not what the leader causes in the kernel, which is about as much. */
         int estimateCostPercent() {
-            return (load.busyPercent() - load.foreignPercent()) * 2 / 3;
+            return load.busyPercent() - load.foreignPercent();
         }
     }
 
