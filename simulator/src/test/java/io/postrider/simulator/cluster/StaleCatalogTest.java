@@ -10,11 +10,14 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.ShardPlan;
+import io.postrider.protocol.topology.Topology;
 import io.postrider.server.node.NodeRuntime;
 import io.postrider.server.node.placement.CandidateSearch;
 import io.postrider.simulator.engine.HandlerRuntime;
@@ -86,6 +89,13 @@ class StaleCatalogTest {
         dropRequests(ClusterRequest.ReadTopology.class);
         SimulatedMachine unlisted = fixture.addSite("site-0", 1).getFirst();
         unlisted.start();
+        long unlistedId = ClusterFixture.getInfo(unlisted).id();
+        // A node that leads the catalog reads the topology without a request.
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> !(type == FrameType.RESPONSE
+                        && ResponseFrame.CODEC.decode(frame).response()
+                                instanceof ClusterResponse.TopologyChanges(Topology changes)
+                        && changes.nodes().stream().anyMatch(node -> node.info().id() == unlistedId)));
         fixture.runFor(5000);
         fixture.getMachine(0).destroy();
         cluster.waitUntilReplicated();
@@ -106,6 +116,8 @@ class StaleCatalogTest {
         });
         fixture.runFor(20_000);
 
+        assertThat(fixture.getClient().router().getTopology().getSnapshot().getNode(unlistedId))
+                .isNull();
         assertThat(trustedVoters).hasSize(isCancelled ? 1 : 2);
         assertThat(cluster.getScheduler().runUntil(recovery::isDone, 1000)).isTrue();
         assertThat(recovery.state()).isEqualTo(isCancelled ? Future.State.CANCELLED : Future.State.SUCCESS);
