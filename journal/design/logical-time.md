@@ -64,6 +64,19 @@ pair of runs, so **these figures show no gain, and decide nothing.** All runs we
 | With watchdogs | 20.6\*, 7.3, 6.8 | 8.0\*, 6.9\*, 8.1\* |
 | Without | 6.9\*, 5.2\*, 6.0 | 6.5\*, 5.4, 6.1 |
 
+A small campaign, with 4,000 mailboxes at 40,000 messages/s and 100 moves a minute, ran on both commits at once, each on two cores of a busy machine. All runs were exact and sustained.
+
+| Server CPU time per message, in us | Before | After |
+|---|---|---|
+| With watchdogs | 24.4, 25.5, 21.0 | 24.6, 26.3, 23.3 |
+| Without | 23.2, 23.2, 18.6 | 22.9, 23.5, 20.7 |
+| The watchdogs' share, added | 5, 10, 13% | 7, 12, 13% |
+
+**So logical time has saved no CPU time yet, and may cost 1 to 3% more.** The goal is 5%. In a profile of the nodes, queries no longer appear. Timer code takes about 5%:
+resets 1.5, committed timers on all replicas 1, the scan of event times 0.6, and ticks and expirations 0.8. The generated `equals` of a timer effect took 1.5% under C1
+and the gate 0.6%, and the figures above include both fixes. Not measured: the extra heartbeats, the workers, and the commits of each tick, which every group of the mailbox makes.
+A tick could wait for the rig's next message, which would run the timer without one.
+
 ## Remaining steps
 
 First, bring back the clients that leave logical time, because the earlier mechanism cannot be deleted before. A channel that a call awaits needs a lag of its own:
