@@ -77,6 +77,9 @@ public abstract class GroupExecution {
     /** No live timer is due earlier, on the mailbox's clock. */
     public long minTimerDueMs = Long.MAX_VALUE;
 
+    /** When a message with an event time last ran, on the shard's clock. */
+    public long lastStampedRunMs;
+
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
@@ -147,6 +150,7 @@ public abstract class GroupExecution {
         awaitsHeapSpace = false;
         awaitsDetachPreview = false;
         liveTimers = null;
+        lastStampedRunMs = 0;
         runTimes = null;
         destinations = Set.of();
         mispredictedOffset = Long.MAX_VALUE;

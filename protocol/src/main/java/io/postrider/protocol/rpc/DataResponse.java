@@ -100,9 +100,17 @@ public sealed interface DataResponse extends Response {
 
     /**
      * With {@code asksForPromises}, each sequence of the answer is instead a stamp below which the channel's messages are
-     * acknowledged. It is shifted left by one bit, which is set if that stamp is the client's present.
+     * acknowledged. It is shifted left by two bits, for the flags below.
      */
     record SequenceQuery(long id, List<ChannelKey> channels, boolean asksForPromises) {
+        /** The stamp is the client's present. */
+        public static final int PRESENT_FLAG = 1;
+
+        /** The client's further messages get no event times. */
+        public static final int NO_EVENT_TIMES_FLAG = 2;
+
+        public static final int FLAG_BITS = 2;
+
         /** JSON carries smaller numbers exactly. */
         public static final long MAX_ID = 1L << 53;
     }

@@ -122,7 +122,9 @@ public final class SequenceReporter {
                 query.channels().stream()
                         .map(channels::get)
                         .map(channel -> channel == null ? releasedPromiseMs : channel.limitPromise(nowMs))
-                        .map(promiseMs -> (promiseMs << 1) | (promiseMs == nowMs ? 1 : 0))
+                        .map(promiseMs -> (promiseMs << DataResponse.SequenceQuery.FLAG_BITS)
+                                | (promiseMs == nowMs ? DataResponse.SequenceQuery.PRESENT_FLAG : 0)
+                                | (clock.hasEventTimes() ? 0 : DataResponse.SequenceQuery.NO_EVENT_TIMES_FLAG))
                         .toList());
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.Handler;
@@ -266,6 +267,27 @@ class LogicalTimeTest {
         scheduler.runFor(1000);
 
         assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isFalse();
+    }
+
+    @Test
+    void deviceThatAwaitsItsBacklogHasTheWholeDelayAfterwards() {
+        startCluster(1, "rig");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.setDurationMs(15);
+                run.emitEffect(new Effect.SetTimer("silence", 1000, false));
+            }
+        });
+        SenderHistory device = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), null);
+        scenario.cluster.waitUntil("the sender is open", device::isOpen);
+        scenario.sendMessages(device.getStream("rig"), 200);
+        scenario.cluster.await(
+                device.client.operations().waitUntilHandled(Selector.of("rig"), new WaitOptions(false, false, true)));
+        scheduler.runFor(900);
+        assertThat(listExpirations()).isEmpty();
+
+        scheduler.runFor(300);
+        assertThat(listExpirations()).hasSize(1);
     }
 
     @Test

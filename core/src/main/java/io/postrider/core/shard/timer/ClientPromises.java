@@ -8,6 +8,7 @@ import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClientTime;
+import io.postrider.protocol.rpc.DataResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -42,9 +43,10 @@ public final class ClientPromises {
      * The mailbox has all messages whose event times are below {@code timeMs}.
      *
      * @param clock null only in {@link #NONE}
+     * @param mayAwaitHandlers whether the client has left logical time, and may be waiting for the runs of its last messages
      */
-    record Promise(long timeMs, @Nullable SenderClock clock) {
-        static final Promise NONE = new Promise(0, null);
+    record Promise(long timeMs, @Nullable SenderClock clock, boolean mayAwaitHandlers) {
+        static final Promise NONE = new Promise(0, null, false);
     }
 
     private static final class Stream {
@@ -117,7 +119,12 @@ public final class ClientPromises {
     /** Returns the promise of the last batch. */
     Promise findPushedPromise(Mailbox mailbox) {
         Stream stream = findCoveringStream(mailbox);
-        return stream == null ? Promise.NONE : new Promise(stream.promiseMs + mailbox.inputOffsetMs, stream.clock);
+        return stream == null
+                ? Promise.NONE
+                : new Promise(
+                        stream.promiseMs + mailbox.inputOffsetMs,
+                        stream.clock,
+                        !Objects.requireNonNull(stream.clock).hasEventTimes());
     }
 
     /** Returns when to look for a further batch, or 0 if a timer with {@code dueMs} and {@code delayMs} should not wait for one. */
@@ -168,7 +175,8 @@ public final class ClientPromises {
 
     private Promise evaluateAnswer(Mailbox mailbox, ClientId client, Wait wait, Uncertainty uncertainty, long answer) {
         boolean isGone = answer == ClientQueryBatcher.CLIENT_GONE;
-        long promiseMs = (answer >> 1) + mailbox.inputOffsetMs;
+        long stampMs = answer >> DataResponse.SequenceQuery.FLAG_BITS;
+        long promiseMs = stampMs + mailbox.inputOffsetMs;
         long nowMs = leadership.clock.getNowMs();
         // Time in which this shard or this leader did not work is no fault of the client.
         wait.stalledMs = promiseMs > wait.promiseMs || leadership.clock.isDelayed()
@@ -181,14 +189,16 @@ public final class ClientPromises {
             waits.remove(mailbox.id);
             return Promise.NONE;
         }
-        boolean isPresent = (answer & 1) != 0;
+        boolean isPresent = (answer & DataResponse.SequenceQuery.PRESENT_FLAG) != 0;
         // The offset of the mailbox's last batch lacks the time for which the client's clock has stopped since.
-        long minWallOffsetMs = leadership.context.loop().getWallClockMs() - (nowMs - wait.queryStartMs) - (answer >> 1);
+        long minWallOffsetMs = leadership.context.loop().getWallClockMs() - (nowMs - wait.queryStartMs) - stampMs;
         long wallOffsetMs = isPresent && minWallOffsetMs > mailbox.inputWallOffsetMs + SenderClock.MAX_WALL_ERROR_MS
                 ? minWallOffsetMs
                 : mailbox.inputWallOffsetMs;
         return new Promise(
-                promiseMs, new SenderClock(client.key(), answer >> 1, wallOffsetMs, wait.queryStartMs, isPresent));
+                promiseMs,
+                new SenderClock(client.key(), stampMs, wallOffsetMs, wait.queryStartMs, isPresent),
+                (answer & DataResponse.SequenceQuery.NO_EVENT_TIMES_FLAG) != 0);
     }
 
     /** A stream covers a mailbox once the client has sent it a message on this shard. */
