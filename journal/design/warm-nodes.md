@@ -38,8 +38,8 @@ A mailbox with 50,000 messages/s made ten moves on a fresh cluster. Each cell ha
 | Two sites, so the second move is a return | Before | 517; 79 | 44; 21 | 47; 21 |
 | | After | 144; 76 | 106; 26 | 41; 20 |
 
-A first move takes about 170 instead of 500 ms, but **not what the tenth takes**, and its gap was shorter in only one run of three. A log of one such move showed few class
-initializations, but hundreds of methods of a move that were compiled only then: the synthetic load calls them a few times, and the JVM drops a queued compilation that is not called again within 50 ms.
+A first move takes about 170 instead of 500 ms, but **not what the tenth takes**, and its gap was shorter in only one run of three. Three more runs of three moves on two sites, without a comparison, had first gaps of 127, 28 and 25. A log of one such move showed few class
+initializations, but about 280 compilations. We guessed that the JVM had dropped them from its queue during the synthetic load, but `TieredCompileTaskTimeout` changed nothing.
 The TLS handshakes and the client's own cold code were not timed apart.
 
 The leader of 1,000 mailboxes with 30,000 messages/s was killed, and a follower that had led none took over. In one run each, the highest latency was 1,162 before and 333 after.
