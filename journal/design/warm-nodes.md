@@ -21,6 +21,7 @@ The runtime's code is the same for every user, and a group's code is known only 
 | Run the users' groups in the in-memory shards, as the only mechanism | Not built. Faulty code would go through all the lanes and start their processes on every follower. |
 | Repeat messages on a new briefcase, as Java code did | Only for briefcases above 8 KiB. A handler that checks sequences takes other branches then, and V8 discards its code at the first real message. |
 | One resident isolate per event loop on large machines too | Not built. V8 has spare cores to compile on there, and the built-in group would spoil the call sites' feedback for TurboFan. |
+| Warm Java code on followers too | Removed. A tester, which was a model, showed that a handler that writes a file then wrote it 10,000 times on each follower, without any fault or move. |
 | Start the synthetic load with the process | It competes with forming the cluster. |
 
 ## Measurements

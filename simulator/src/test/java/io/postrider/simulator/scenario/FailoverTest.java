@@ -2,6 +2,10 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.GroupCode;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -147,7 +151,10 @@ class FailoverTest {
     }
 
     @Test
-    void followersWarmTheCodeOfABusyShard() {
+    void followersWarmOnlyTheJavaScriptOfABusyShard() {
+        GroupCode code = new GroupCode(GroupCode.Language.JAVA_SOURCE, new byte[] {'1'}, "Check", Handler.ALL_MASK);
+        scenario.cluster.await(
+                scenario.operator.attachGroup(Selector.of("rig"), new GroupSpec("java", code, null, null, 0)));
         scenario.startTraffic(scenario.openStream("rig"), 1000);
         scenario.scheduler.runFor(5000);
 

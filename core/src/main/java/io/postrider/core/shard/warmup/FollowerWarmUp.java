@@ -7,12 +7,14 @@ import io.postrider.core.handler.WarmUpTask;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.state.ShardState;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.rpc.RunSample;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Keeps a follower ready to lead: a failover gives it no time to warm up, and a transfer little. */
@@ -38,12 +40,13 @@ public final class FollowerWarmUp {
         lastCheckNs = context.loop().getNanoTime();
     }
 
-    /** Warms the cold code of a shard that has traffic. The replay of a log does not count, because a quorum may wait for it. */
+    /** Warms the cold JavaScript of a shard that has traffic. The replay of a log does not count, because a quorum may wait for it. */
     public void onEntryApplied(ShardState state, int entryBytes, long nowNs) {
         appliedBytes += state.timeMs > startTimeMs ? entryBytes : 0;
         if (nowNs - lastCheckNs >= CHECK_INTERVAL_NS) {
             if (appliedBytes >= MIN_BUSY_BYTES) {
-                warmUpCode(createTasks(state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES)));
+                warmUpCode(createTasks(
+                        state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES), FollowerWarmUp::isSandboxed));
             }
             lastCheckNs = nowNs;
             appliedBytes = 0;
@@ -64,7 +67,8 @@ public final class FollowerWarmUp {
                 Arrays.stream(busiest.groups).map(Group::getLatestDefinition).toList();
         // The leader's handover commits most runs while the worker starts.
         List<WarmUpTask> tasks = createTasks(
-                Stream.concat(Stream.of(busiest), state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES)));
+                Stream.concat(Stream.of(busiest), state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES)),
+                _ -> true);
         CodePreparation.prepareAcceptedGroups(standby, definitions, _ -> {
             var _ = WarmUp.start(
                     context,
@@ -81,15 +85,23 @@ public final class FollowerWarmUp {
         }
     }
 
-    private List<WarmUpTask> createTasks(Stream<Mailbox> mailboxes) {
+    /** Java code can act outside its context, so it runs only on a node that is about to own its mailbox. */
+    private static boolean isSandboxed(GroupDefinition definition) {
+        return definition.code().language() == GroupCode.Language.JAVASCRIPT;
+    }
+
+    private List<WarmUpTask> createTasks(Stream<Mailbox> mailboxes, Predicate<GroupDefinition> mayRun) {
+        Predicate<GroupDefinition> needsWarmUp = mayRun.and(context.engine()::isCold);
         List<WarmUpTask> tasks = new ArrayList<>();
         mailboxes
                 .takeWhile(_ -> tasks.size() < MAX_TASK_COUNT)
-                .filter(mailbox -> Arrays.stream(mailbox.groups)
-                        .anyMatch(group -> context.engine().isCold(group.definition)))
+                .filter(mailbox -> Arrays.stream(mailbox.groups).anyMatch(group -> needsWarmUp.test(group.definition)))
                 .forEach(mailbox -> {
                     for (RunSample sample : RunSampler.copySamples(mailbox)) {
-                        tasks.add(new WarmUpTask(mailbox.name, mailbox.groups[sample.groupIndex()].definition, sample));
+                        GroupDefinition definition = mailbox.groups[sample.groupIndex()].definition;
+                        if (needsWarmUp.test(definition)) {
+                            tasks.add(new WarmUpTask(mailbox.name, definition, sample));
+                        }
                     }
                 });
         return tasks;
