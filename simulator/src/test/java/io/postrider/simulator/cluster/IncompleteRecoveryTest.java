@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A forced recovery during which a shard has no running replica. */
@@ -118,9 +119,6 @@ class IncompleteRecoveryTest extends RecoveryTestBase {
         dropsLocations.set(false);
         sendMessages(1);
         fixture.runFor(40_000);
-        List<SimulatedMachine> sourceMachines = fixture.listReplicaMachines(sourceShardId).stream()
-                .filter(machine -> !stoppedMachines.contains(machine))
-                .toList();
         // The catalog reconciles the returning shard, and may share machines with the source, so those stop afterwards.
         SimulatedNetwork.FrameFilter dropComparisons = (_, _, type, frame, _) -> type != FrameType.REQUEST
                 || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.CompareCopies);
@@ -128,16 +126,31 @@ class IncompleteRecoveryTest extends RecoveryTestBase {
         stoppedMachines.forEach(SimulatedMachine::start);
         fixture.runFor(30_000);
         assertThat(countMailboxes()).isEqualTo(2);
-        sourceMachines.forEach(SimulatedMachine::kill);
+        stopSourceQuorum();
         fixture.cluster.getNetwork().removeFilter(dropComparisons);
         assertThat(getShardId()).isEqualTo(destinationShardId);
         fixture.await(fixture.cluster.addClient(Role.OPERATOR).operations().deleteMailbox(Selector.of(NAME), true));
-        sourceMachines.getFirst().start();
+        assertThat(fixture.cluster.findLeader(sourceShardId)).isNull();
 
         fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
 
         assertThat(listNames()).containsExactly(NAME);
         assertThat(fixture.await(reader.poll(60_000))).hasSize(1);
+    }
+
+    /** Kills the source shard's machines and restarts one, such that the directory and the destination keep a quorum. */
+    private void stopSourceQuorum() {
+        List<SimulatedMachine> sourceMachines = fixture.listReplicaMachines(sourceShardId);
+        SimulatedMachine survivor = sourceMachines.stream()
+                .filter(candidate -> IntStream.of(DIRECTORY_SHARD_ID, destinationShardId)
+                        .allMatch(shardId -> fixture.listReplicaMachines(shardId).stream()
+                                        .filter(machine -> machine != candidate && sourceMachines.contains(machine))
+                                        .count()
+                                <= 1))
+                .findFirst()
+                .orElseThrow();
+        sourceMachines.forEach(SimulatedMachine::kill);
+        survivor.start();
     }
 
     /** Loses {@code changes} on the source shard, and returns the machines of {@code stoppedShardId}, which are down. */

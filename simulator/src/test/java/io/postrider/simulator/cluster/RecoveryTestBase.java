@@ -21,6 +21,7 @@ import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -44,8 +45,12 @@ abstract class RecoveryTestBase {
         fixture.cluster.startMachines();
         fixture.waitUntilSettled();
         fixture.assertThreeReplicasPerShard();
-        sourceShardId = findIndependentShard(DIRECTORY_SHARD_ID);
-        destinationShardId = findIndependentShard(sourceShardId);
+        sourceShardId = listIndependentShards(DIRECTORY_SHARD_ID).stream()
+                .filter(shardId -> retainsCatalogReplica(shardId, DIRECTORY_SHARD_ID))
+                .filter(shardId -> findDestinationShard(shardId).isPresent())
+                .findFirst()
+                .orElseThrow();
+        destinationShardId = findDestinationShard(sourceShardId).orElseThrow();
         createMailbox(NAME, sourceShardId);
     }
 
@@ -106,6 +111,10 @@ abstract class RecoveryTestBase {
 
     /** Returns a data shard that shares no machine with {@code otherId}, and whose recovery with it loses no whole shard. */
     int findIndependentShard(int otherId) {
+        return listIndependentShards(otherId).getFirst();
+    }
+
+    private List<Integer> listIndependentShards(int otherId) {
         Set<Integer> shardIds = fixture.cluster.groupReplicasByShard().keySet();
         return shardIds.stream()
                 .filter(ShardIds::isDataShard)
@@ -115,8 +124,20 @@ abstract class RecoveryTestBase {
                 .filter(candidateId -> shardIds.stream()
                         .map(fixture::listReplicaMachines)
                         .noneMatch(listLostMachines(candidateId, otherId)::containsAll))
-                .findFirst()
-                .orElseThrow();
+                .toList();
+    }
+
+    private Optional<Integer> findDestinationShard(int sourceId) {
+        return listIndependentShards(sourceId).stream()
+                .filter(shardId -> retainsCatalogReplica(sourceId, shardId))
+                .findFirst();
+    }
+
+    /** Without a running replica, the catalog cannot record that {@code stoppedId} missed the recovery of {@code lostId}. */
+    private boolean retainsCatalogReplica(int lostId, int stoppedId) {
+        return fixture.listReplicaMachines(ShardIds.CATALOG).stream()
+                .anyMatch(machine -> !listLostMachines(lostId).contains(machine)
+                        && !fixture.listReplicaMachines(stoppedId).contains(machine));
     }
 
     SimulatedMachine getStaleMachine(int shardId) {
