@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run of {@code recover}. It escalates in stages, and each stage touches only the shards that have had no leader
- * throughout the first: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica and
+ * with a majority throughout the first: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica and
  * reconcile the mailboxes with the directory.
  */
 final class ShardRecovery {
@@ -77,10 +77,10 @@ final class ShardRecovery {
                 remainingStages.add(RecoveryMode.ACCEPT_DATA_LOSS);
             }
         }
-        // A leader that has just lost its quorum steps down only after some seconds.
+        // A leader that has just lost its quorum may step down only after the last poll of the first stage.
         if (nowNs - startedAtNs < TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS)
                 && leaderlessIds.addAll(reports.listShardIds().stream()
-                        .filter(shardId -> reports.findLeader(shardId) == null)
+                        .filter(shardId -> !hasLeaderWithMajority(reports, shardId))
                         .toList())) {
             stageStartedAtNs = nowNs;
         }

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** What {@code recover --accept-data-loss} does with the mailboxes of replicas that lack the latest entries. */
@@ -42,6 +43,36 @@ class ReconciliationTest extends RecoveryTestBase {
         loseChanges(() -> moveMailbox(destinationShardId), sourceShardId);
         assertThat(countMailboxes()).isEqualTo(1);
         assertThat(getShardId()).isEqualTo(destinationShardId);
+    }
+
+    /** The client pauses between two polls, so no report of the first stage shows the shard without a leader. */
+    @Test
+    void shardIsRecoveredIfItsLeaderStepsDownAfterTheFirstPoll() {
+        SimulatedMachine leader = getLeaderMachine(sourceShardId);
+        fixture.listReplicaMachines(sourceShardId).stream()
+                .filter(machine -> machine != leader)
+                .forEach(SimulatedMachine::destroy);
+        AtomicInteger pollCount = new AtomicInteger();
+        fixture.cluster.getNetwork().addFilter((_, destination, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && destination.getNodeId() == ClusterFixture.getInfo(leader).id()
+                    && RequestFrame.CODEC.decode(frame).request() instanceof ClusterRequest.GetNodeReport) {
+                pollCount.incrementAndGet();
+            }
+            return true;
+        });
+
+        CompletableFuture<List<Integer>> recoveredIds = fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS);
+        fixture.cluster.waitUntil("the first poll starts", () -> pollCount.get() > 0);
+        // The poll waits 2,000 ms for the destroyed nodes, and the next one starts 250 ms later.
+        fixture.runFor(2100);
+        assertThat(pollCount).hasValue(1);
+        fixture.getClient().process().pause();
+        fixture.runFor(7000);
+        fixture.getClient().process().resume();
+
+        assertThat(fixture.await(recoveredIds)).contains(sourceShardId);
+        assertThat(fixture.getStatus().degradedShards()).allMatch(shard -> shard.hasLeader(), "has a leader");
     }
 
     @Test
