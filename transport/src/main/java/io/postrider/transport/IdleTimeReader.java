@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /**
  * Reads the idle time of the CPUs on which this process may run. The kernel measures that, whereas it only samples busy times.
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class IdleTimeReader {
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int STEAL_INDEX = 8;
     private static final String AFFINITY_PREFIX = "Cpus_allowed_list:";
 
     /** The index of the nice value in /proc/self/stat, among the fields after the command name. */
@@ -49,6 +51,17 @@ public final class IdleTimeReader {
 
     /** Returns the sum of the idle, iowait and yielding times, or 0 without {@code /proc}. */
     public long readIdleNs() {
+        return sumTicksNs(fields -> Long.parseLong(fields[4])
+                + Long.parseLong(fields[5])
+                + (hasNormalPriority ? Long.parseLong(fields[2]) : 0));
+    }
+
+    /** Returns the time in which a virtual machine had work and its host ran others, or 0 without {@code /proc}. */
+    public long readStealNs() {
+        return sumTicksNs(fields -> fields.length > STEAL_INDEX ? Long.parseLong(fields[STEAL_INDEX]) : 0);
+    }
+
+    private long sumTicksNs(ToLongFunction<String[]> tickCounter) {
         long tickCount = 0;
         for (String line : readLines(statFile)) {
             if (!line.startsWith("cpu")) {
@@ -56,8 +69,7 @@ public final class IdleTimeReader {
             }
             String[] fields = line.split(" ", -1);
             if (cpuNames.contains(fields[0])) {
-                tickCount += Long.parseLong(fields[4]) + Long.parseLong(fields[5]);
-                tickCount += hasNormalPriority ? Long.parseLong(fields[2]) : 0;
+                tickCount += tickCounter.applyAsLong(fields);
             }
         }
         return tickCount * TICK_NS;

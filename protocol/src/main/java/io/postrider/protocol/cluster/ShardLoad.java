@@ -4,6 +4,7 @@ package io.postrider.protocol.cluster;
  * What a shard's leader reports to those who choose a destination for a mailbox.
  *
  * @param cpuPercent the recent load of the leader's machine, from all programs
+ * @param stealPercent the part of {@code cpuPercent} in which the host of a virtual machine ran others
  * @param coreCount the cores over which {@code cpuPercent} is measured
  * @param loopCount the event loops of the leader's node, which share those cores
  * @param isActive whether the shard has traffic, and so already causes its fixed cost
@@ -12,19 +13,27 @@ package io.postrider.protocol.cluster;
 public record ShardLoad(
         int shardId,
         int cpuPercent,
+        int stealPercent,
         int coreCount,
         int loopCount,
         int mailboxCount,
         boolean isActive,
         boolean hasLocalClients) {
+    private static final int MIN_MEASURED_PERCENT = 10;
+
     /** Stands for a shard whose leader has not reported. */
     public static ShardLoad createUnknown(int shardId) {
-        return new ShardLoad(shardId, 0, 0, 1, 0, false, false);
+        return new ShardLoad(shardId, 0, 0, 0, 1, 0, false, false);
     }
 
     /** Only on one core is the fixed cost of an active shard a large part of the machine. */
     public boolean isPacked() {
         return coreCount == 1;
+    }
+
+    /** Returns how much longer work takes because of the host. The few percent of an idle machine are too coarse to show that. */
+    public double estimateSlowdown() {
+        return 1 + (double) stealPercent / Math.max(MIN_MEASURED_PERCENT, cpuPercent - stealPercent);
     }
 
     /** Converts percent of one core to percent of the cores that this shard may use. */

@@ -43,7 +43,7 @@ public final class ShardUsage {
 
     /** Returns the expected load of the leader's machine with another mailbox that takes {@code costPercent} of a core. */
     public double predictPercent(double costPercent) {
-        return load.cpuPercent() + addedPercent + load.scaleCost(costPercent + getOpeningPercent());
+        return load.cpuPercent() + addedPercent + estimateAddedPercent(costPercent);
     }
 
     /** The load of an inactive shard's machine, such as that of a node's start, says little about the time of the first message. */
@@ -55,7 +55,7 @@ public final class ShardUsage {
     public void addMailbox(double costPercent) {
         addedMailboxCount++;
         if (costPercent > 0) {
-            addedPercent += load.scaleCost(costPercent + getOpeningPercent());
+            addedPercent += estimateAddedPercent(costPercent);
             isOpened = true;
         }
     }
@@ -66,7 +66,8 @@ public final class ShardUsage {
         addedPercent += load.scaleCost(NOMINAL_MAILBOX_PERCENT);
     }
 
-    private double getOpeningPercent() {
-        return load.isActive() || isOpened ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT;
+    private double estimateAddedPercent(double costPercent) {
+        double openingPercent = load.isActive() || isOpened ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT;
+        return load.scaleCost(costPercent + openingPercent) * load.estimateSlowdown();
     }
 }

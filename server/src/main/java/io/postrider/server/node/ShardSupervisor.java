@@ -279,6 +279,7 @@ final class ShardSupervisor {
         return new ShardLoad(
                 replica.getShardId(),
                 machine.busyPercent(),
+                machine.stealPercent(),
                 machine.coreCount(),
                 loop.getConfig().node().loopCount(),
                 service.getMailboxCount(),

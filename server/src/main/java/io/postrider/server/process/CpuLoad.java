@@ -20,8 +20,10 @@ final class CpuLoad {
     private final LongSupplier ownTimeSource;
     private final MovingMean busyPercent = new MovingMean();
     private final MovingMean foreignPercent = new MovingMean();
+    private final MovingMean stealPercent = new MovingMean();
 
     private long sampledAtNs;
+    private long stealNs;
     private long idleNs;
     private long ownTimeNs = NOT_SAMPLED;
     private volatile MachineLoad load = MachineLoad.IDLE;
@@ -33,6 +35,7 @@ final class CpuLoad {
         this.ownTimeSource = ownTimeSource;
         sampledAtNs = clock.getAsLong();
         idleNs = reader.readIdleNs();
+        stealNs = reader.readStealNs();
     }
 
     /** Returns the mean load of the last seconds. It is 0 without {@code /proc}. */
@@ -49,7 +52,9 @@ final class CpuLoad {
         double percentPerNs = 100.0 / windowNs / Math.max(1, reader.getCpuCount());
         long previousIdleNs = idleNs;
         long previousOwnTimeNs = ownTimeNs;
+        long previousStealNs = stealNs;
         sampledAtNs += windowNs;
+        stealNs = reader.readStealNs();
         idleNs = reader.readIdleNs();
         double busySample = idleNs == 0 ? 0 : 100 - (idleNs - previousIdleNs) * percentPerNs;
         ownTimeNs = busySample < MIN_ATTRIBUTED_PERCENT ? NOT_SAMPLED : ownTimeSource.getAsLong();
@@ -57,7 +62,11 @@ final class CpuLoad {
         boolean isAttributed = previousOwnTimeNs != NOT_SAMPLED && ownTimeNs >= previousOwnTimeNs;
         double foreignSample = isAttributed ? busySample - (ownTimeNs - previousOwnTimeNs) * percentPerNs : 0;
         load = new MachineLoad(
-                busyPercent.addSample(busySample, windowNs), foreignPercent.addSample(foreignSample, windowNs));
+                busyPercent.addSample(busySample, windowNs),
+                foreignPercent.addSample(foreignSample, windowNs),
+                stealPercent.addSample((stealNs - previousStealNs) * percentPerNs, windowNs),
+                0,
+                false);
     }
 
     private static final class MovingMean {

@@ -66,6 +66,16 @@ class CpuLoadTest {
     }
 
     @Test
+    void measuresTheTimeThatTheHostTook() throws IOException {
+        Files.createDirectory(directory.resolve("self"));
+        Files.writeString(directory.resolve("self/status"), "Cpus_allowed_list:\t0\n");
+        Files.writeString(directory.resolve("stat"), "cpu0 0 0 0 100 0 0 0 500 0 0\n");
+        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
+        Files.writeString(directory.resolve("stat"), "cpu0 60 0 0 200 0 0 0 540 0 0\n");
+        assertThat(sampleLoad(load, 0)).isEqualTo(new MachineLoad(50, 0, 20, 0, false));
+    }
+
+    @Test
     void reportsNoLoadWithoutProcFiles() {
         CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
         assertThat(sampleLoad(load, 0)).isEqualTo(MachineLoad.IDLE);

@@ -5,17 +5,19 @@ package io.postrider.server.node.config;
  *
  * @param busyPercent from all programs
  * @param foreignPercent the part that is known to come from other processes than the node and its workers
+ * @param stealPercent the part in which the host of a virtual machine ran others
  * @param coreCount the cores on which the node may run, or 0 if that is unknown
  * @param hasLocalClients whether a client on the machine is connected to the node
  */
-public record MachineLoad(int busyPercent, int foreignPercent, int coreCount, boolean hasLocalClients) {
+public record MachineLoad(
+        int busyPercent, int foreignPercent, int stealPercent, int coreCount, boolean hasLocalClients) {
     public static final MachineLoad IDLE = new MachineLoad(0, 0);
 
     public MachineLoad(int busyPercent, int foreignPercent) {
-        this(busyPercent, foreignPercent, 0, false);
+        this(busyPercent, foreignPercent, 0, 0, false);
     }
 
     public MachineLoad withMachine(int newCoreCount, boolean hasClients) {
-        return new MachineLoad(busyPercent, foreignPercent, newCoreCount, hasClients);
+        return new MachineLoad(busyPercent, foreignPercent, stealPercent, newCoreCount, hasClients);
     }
 }
