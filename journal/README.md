@@ -80,6 +80,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 ## Measurements
 
 - [Baseline](measurements/baseline.md)
+- [The Java client's cost per message](measurements/client-cost.md)
 - [Faults on one-core machines](measurements/faults-on-small-machines.md)
 - [Independent check](measurements/independent-check.md)
 - [Latency of the campaign with timers on one large machine](measurements/large-machine-latency.md)

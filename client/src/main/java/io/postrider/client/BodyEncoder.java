@@ -7,6 +7,7 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.value.PlainValues;
 import io.postrider.protocol.value.ValueReader;
 import io.postrider.protocol.value.Values;
 import java.util.Objects;
@@ -36,6 +37,9 @@ final class BodyEncoder {
         Objects.checkFromIndexSize(offset, length, body.length);
         Limits limits = currentLimits.get();
         Arguments.checkMessageSize("message body", length, limits);
+        if (PlainValues.isPlainValue(body, offset, length, limits.maxNestingDepth())) {
+            return;
+        }
         ValueReader reader = READERS.get();
         try {
             reader.reset(body, offset, length).validateRemaining(limits.maxNestingDepth());

@@ -11,8 +11,11 @@ import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SendContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Carries messages from producer threads to the event loop, and bounds the unacknowledged bytes.
@@ -38,7 +41,10 @@ final class HandoffQueue {
     private final EventLoop loop;
     private final BatchClock batchClock;
     private final long clientLimitBytes;
-    private final Object lock = new Object();
+    /** The C1 compiler has no fast path for a monitor that was once contended. */
+    private final ReentrantLock lock = new ReentrantLock();
+
+    private final Condition spaceChange = lock.newCondition();
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
     private long acceptedBytes;
@@ -61,7 +67,8 @@ final class HandoffQueue {
     /** Returns false if the buffer is full, and throws if the channel takes no more messages. */
     boolean offerMessage(Channel channel, byte[] body, int offset, int length) {
         boolean wakeUp;
-        synchronized (lock) {
+        lock.lock();
+        try {
             channel.checkUsable();
             if (isFull(channel)) {
                 clock.assumeAcknowledgementWaits();
@@ -86,6 +93,8 @@ final class HandoffQueue {
             acceptedBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
             wakeUp = !drainScheduled;
             drainScheduled = true;
+        } finally {
+            lock.unlock();
         }
         if (wakeUp) {
             loop.execute(this::pollSegments);
@@ -97,7 +106,8 @@ final class HandoffQueue {
     boolean awaitSpace(Channel channel, long timeoutMs) throws InterruptedException {
         long lastProgressAtNs = System.nanoTime();
         long lastReleasedBytes = channel.getReleasedBytes();
-        synchronized (lock) {
+        lock.lock();
+        try {
             while (isFull(channel)) {
                 channel.checkUsable();
                 if (channel.getReleasedBytes() != lastReleasedBytes) {
@@ -110,11 +120,13 @@ final class HandoffQueue {
                 }
                 blockedProducerCount++;
                 try {
-                    lock.wait(remainingMs);
+                    var _ = spaceChange.await(remainingMs, TimeUnit.MILLISECONDS);
                 } finally {
                     blockedProducerCount--;
                 }
             }
+        } finally {
+            lock.unlock();
         }
         return true;
     }
@@ -126,19 +138,25 @@ final class HandoffQueue {
 
     private int drainSegments(int maxCount) {
         List<Segment> drained = new ArrayList<>();
-        synchronized (lock) {
+        lock.lock();
+        try {
             while (drained.size() < maxCount && !segments.isEmpty()) {
                 drained.add(segments.removeFirst());
             }
+        } finally {
+            lock.unlock();
         }
         for (Segment segment : drained) {
             batchClock.isInHandoff = true;
             segment.deliverMessages(batchClock);
             batchClock.isInHandoff = false;
-            synchronized (lock) {
+            lock.lock();
+            try {
                 if (spareSegments.size() < MAX_SPARE_SEGMENTS && segment.bytes.getArray().length == SEGMENT_BYTES) {
                     spareSegments.addLast(segment);
                 }
+            } finally {
+                lock.unlock();
             }
         }
         return drained.size();
@@ -151,16 +169,22 @@ final class HandoffQueue {
     }
 
     private void publishReleasedBytes() {
-        synchronized (lock) {
+        lock.lock();
+        try {
             publishedReleasedBytes = releasedBytes;
-            lock.notifyAll();
+            spaceChange.signalAll();
+        } finally {
+            lock.unlock();
         }
     }
 
     /** Makes blocked producers notice that their sender is closed. */
     void wakeProducers() {
-        synchronized (lock) {
-            lock.notifyAll();
+        lock.lock();
+        try {
+            spaceChange.signalAll();
+        } finally {
+            lock.unlock();
         }
     }
 
@@ -178,20 +202,26 @@ final class HandoffQueue {
             return;
         }
         if (drainedCount == 0) {
-            synchronized (lock) {
+            lock.lock();
+            try {
                 if (segments.isEmpty()) {
                     drainScheduled = false;
                     return;
                 }
+            } finally {
+                lock.unlock();
             }
         }
         loop.schedule(batchClock.takeStreamDelayNs(), TimeUnit.NANOSECONDS, this::pollSegments);
     }
 
     private static final class Segment {
+        private static final int MIN_CHANNEL_CAPACITY = 16;
+
         private final ByteWriter bytes;
 
-        private List<Channel> channels = new ArrayList<>();
+        private Channel[] channels = new Channel[MIN_CHANNEL_CAPACITY];
+        private int messageCount;
 
         @SuppressWarnings("UnusedVariable") // The store keeps the JIT compiler from removing the prefetching loads.
         private long prefetchResult;
@@ -205,15 +235,18 @@ final class HandoffQueue {
             LittleEndian.putInt(bytes.getArray(), position, length);
             LittleEndian.putLong(bytes.getArray(), position + Integer.BYTES, sendTimeNs);
             System.arraycopy(body, offset, bytes.getArray(), position + RECORD_HEADER_BYTES, length);
-            channels.add(channel);
+            if (messageCount == channels.length) {
+                channels = Arrays.copyOf(channels, 2 * messageCount);
+            }
+            channels[messageCount++] = channel;
         }
 
         /** In these short loops the cache misses of different channels overlap; during delivery each would stall alone. */
         private void prefetchChannels() {
             long total = Slice.prefetchBytes(bytes.getArray(), 0, bytes.getSize());
             for (int depth = 0; depth < 3; depth++) {
-                for (int index = 0; index < channels.size(); index++) {
-                    total += channels.get(index).prefetchState(depth);
+                for (int index = 0; index < messageCount; index++) {
+                    total += channels[index].prefetchState(depth);
                 }
             }
             prefetchResult = total;
@@ -223,14 +256,15 @@ final class HandoffQueue {
             prefetchChannels();
             byte[] array = bytes.getArray();
             int position = 0;
-            for (Channel channel : channels) {
+            for (int index = 0; index < messageCount; index++) {
                 int length = LittleEndian.getInt(array, position);
                 batchClock.handoffSendNs = LittleEndian.getLong(array, position + Integer.BYTES);
-                channel.deliverMessage(array, position + RECORD_HEADER_BYTES, length);
+                channels[index].deliverMessage(array, position + RECORD_HEADER_BYTES, length);
                 position += RECORD_HEADER_BYTES + length;
             }
             // Storing a reference in an old array costs a memory fence and work for the collector.
-            channels = new ArrayList<>(channels.size());
+            channels = new Channel[MIN_CHANNEL_CAPACITY + messageCount + messageCount / 2];
+            messageCount = 0;
             bytes.truncate(0);
         }
     }

@@ -2,6 +2,7 @@ package io.postrider.routing.sending;
 
 import io.postrider.protocol.codec.Slice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 
 /**
@@ -14,7 +15,7 @@ final class BlockPool {
 
     private static final int MIN_BLOCK_BYTES = 128;
     private static final int MAX_ARRAY_BYTES = 4 << 20;
-    /** A larger array is dropped with its last block. */
+    /** A larger array is left to the garbage collector with its last block. */
     private static final int MAX_IDLE_ARRAY_BYTES = 1 << 20;
 
     private final SizeClass[] sizeClasses = new SizeClass[getClassIndex(MAX_BLOCK_BYTES) + 1];
@@ -23,6 +24,9 @@ final class BlockPool {
         final IntArrayList freePositions = new IntArrayList();
         byte[] array = Slice.EMPTY.array();
         int endPosition;
+
+        /** The array that was last dropped. A steady stream can release all blocks at each acknowledgement. */
+        WeakReference<byte[]> droppedArray = new WeakReference<>(null);
     }
 
     BlockPool() {
@@ -50,7 +54,9 @@ final class BlockPool {
             return NO_BLOCK;
         }
         if (position == sizeClass.array.length) {
-            sizeClass.array = Arrays.copyOf(sizeClass.array, Math.max(blockBytes, 2 * position));
+            byte[] dropped = position == 0 ? sizeClass.droppedArray.get() : null;
+            sizeClass.array =
+                    dropped != null ? dropped : Arrays.copyOf(sizeClass.array, Math.max(blockBytes, 2 * position));
         }
         sizeClass.endPosition += blockBytes;
         return position;
@@ -59,9 +65,11 @@ final class BlockPool {
     void releaseBlock(int position, int blockBytes) {
         SizeClass sizeClass = sizeClasses[getClassIndex(blockBytes)];
         sizeClass.freePositions.push(position);
-        if (sizeClass.endPosition > MAX_IDLE_ARRAY_BYTES
+        if (sizeClass.array.length > MAX_IDLE_ARRAY_BYTES
                 && sizeClass.freePositions.size() * blockBytes == sizeClass.endPosition) {
-            sizeClasses[getClassIndex(blockBytes)] = new SizeClass();
+            SizeClass replacement = new SizeClass();
+            replacement.droppedArray = new WeakReference<>(sizeClass.array);
+            sizeClasses[getClassIndex(blockBytes)] = replacement;
         }
     }
 
