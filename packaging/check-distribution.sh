@@ -40,11 +40,11 @@ if [[ \$* == *TrainingRun* ]]; then
 fi
 EOF
 chmod +x "$work_directory/jdk/bin/java"
-JAVA_HOME=$work_directory/jdk "$postrider" prepare
+POSTRIDER_RECORD_PROFILES=1 JAVA_HOME=$work_directory/jdk "$postrider" prepare
 
 # Nodes must accept the class archive and the profiles even after a copy has changed the times of the jars.
 touch "$work_directory"/lib/*.jar
-for cache in "$work_directory"/lib/archives-*/profiles/{node,devices}.aot; do
+for cache in "$work_directory"/lib/archives-*/profiles/node.aot; do
   POSTRIDER_JAVA_OPTIONS="@${cache%/*}/compiler.options -XX:AOTCache=$cache -XX:AOTMode=on" "$postrider" --version >/dev/null
 done
 POSTRIDER_NODE_JAVA_OPTIONS=-Xshare:on "$postrider" cluster start --data-dir "$work_directory/cluster"

@@ -1,6 +1,6 @@
 # JVM options for a whole core
 
-Superseded by [optimizing-compiler.md](optimizing-compiler.md) in its choice of compiler, where method profiles exist.
+[optimizing-compiler.md](optimizing-compiler.md) has a later attempt to use C2.
 
 Problem: with a young generation of 12 MiB, log entries in flight were promoted, and each first touch of the old generation cost a virtual machine
 about 2 ms per MiB inside a pause.

@@ -9,10 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.ExitCode;
 
-/**
- * Runs the load on which {@code postrider prepare} records method profiles: those of a node in {@code node.aotconf} of the directory
- * that is its argument, and those of devices in this JVM.
- */
+/** Records the method profiles of a node under load, in {@code node.aotconf} of the directory that is its argument. */
 public final class ProfilingRun {
     private ProfilingRun() {}
 

@@ -3,9 +3,7 @@ package io.postrider.cli.command;
 import picocli.CommandLine.Command;
 
 /** The help of {@code postrider prepare}. The launcher script runs the command itself, because it owns the JVM options. */
-@Command(
-        name = "prepare",
-        description = "Create the class archives and method profiles that speed up nodes and commands.")
+@Command(name = "prepare", description = "Create the class archives that shorten the start of nodes and commands.")
 public final class PrepareCommand implements Runnable {
     @Override
     public void run() {

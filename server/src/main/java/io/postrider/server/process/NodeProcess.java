@@ -14,7 +14,6 @@ import io.postrider.replication.api.SupersededException;
 import io.postrider.replication.disk.FileDisk;
 import io.postrider.script.ScriptRuntime;
 import io.postrider.script.remote.WorkerMemoryGuard;
-import io.postrider.script.resource.ClassArchive;
 import io.postrider.server.http.HttpServer;
 import io.postrider.server.http.NodeMonitor;
 import io.postrider.server.node.NodeRuntime;
@@ -127,12 +126,6 @@ final class NodeProcess implements NodeMonitor {
                 config.process().httpUrl(),
                 self.loopCount(),
                 directory.getPath());
-        if (coreCount == 1
-                && !self.isSecondary()
-                && ClassArchive.listNodeProfileOptions().isEmpty()) {
-            LOGGER.info(
-                    "This installation has no method profiles. After 'postrider prepare', a node on one core uses less CPU time");
-        }
     }
 
     private MachineLoad readMachineLoad() {
