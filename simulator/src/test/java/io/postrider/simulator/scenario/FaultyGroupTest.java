@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -372,9 +373,8 @@ class FaultyGroupTest {
 
     /** Six groups are healthy, because the seed decides the position of each in the queue. */
     private void assertSlowHealthyGroupRunsWithin(long maxWaitMs) {
-        List<MailboxHistory> mailboxes = startLoopingGroups(600, GroupSpec.ErrorPolicy.SUSPEND, _ -> true);
-        setMessageHandler(
-                "loop", run -> run.setDurationMs(run.getInvocation().mailbox().endsWith("99") ? 10 : LOOP_DURATION_MS));
+        List<MailboxHistory> mailboxes =
+                startGroups(600, GroupSpec.ErrorPolicy.SUSPEND, name -> name.endsWith("99") ? 10 : LOOP_DURATION_MS);
         scenario.scheduler.runFor(maxWaitMs);
         assertThat(mailboxes)
                 .filteredOn(mailbox -> mailbox.name.endsWith("99"))
@@ -430,6 +430,12 @@ class FaultyGroupTest {
     /** Returns mailboxes with a backlog. Their code loops if the mailbox's name satisfies {@code isLooping}. */
     private List<MailboxHistory> startLoopingGroups(
             int count, GroupSpec.ErrorPolicy policy, Predicate<String> isLooping) {
+        return startGroups(count, policy, name -> isLooping.test(name) ? LOOP_DURATION_MS : 0);
+    }
+
+    /** Groups start to run before this returns, so {@code getDurationMs} applies from their first message. */
+    private List<MailboxHistory> startGroups(
+            int count, GroupSpec.ErrorPolicy policy, ToLongFunction<String> getDurationMs) {
         List<MailboxHistory> mailboxes = IntStream.range(0, count)
                 .mapToObj(index -> scenario.createMailbox("loop/" + index, scenario.getMachine(0)))
                 .toList();
@@ -440,9 +446,8 @@ class FaultyGroupTest {
                 .toList();
         String codeHash = mailboxes.getFirst().state.groups[0].definition.codeHash();
         setMessageHandler("loop", run -> {
-            if (run.getInvocation().definition().codeHash().equals(codeHash)
-                    && isLooping.test(run.getInvocation().mailbox())) {
-                run.setDurationMs(LOOP_DURATION_MS);
+            if (run.getInvocation().definition().codeHash().equals(codeHash)) {
+                run.setDurationMs(getDurationMs.applyAsLong(run.getInvocation().mailbox()));
             }
         });
         for (int round = 0; round < 3; round++) {

@@ -10,7 +10,6 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataResponse.Reason;
-import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.engine.HandlerRuntime;
@@ -385,14 +384,18 @@ class HeapLimitsTest {
         rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
     }
 
-    /** Makes handlers much faster than the log, so that several commits are in flight. */
+    /**
+     * Makes handlers much faster than the log, so that several commits are in flight. All frames between nodes are delayed,
+     * because the leader would otherwise resign for a voter whose round trips seem shorter.
+     */
     private void delayReplication(double partialCommitProbability) {
         cluster.getHandlers().setFaults(new EngineFaults(0, partialCommitProbability, 0, 20));
-        cluster.getNetwork().addFilter((_, _, type, _, delivery) -> {
-            if (type == FrameType.REPLICATION) {
+        cluster.getNetwork().addFilter((source, destination, _, _, delivery) -> {
+            boolean isBetweenNodes = source.getNodeId() != 0 && destination.getNodeId() != 0;
+            if (isBetweenNodes) {
                 scenario.scheduler.scheduleMs(25, delivery);
             }
-            return type != FrameType.REPLICATION;
+            return !isBetweenNodes;
         });
     }
 

@@ -62,7 +62,7 @@ public final class Scenario {
     }
 
     public Scenario(long seed, ClusterSpec spec, Set<Property> properties) {
-        scheduler = new Scheduler(seed);
+        scheduler = new Scheduler(seed + Long.getLong("seedOffset", 0));
         if (Boolean.getBoolean("trace")) {
             scheduler.setTraceOutput(System.out::println);
         }
