@@ -64,3 +64,19 @@ shard would be better whenever it has room. One traced run on 60 machines altern
 The guess was wrong for latency. The least busy machine stays, because it also spares the site's ordinary mailboxes; that gain was not measured.
 The source's steps were short in the slow moves, and no Java pause above 12 ms overlapped any of the 14 slowest. Most of their time passed after the arrival, when a destination took 20 to 200 ms for its
 first runs, or the sender's batches stayed below 20 KB for 50 to 110 ms. `Reserve` took up to 400 ms, which lengthens the call but delays no message.
+
+Steal time marked most of the slowest moves in other runs, so a mailbox's predicted cost is now multiplied by the machine's busy time over the time that it really ran. Its gain was not measured.
+
+## A load that exceeds one core at once
+
+A model that tested the product created 30 mailboxes at a site of three one-core nodes, whose handlers needed 1.4 cores. The mean load passed 75% only after about 10 s, and the first round moved
+five mailboxes, because a saturated core does not show its demand. A leader now also watches its shard's own work, and spreads it evenly once that has filled the core for two checks. One run each:
+
+| Build | Longest handling delay | Back below 0.1 s after |
+|---|---|---|
+| 0.6.0, which always spreads | 0.2 s | |
+| Shedding by the mean load | 12.8 s | 55 s |
+| Spreading, as if the demand were one core | 3.5 s | 20 s |
+| As if it were two (chosen) | 3.8 s | 15 s |
+
+Both needed a second round. This delay is the price of packing. A core that messages saturate, with cheap handlers, still waits for the mean load.

@@ -136,6 +136,8 @@ class PackingTest {
         startCluster(1);
         createMailboxes("rig", 30, LAB);
         startTraffic("rig", 5);
+        scenario.scheduler.runFor(2500);
+        assertThat(labMachines).allMatch(machine -> computeLoadPercent(machine) <= 75);
         scenario.scheduler.runFor(50_000);
         assertThat(labMachines).allMatch(machine -> computeLoadPercent(machine) <= 75);
         assertThat(countRelocations()).isLessThanOrEqualTo(25);

@@ -34,6 +34,11 @@ public final class LoadBalancer {
     /** The delay after a round doubles up to this many times, in case the moves do not help. */
     private static final int MAX_BACKOFF_EXPONENT = 5;
 
+    private static final int MIN_SATURATED_CHECK_COUNT = 2;
+
+    /** A shard that fills its core may need anything up to the cores of its pack. */
+    private static final int ASSUMED_DEMAND_PERCENT = 200;
+
     private final Leadership leadership;
     private final PlacementSettings settings;
     private final RelocationQueue relocations;
@@ -44,6 +49,9 @@ public final class LoadBalancer {
     private long nextMergeMs;
     private long lastRoundMs;
     private int recentRoundCount;
+    private long sampledAtMs;
+    private double sampledWorkMs;
+    private int saturatedCheckCount;
 
     private record MailboxCost(long mailboxId, double percent) {}
 
@@ -53,6 +61,8 @@ public final class LoadBalancer {
         relocations = new RelocationQueue(leadership);
         overloadStartMs = leadership.getMonotonicMs();
         nextShedMs = overloadStartMs;
+        sampledAtMs = overloadStartMs;
+        sampledWorkMs = leadership.rates.getTotalWorkMs();
         nextMergeMs = overloadStartMs + settings.mergeIntervalMs();
     }
 
@@ -62,8 +72,15 @@ public final class LoadBalancer {
         if (load.cpuPercent() <= SHED_PERCENT) {
             overloadStartMs = nowMs;
         }
+        sampleWork(nowMs);
         if (!relocations.isEmpty()) {
             postponeRounds();
+        } else if (load.isPacked()
+                && saturatedCheckCount >= MIN_SATURATED_CHECK_COUNT
+                && nowMs >= nextShedMs
+                && leadership.rates.estimateShardCostPercent() > 0) {
+            nextShedMs = nowMs + settings.roundIntervalMs();
+            startRound(load, this::planSpreading);
         } else if (nowMs - overloadStartMs > settings.overloadMs()
                 && nowMs >= nextShedMs
                 && load.scaleCost(leadership.rates.estimateShardCostPercent()) >= 2 * MARGIN_PERCENT) {
@@ -75,6 +92,15 @@ public final class LoadBalancer {
             nextMergeMs = nowMs + settings.mergeIntervalMs();
             startRound(load, this::planMerge);
         }
+    }
+
+    /** The shard's own work shows a saturated core many seconds before the machine's mean load does. */
+    private void sampleWork(long nowMs) {
+        double workMs = leadership.rates.getTotalWorkMs();
+        boolean isSaturated = 100 * (workMs - sampledWorkMs) > MAX_BUSY_PERCENT * (nowMs - sampledAtMs);
+        saturatedCheckCount = isSaturated ? saturatedCheckCount + 1 : 0;
+        sampledAtMs = nowMs;
+        sampledWorkMs = workMs;
     }
 
     private void postponeRounds() {
@@ -123,15 +149,45 @@ public final class LoadBalancer {
         relocations.startRelocations(plan);
     }
 
-    /** A saturated machine does not show how much too busy it is, so a round takes at most about half of the shard's cost. */
+    /** A backlog grows while the shard alone fills its core, and its demand is unknown, so the machines get equal loads at once. */
+    private List<Command.Relocate> planSpreading(ShardLoad load, SiteLoads loads) {
+        List<ShardUsage> candidates = listOtherShards(load, loads.all()).stream()
+                .filter(usage -> usage.getLoad().cpuPercent() <= SETTLED_PERCENT)
+                .toList();
+        double totalPercent = sumCostsPercent();
+        if (candidates.isEmpty() || totalPercent == 0) {
+            return List.of();
+        }
+        List<Command.Relocate> plan = new ArrayList<>();
+        double remainingPercent = ASSUMED_DEMAND_PERCENT;
+        for (MailboxCost cost : listCosts()) {
+            // The window of the costs may have begun before the load.
+            double costPercent = cost.percent() * ASSUMED_DEMAND_PERCENT / totalPercent;
+            ShardUsage destination = PlacementRule.findLeastBusy(candidates, costPercent);
+            if (costPercent > 0
+                    && destination.predictPercent(costPercent)
+                            <= remainingPercent - costPercent + ACTIVE_SHARD_PERCENT + 2 * MARGIN_PERCENT) {
+                destination.addMailbox(costPercent);
+                remainingPercent -= costPercent;
+                plan.add(new Command.Relocate(cost.mailboxId(), destination.getShardId()));
+            }
+        }
+        return remainingPercent > ASSUMED_DEMAND_PERCENT - 2 * MARGIN_PERCENT ? List.of() : plan;
+    }
+
+    private double sumCostsPercent() {
+        return leadership.state.getMailboxes().stream()
+                .mapToDouble(leadership.rates::estimateCostPercent)
+                .sum();
+    }
+
+    /** The costs are only estimates, so a round takes at most about half of the shard's cost. */
     private List<Command.Relocate> planShedding(ShardLoad load, SiteLoads loads) {
         List<ShardUsage> candidates = listOtherShards(load, loads.all());
         if (candidates.isEmpty()) {
             return List.of();
         }
-        double shardPercent = load.scaleCost(leadership.state.getMailboxes().stream()
-                .mapToDouble(leadership.rates::estimateCostPercent)
-                .sum());
+        double shardPercent = load.scaleCost(sumCostsPercent());
         double maxReliefPercent = Math.min(load.cpuPercent() - SETTLED_PERCENT, shardPercent / 2);
         List<Command.Relocate> plan = new ArrayList<>();
         double reliefPercent = 0;

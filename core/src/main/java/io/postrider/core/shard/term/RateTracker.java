@@ -85,6 +85,11 @@ public final class RateTracker {
                 : 100 * computeWorkMs(shardMessageCount, shardHandlerTimeMs) / observedMs;
     }
 
+    /** Returns the estimated CPU time of all that this replica has done as the leader. */
+    public double getTotalWorkMs() {
+        return computeWorkMs(leadership.counters.acceptedMessages, leadership.counters.handlerTimeMs);
+    }
+
     /** Returns whether the previous or the present window has reached {@code minActiveRate}. */
     public boolean isShardActive() {
         return wasShardActive || (isWindowOpen && isWindowActive());
