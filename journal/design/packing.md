@@ -79,4 +79,4 @@ five mailboxes, because a saturated core does not show its demand. A leader now 
 | Spreading, as if the demand were one core | 3.5 s | 20 s |
 | As if it were two (chosen) | 3.8 s | 15 s |
 
-Both needed a second round. This delay is the price of packing. A core that messages saturate, with cheap handlers, still waits for the mean load.
+Both needed a second round. This delay is the price of packing. A core that messages saturate, with cheap handlers, can still wait for the mean load.
