@@ -22,7 +22,6 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -115,21 +114,25 @@ abstract class RecoveryTestBase {
     }
 
     private List<Integer> listIndependentShards(int otherId) {
-        Set<Integer> shardIds = fixture.cluster.groupReplicasByShard().keySet();
-        return shardIds.stream()
+        return fixture.cluster.groupReplicasByShard().keySet().stream()
                 .filter(ShardIds::isDataShard)
                 .filter(candidateId -> IntStream.of(DIRECTORY_SHARD_ID, otherId)
                         .allMatch(shardId -> Collections.disjoint(
                                 fixture.listReplicaMachines(shardId), fixture.listReplicaMachines(candidateId))))
-                .filter(candidateId -> shardIds.stream()
-                        .map(fixture::listReplicaMachines)
-                        .noneMatch(listLostMachines(candidateId, otherId)::containsAll))
+                .filter(candidateId -> retainsEveryShard(candidateId, otherId))
                 .toList();
+    }
+
+    private boolean retainsEveryShard(int... lostIds) {
+        return fixture.cluster.groupReplicasByShard().keySet().stream()
+                .map(fixture::listReplicaMachines)
+                .noneMatch(listLostMachines(lostIds)::containsAll);
     }
 
     private Optional<Integer> findDestinationShard(int sourceId) {
         return listIndependentShards(sourceId).stream()
                 .filter(shardId -> retainsCatalogReplica(sourceId, shardId))
+                .filter(shardId -> retainsEveryShard(DIRECTORY_SHARD_ID, sourceId, shardId))
                 .findFirst();
     }
 
