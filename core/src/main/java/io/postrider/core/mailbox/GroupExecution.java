@@ -99,9 +99,6 @@ public abstract class GroupExecution {
 
     public boolean awaitsAgeCommit;
 
-    /** Whether a run without an event time may have changed a timer since the last proposed commit. */
-    public boolean hasUncommittedRunTimer;
-
     /** Whether its next result does not fit in the heap, so that it must not run yet. */
     public boolean awaitsHeapSpace;
     /** Whether the next task must produce {@link #detachPreview}. */
@@ -150,7 +147,6 @@ public abstract class GroupExecution {
         slot = NONE;
         queuedLaneIndex = NONE;
         awaitsAgeCommit = false;
-        hasUncommittedRunTimer = false;
         awaitsHeapSpace = false;
         awaitsDetachPreview = false;
         liveTimers = null;

@@ -1,7 +1,6 @@
 package io.postrider.simulator.workload;
 
 import io.postrider.core.context.PlacementSettings;
-import io.postrider.core.context.ReplaySettings;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.core.context.SubscriptionSettings;
 import io.postrider.protocol.model.Limits;
@@ -72,21 +71,7 @@ public final class RandomSpecs {
                         ? SubscriptionSettings.DEFAULT
                         : new SubscriptionSettings(
                                 (int) scheduler.drawLogUniform(1, 1 << 20), (int) scheduler.drawLogUniform(1, 8000)),
-                drawPlacementSettings(scheduler),
-                drawReplaySettings(scheduler));
-    }
-
-    /** The workload has few runs, so only a low {@code minRunCount} makes a leader postpone commits. */
-    private static ReplaySettings drawReplaySettings(Scheduler scheduler) {
-        return scheduler.drawChance(0.2)
-                ? ReplaySettings.DEFAULT
-                : new ReplaySettings(
-                        scheduler.drawElement(List.of(2, 3, 4)),
-                        (int) scheduler.drawLogUniform(1, 64),
-                        scheduler.drawElement(List.of(0, 0, 2)),
-                        (int) scheduler.drawLogUniform(10, 300_000),
-                        (int) scheduler.drawLogUniform(1, 250),
-                        (int) scheduler.drawLogUniform(1 << 10, 24 << 20));
+                drawPlacementSettings(scheduler));
     }
 
     /** The workload has few messages, so only a high cost for each makes a leader shed mailboxes. */
