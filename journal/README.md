@@ -15,6 +15,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Current controllers without the catalog](design/controllers.md)
 - [Batches under CPU pressure](design/cpu-pressure.md)
 - [Deferred commit](design/deferred-commit.md)
+- [Commits by replay work (rejected)](design/postponed-commits.md)
 - [Moving work off a busy machine](design/delegation.md)
 - [Destinations by load](design/destinations-by-load.md)
 - [Finding the late and the hottest mailboxes](design/diagnostics.md)

@@ -1,0 +1,46 @@
+# Commits by replay work (rejected)
+
+## Problem
+
+Almost every group of the campaign commits once in 2 s, most of them after a few runs. An age limit of 10 s for all groups had saved 10% of the
+servers' CPU time in release 0.6.0, but it [doubles the delay after a crash](failover-time.md#bounds-for-the-deferred-commit).
+
+## Design
+
+The commit "Postpone the commits of groups with few runs" has the code and its tests, and the next one removes them.
+
+At its age limit, a group with at most 16 uncommitted runs gets another 2 s, up to 6 s in total. The shard's work since the oldest such run must stay within
+300,000 runs, 250 ms of handler time and 24 MiB of messages, so a shard at peak load commits as before. Nothing is postponed on a quiet shard, or during checkpoints
+and handovers. Neither is a run that sets a timer outside logical time, because `TimerStarts` assumes that it is at most 2 s old.
+
+## Results
+
+`bench campaign` with 6,000 mailboxes and 60,000 messages/s on three one-core nodes with C1, TLS and fixed pacing. All runs were exact. The host's speed varied by more
+than the gain, so the third row divides by the generator's CPU time, whose code was the same. Three more pairs, beside a test suite on the same cores, gave -11%, +6% and -1%.
+
+| Four alternating pairs of 18 s | By age | By replay work |
+|---|---|---|
+| Commits per message | 0.102 to 0.108 | 0.050 to 0.064; 0.105 in one last interval |
+| Servers' CPU time per message, us | 14.0, 14.1, 13.0, 12.1 | 12.6, 13.9, 13.8, 13.7 |
+| The same, relative to the generator | 5.18, 5.21, 5.31, 5.22 | 5.13, 5.06, 5.12, 5.06 |
+| Commits, stored codecs and compaction in the nodes' profile, one run | 11.0% | 10.0% |
+
+`bench failover --faults kill,kill,kill` with the same sizes, two alternating runs each on a busy host. Higher loads were not run.
+
+| ms | By age | By replay work |
+|---|---|---|
+| Acknowledgements resume | 66, 76, 109, 80, 173, 75 | 90, 98, 120, 109, 114, 119 |
+| Highest output latency | 290, 106, 192, 182, 257, 170 | 169, 109, 209, 188, 177, 273 |
+
+## Decision
+
+The age limit stays. The gain is 2 to 3%, and the median outage rose from 78 to 111 ms, against a target of 100. Six kills do not prove that rise, but the gain does not
+justify the risk or six more settings. It would be smaller still on 499 machines, where a shard has a fifth of these groups.
+
+The wrong guess was that a commit's cost is fixed. With 45% fewer commits, `CommitApplier` fell only from 4.5 to 3.9% of the profile. The suspects, not confirmed, are the release of each message
+and the commits with effects, which both remain. Pages also lived long enough to be compacted, which raised `Inbox.compact` from 0.2 to 0.45%.
+
+## What else the profile shows
+
+No method has over 2.2% of these nodes' time. C1's calls through interfaces take 4.2%, spread over dozens of callers, and its allocation of capturing lambdas
+through `Unsafe.allocateInstance` takes 2.5%. LZ4 takes 2.5%, and 6.4% with a mailbox of 150,000 messages/s.
