@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster with a mailbox, in which two data shards and a directory shard can lose entries independently. */
 abstract class RecoveryTestBase {
@@ -45,7 +46,7 @@ abstract class RecoveryTestBase {
         fixture.waitUntilSettled();
         fixture.assertThreeReplicasPerShard();
         sourceShardId = listIndependentShards(DIRECTORY_SHARD_ID).stream()
-                .filter(shardId -> retainsCatalogReplica(shardId, DIRECTORY_SHARD_ID))
+                .filter(shardId -> retainsMetadataShards(shardId, DIRECTORY_SHARD_ID))
                 .filter(shardId -> findDestinationShard(shardId).isPresent())
                 .findFirst()
                 .orElseThrow();
@@ -131,16 +132,20 @@ abstract class RecoveryTestBase {
 
     private Optional<Integer> findDestinationShard(int sourceId) {
         return listIndependentShards(sourceId).stream()
-                .filter(shardId -> retainsCatalogReplica(sourceId, shardId))
+                .filter(shardId -> retainsMetadataShards(sourceId, shardId))
                 .filter(shardId -> retainsEveryShard(DIRECTORY_SHARD_ID, sourceId, shardId))
                 .findFirst();
     }
 
-    /** Without a running replica, the catalog cannot record that {@code stoppedId} missed the recovery of {@code lostId}. */
-    private boolean retainsCatalogReplica(int lostId, int stoppedId) {
-        return fixture.listReplicaMachines(ShardIds.CATALOG).stream()
-                .anyMatch(machine -> !listLostMachines(lostId).contains(machine)
-                        && !fixture.listReplicaMachines(stoppedId).contains(machine));
+    /** Only the catalog and all directory shards together reconcile {@code stoppedId} when it returns after the recovery of {@code lostId}. */
+    private boolean retainsMetadataShards(int lostId, int stoppedId) {
+        List<SimulatedMachine> downMachines = Stream.concat(
+                        listLostMachines(lostId).stream(), fixture.listReplicaMachines(stoppedId).stream())
+                .toList();
+        return IntStream.range(ShardIds.CATALOG, ShardIds.FIRST_DATA_SHARD)
+                .filter(shardId -> shardId != stoppedId)
+                .mapToObj(fixture::listReplicaMachines)
+                .noneMatch(downMachines::containsAll);
     }
 
     SimulatedMachine getStaleMachine(int shardId) {
