@@ -20,9 +20,10 @@ final class CommittedTimers {
         int senderMask;
         long doubtMs;
         boolean isEventBased;
+        long delayMs;
 
         Timer toTimer(String name) {
-            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, doubtMs, isEventBased);
+            return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, doubtMs, isEventBased, delayMs);
         }
     }
 
@@ -52,6 +53,7 @@ final class CommittedTimers {
         entry.senderMask = timer.senderMask();
         entry.doubtMs = timer.doubtMs();
         entry.isEventBased = timer.isEventBased();
+        entry.delayMs = timer.delayMs();
         return entriesByName.size() > previousCount;
     }
 

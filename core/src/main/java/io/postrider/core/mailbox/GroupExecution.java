@@ -77,8 +77,11 @@ public abstract class GroupExecution {
     /** No live timer is due earlier, on the mailbox's clock. */
     public long minTimerDueMs = Long.MAX_VALUE;
 
-    /** When a message with an event time last ran, on the shard's clock. */
+    /** When a message with an event time last ran under this leader, on the shard's clock, or 0. */
     public long lastStampedRunMs;
+
+    /** The event time of that message. */
+    public long lastRunEventTimeMs;
 
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;

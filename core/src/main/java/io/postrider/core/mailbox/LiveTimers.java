@@ -67,7 +67,7 @@ public final class LiveTimers {
         int senderMask;
         boolean isEventBased;
 
-        /** The delay with which this leader has last set it, or 0. */
+        /** The delay with which it was last set, or 0 if an earlier leader has set it from a run. */
         long delayMs;
 
         // The RunTime of the messages that last set it. An object would survive collections.
@@ -99,6 +99,7 @@ public final class LiveTimers {
             Entry entry = getOrCreateEntry(timer.name());
             updateEntry(entry, true, timer.dueMs(), timer.repeatMs(), timer.senderMask());
             entry.isEventBased = timer.isEventBased();
+            entry.delayMs = timer.delayMs();
         }
     }
 
@@ -347,6 +348,23 @@ public final class LiveTimers {
         return entries.isEmpty() ? 0 : Math.max(entries.getFirst().delayMs, entries.getFirst().repeatMs);
     }
 
+    /** A timer that must not expire until {@code releaseMs}. */
+    public record HeldTimer(long dueMs, long releaseMs) {}
+
+    /**
+     * Returns the first timer that a tick at {@code tickMs} would run too early, if the time from the last message's {@code eventTimeMs}
+     * to its {@code runMs} does not count. A timer's delay after that run is always enough. All times are on the mailbox's clock.
+     */
+    public @Nullable HeldTimer findHeldTimer(long tickMs, long eventTimeMs, long runMs, long nowMs) {
+        for (Entry entry : listNextEntries(tickMs, Integer.MAX_VALUE)) {
+            long releaseMs = runMs + Math.min(entry.dueMs - eventTimeMs, entry.delayMs);
+            if (entry.isEventBased && entry.dueMs >= proposedTickMs && releaseMs >= nowMs) {
+                return new HeldTimer(entry.dueMs, releaseMs);
+            }
+        }
+        return null;
+    }
+
     void setEventTimer(Effect.SetTimer effect, long dueMs, int senderMask) {
         Entry entry = beginChange(effect.name());
         updateEntry(entry, true, dueMs, effect.repeat() ? effect.delayMs() : 0, senderMask);
@@ -395,7 +413,8 @@ public final class LiveTimers {
                         entry.dueMs - (entry.isEventBased ? 0 : clockJumpMs),
                         entry.repeatMs,
                         entry.senderMask,
-                        entry.isEventBased));
+                        entry.isEventBased,
+                        entry.isEventBased ? entry.delayMs : 0));
             }
         });
         return changes;

@@ -47,6 +47,12 @@ public final class Mailbox extends MailboxLeaderFields {
     /** The sum of the clock's steps forward, each of which has postponed the timers that count from a run. */
     public long clockJumpMs;
 
+    /** When a group last committed messages in logical time, on the mailbox's clock without {@link #clockJumpMs}, or 0. */
+    public long lastStampedCommitMs;
+
+    /** The event time of the last of those messages. */
+    public long lastCommittedEventTimeMs;
+
     /** Lets senders follow the last moves before timers expire. */
     public @Nullable TimerHold moveHold;
 

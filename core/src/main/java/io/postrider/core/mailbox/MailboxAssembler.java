@@ -88,6 +88,8 @@ public final class MailboxAssembler {
         mailbox.inputOffsetMs = header.inputOffsetMs();
         mailbox.inputWallOffsetMs = header.inputWallOffsetMs();
         mailbox.clockJumpMs = header.clockJumpMs();
+        mailbox.lastStampedCommitMs = header.lastStampedCommitMs();
+        mailbox.lastCommittedEventTimeMs = header.lastCommittedEventTimeMs();
         mailbox.moveHold = header.moveHold();
         mailbox.shortestTimeoutMs = header.shortestTimeoutMs();
         mailbox.timerUsage = header.timerUsage();

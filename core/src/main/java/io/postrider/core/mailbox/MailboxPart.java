@@ -65,7 +65,9 @@ public sealed interface MailboxPart {
             @Field(45) int clockChannelId,
             @Field(46) long inputOffsetMs,
             @Field(47) long inputWallOffsetMs,
-            @Field(48) long clockJumpMs)
+            @Field(48) long clockJumpMs,
+            @Field(49) long lastStampedCommitMs,
+            @Field(50) long lastCommittedEventTimeMs)
             implements MailboxPart {}
 
     @Tag(2)

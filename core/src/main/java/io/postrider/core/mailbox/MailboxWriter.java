@@ -249,7 +249,9 @@ public final class MailboxWriter {
                 mailbox.clockChannelId,
                 mailbox.inputOffsetMs,
                 mailbox.inputWallOffsetMs,
-                mailbox.clockJumpMs));
+                mailbox.clockJumpMs,
+                mailbox.lastStampedCommitMs,
+                mailbox.lastCommittedEventTimeMs));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(

@@ -12,6 +12,7 @@ import io.postrider.protocol.codec.Field;
  * @param senderMask the {@link SenderMask} of the messages whose runs last set it
  * @param doubtMs if not 0, it may have expired in a history that a forced recovery has lost, which then lasted at most this much longer
  * @param isEventBased whether it counts from an event time, and not from a run
+ * @param delayMs the delay with which it was set if {@code isEventBased}, and otherwise 0
  */
 public record Timer(
         String name,
@@ -21,12 +22,13 @@ public record Timer(
         boolean queued,
         int senderMask,
         long doubtMs,
-        @Field(7) boolean isEventBased) {
+        @Field(7) boolean isEventBased,
+        @Field(8) long delayMs) {
     public Timer(String name, long dueMs, long repeatMs, long generation, boolean queued, int senderMask) {
-        this(name, dueMs, repeatMs, generation, queued, senderMask, 0, false);
+        this(name, dueMs, repeatMs, generation, queued, senderMask, 0, false, 0);
     }
 
     public Timer withDoubt(long newDoubtMs) {
-        return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, newDoubtMs, isEventBased);
+        return new Timer(name, dueMs, repeatMs, generation, queued, senderMask, newDoubtMs, isEventBased, delayMs);
     }
 }

@@ -13,4 +13,5 @@ public record TimerChange(
         long dueMs,
         long repeatMs,
         int senderMask,
-        @Field(5) boolean isEventBased) {}
+        @Field(5) boolean isEventBased,
+        @Field(6) long delayMs) {}

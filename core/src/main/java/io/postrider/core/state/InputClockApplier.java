@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.protocol.model.EventRecord;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,20 @@ final class InputClockApplier {
     static void prepareTick(ShardState state, Mailbox mailbox, SenderClock clock) {
         if (isChannelOf(mailbox, mailbox.clockChannelId, clock)) {
             alignClock(state, mailbox, clock);
+        }
+    }
+
+    /** Precedes the advance of the group's cursor to {@code nextOffset}. */
+    static void recordCommit(ShardState state, Group group, long nextOffset) {
+        Mailbox mailbox = group.mailbox;
+        long lastOffset = Math.min(nextOffset, mailbox.messageEndOffset) - 1;
+        if (mailbox.clockChannelId == 0 || lastOffset < group.cursor) {
+            return;
+        }
+        long eventTimeMs = mailbox.inbox.readEventTimeMs(lastOffset);
+        if (eventTimeMs != EventRecord.UNSTAMPED) {
+            mailbox.lastCommittedEventTimeMs = eventTimeMs;
+            mailbox.lastStampedCommitMs = state.clockMs + mailbox.clockOffsetMs - mailbox.clockJumpMs;
         }
     }
 

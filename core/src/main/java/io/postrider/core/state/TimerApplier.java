@@ -68,7 +68,15 @@ final class TimerApplier {
         if (change.isSet()) {
             long dueMs = change.dueMs() + (change.isEventBased() ? 0 : group.mailbox.clockJumpMs);
             group.putTimer(new Timer(
-                    change.name(), dueMs, change.repeatMs(), 0, false, change.senderMask(), 0, change.isEventBased()));
+                    change.name(),
+                    dueMs,
+                    change.repeatMs(),
+                    0,
+                    false,
+                    change.senderMask(),
+                    0,
+                    change.isEventBased(),
+                    change.delayMs()));
         } else {
             group.removeTimer(change.name());
         }
@@ -133,7 +141,7 @@ final class TimerApplier {
         applyChange(
                 group,
                 new TimerChange(
-                        timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs(), timer.senderMask(), false));
+                        timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs(), timer.senderMask(), false, 0));
         return timer.name();
     }
 

@@ -32,12 +32,14 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timers of a mailbox with one sender, judged by the times at which that sender has sent. {@code -Dwatchdog.seedCount} extends it. */
 class LogicalTimeTest {
     private static final String SEED_SOURCE = "io.postrider.simulator.scenario.WatchdogTest#listSeeds";
+    private static final Effect.SetTimer WATCHDOG = new Effect.SetTimer("silence", 5000, false);
 
     private Scenario scenario;
     private Scheduler scheduler;
@@ -269,25 +271,108 @@ class LogicalTimeTest {
         assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isFalse();
     }
 
-    @Test
-    void deviceThatAwaitsItsBacklogHasTheWholeDelayAfterwards() {
-        startCluster(1, "rig");
-        scenario.cluster.getHandlers().setBehavior(run -> {
-            if (run.getInvocation().message() != null) {
-                run.setDurationMs(15);
-                run.emitEffect(new Effect.SetTimer("silence", 1000, false));
-            }
-        });
-        SenderHistory device = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), null);
-        scenario.cluster.waitUntil("the sender is open", device::isOpen);
-        scenario.sendMessages(device.getStream("rig"), 200);
-        scenario.cluster.await(
-                device.client.operations().waitUntilHandled(Selector.of("rig"), new WaitOptions(false, false, true)));
-        scheduler.runFor(900);
+    private enum OwnerChange {
+        NONE,
+        MOVE,
+        FAILOVER
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void deviceThatAwaitsItsBacklogHasTheWholeDelayAfterwards(OwnerChange change) {
+        sendAndAwaitBacklog(WATCHDOG);
+        long waitEndNanos = scheduler.getNowNanos();
+        changeOwner(change);
+        scheduler.runFor(4900 - (scheduler.getNowNanos() - waitEndNanos) / 1_000_000);
         assertThat(listExpirations()).isEmpty();
 
         scheduler.runFor(300);
         assertThat(listExpirations()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void messageThatFollowsAnAwaitedBacklogResetsTheWatchdog(OwnerChange change) {
+        SendStream stream = sendAndAwaitBacklog(WATCHDOG);
+        changeOwner(change);
+        scheduler.runFor(500);
+        scenario.sendMessages(stream, 1);
+        scheduler.runFor(4000);
+
+        assertThat(listExpirations()).isEmpty();
+    }
+
+    @Test
+    void repeatedMovesDoNotPostponeTheAlarmAfterAnAwaitedBacklog() {
+        sendAndAwaitBacklog(WATCHDOG);
+        for (int count = 1; count <= 6; count++) {
+            scheduler.runFor(1000);
+            scenario.moveMailbox("rig", scenario.getMachine(count % 3));
+        }
+
+        assertThat(listExpirations()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shorterTimerDoesNotReleaseTheWatchdogAfterAnAwaitedBacklog(OwnerChange change) {
+        sendAndAwaitBacklog(WATCHDOG, new Effect.SetTimer("debounce", 100, false));
+        changeOwner(change);
+        scheduler.runFor(1000);
+
+        assertThat(listExpirations()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void awaitedMessageDoesNotRestartAnEarlierDeadline(OwnerChange change) {
+        startCluster(1, "rig");
+        setFirstTimer(new Effect.SetTimer("deadline", 20_000, false));
+        SendStream stream = openDeviceStream();
+        scenario.sendMessages(stream, 1);
+        scheduler.runFor(15_000);
+        sendAndAwaitMessages(stream, 1);
+        changeOwner(change);
+        scheduler.runFor(6000);
+
+        assertThat(listExpirations()).hasSize(1);
+    }
+
+    /** Sends a backlog of 9 s whose runs each set {@code timers}, and returns when it has been handled. */
+    private SendStream sendAndAwaitBacklog(Effect.SetTimer... timers) {
+        startCluster(1, "rig");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.setDurationMs(15);
+                Stream.of(timers).forEach(run::emitEffect);
+            }
+        });
+        SendStream stream = openDeviceStream();
+        sendAndAwaitMessages(stream, 600);
+        return stream;
+    }
+
+    private SendStream openDeviceStream() {
+        SenderHistory device = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), null);
+        scenario.cluster.waitUntil("the sender is open", device::isOpen);
+        return device.getStream("rig");
+    }
+
+    private void sendAndAwaitMessages(SendStream stream, int messageCount) {
+        scenario.sendMessages(stream, messageCount);
+        scenario.cluster.await(stream.sender
+                .client
+                .operations()
+                .waitUntilHandled(Selector.of("rig"), new WaitOptions(false, false, true)));
+    }
+
+    private void changeOwner(OwnerChange change) {
+        if (change == OwnerChange.MOVE) {
+            scenario.moveMailbox("rig", scenario.getMachine(1));
+        } else if (change == OwnerChange.FAILOVER) {
+            scenario.getMachine(0).cutPower();
+            scheduler.runFor(3000);
+        }
     }
 
     @Test
