@@ -178,6 +178,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Timers did not wait for an idle relay](bugs/k9-idle-relay.md)
 - [`safeParse` of zod 4 failed in handlers](bugs/lazy-prototypes.md)
 - [Open limits of deletes, retention and reruns](bugs/lifecycle-limits.md)
+- [Logical time raised false alarms for clients that wait](bugs/logical-time-waits.md)
 - [`logs` omitted the first lines of a recreated mailbox](bugs/logs-of-recreated-mailbox.md)
 - [Names after a forced recovery](bugs/lost-names.md)
 - [A timer stopped when another group replaced its round](bugs/lost-timer-wake-up.md)

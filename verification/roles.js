@@ -68,8 +68,10 @@ function sendHeartbeats() {
   const devices = settings.watchdogs.filter(({ language }) => language === 'script');
   const sender = openSender(null, CALL_OPTIONS);
   const counts = Object.fromEntries(devices.map(({ mailbox }) => [mailbox, 0]));
-  for (; isRunning(); sleep(100)) {
-    for (const { mailbox } of devices.filter(({ endMs }) => Date.now() < endMs)) {
+  // A device without a heartbeat has no timer, so each sends one even if this client starts late.
+  const isActive = ({ mailbox, endMs }) => counts[mailbox] === 0 || Date.now() < endMs;
+  for (; isRunning() || devices.some(isActive); sleep(100)) {
+    for (const { mailbox } of devices.filter(isActive)) {
       sender.send(mailbox, { sentAtMs: Date.now() });
       counts[mailbox]++;
     }

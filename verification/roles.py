@@ -62,8 +62,13 @@ def send_heartbeats(client, settings):
     devices = [device for device in settings["watchdogs"] if device["language"] == "python"]
     sender = client.open_sender(settings["name"])
     counts = {device["mailbox"]: 0 for device in devices}
-    while get_time_ms() < settings["endMs"]:
-        for mailbox in (device["mailbox"] for device in devices if get_time_ms() < device["endMs"]):
+
+    def is_active(device):
+        """A device without a heartbeat has no timer, so each sends one even if this client starts late."""
+        return counts[device["mailbox"]] == 0 or get_time_ms() < device["endMs"]
+
+    while get_time_ms() < settings["endMs"] or any(map(is_active, devices)):
+        for mailbox in (device["mailbox"] for device in devices if is_active(device)):
             sender.send(mailbox, {"sentAtMs": get_time_ms()})
             counts[mailbox] += 1
         time.sleep(0.1)

@@ -32,7 +32,7 @@ that its clock cannot show (`ClientClock.endEventTimes`).
 | Task | The planner ends it before a message that follows a known due time (`minTimerDueMs`). The worker ends it before one that follows a timer which the task itself has set. A timer effect names its run, counted from the task's end, so a watchdog's resets are equal objects. |
 | Expirations | They commit at once, because the cursor cannot show them. `getDueHandler` finds one before a message from the committed timers, as the planner does from the live ones. |
 | Second channel | The leader logs `UnbindClock` only after it has seen the channel. Batches that skipped `SilenceGate` precede that command, and so still get event times. Clients keep reporting silences, and timers keep their sender masks, for this switch. |
-| A client that leaves logical time | Its promises say so. A tick then waits until the timer's delay has passed since the last run of a stamped message, because the client may be awaiting that run. The first version lacked this, and failed a script that sent a batch and called `waitUntilHandled`. |
+| A client that leaves logical time | Its promises say so. The client may be awaiting the run of its last stamped message, so each timer waits as long as that message did, but at most for its delay after that run. A later leader uses the replicated time of the commit. [Earlier versions](../bugs/logical-time-waits.md) raised false alarms here. |
 | Client gone | The earlier mechanism's holds and marks apply, but the tick has an event time. Late messages keep their stamps, so the silences among them still count. |
 
 `TimerChecker` judges each committed run by the simulator's true send times. It skips clients that wait for acknowledgements, which have

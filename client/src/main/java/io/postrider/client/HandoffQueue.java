@@ -47,6 +47,7 @@ final class HandoffQueue {
     private final Condition spaceChange = lock.newCondition();
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
+    private final ProducerTracker producers = new ProducerTracker();
     private long acceptedBytes;
     private long publishedReleasedBytes;
     private boolean drainScheduled;
@@ -74,7 +75,8 @@ final class HandoffQueue {
                 clock.assumeAcknowledgementWaits();
                 return false;
             }
-            if (blockedProducerCount > 0) {
+            // Another thread may be awaiting an acknowledgement outside a call, while this one keeps the clock running.
+            if ((producers.recordProducer() && clock.mayAwaitAcknowledgements()) || blockedProducerCount > 0) {
                 clock.endEventTimes();
             }
             long nowNs = loop.getNanoTime();

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timers of a mailbox with one sender, judged by the times at which that sender has sent. {@code -Dwatchdog.seedCount} extends it. */
 class LogicalTimeTest {
@@ -271,7 +272,7 @@ class LogicalTimeTest {
         assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isFalse();
     }
 
-    private enum OwnerChange {
+    enum OwnerChange {
         NONE,
         MOVE,
         FAILOVER
@@ -336,6 +337,50 @@ class LogicalTimeTest {
         scheduler.runFor(6000);
 
         assertThat(listExpirations()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N150", withExceptions = AssertionError.class)
+    void deviceThatAwaitsItsListenerBesideAnotherDeviceRaisesNoAlarm() {
+        startCluster(1, "rig");
+        scenario.createMailbox("other", scenario.getMachine(1), "group");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null && run.getInvocation().mailbox().equals("rig")) {
+                run.emitEffect(
+                        message.sequence() < 3
+                                ? new Effect.SetTimer("silence", 500, false)
+                                : new Effect.CancelTimer("silence"));
+            }
+        });
+        SendStream stream = openDeviceStream();
+        scenario.startTraffic(stream.sender.getStream("other"), 20_000);
+        scenario.sendMessages(stream, 1);
+        scenario.getMachine(0).pause();
+        scenario.sendMessages(stream, 1);
+        scenario.sendMessages(stream, 1);
+        scheduler.runFor(1000);
+
+        assertThat(listExpirations()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N151", withExceptions = AssertionError.class)
+    void tickOfAnotherGroupDoesNotReleaseTheWatchdogOfAnAwaitedBacklog() {
+        startCluster(1);
+        scenario.createMailbox("rig", scenario.getMachine(0), "watchdog", "periodic");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                boolean isWatchdog = run.getInvocation().definition().name().equals("watchdog");
+                run.setDurationMs(isWatchdog ? 300 : 0);
+                run.emitEffect(isWatchdog ? WATCHDOG : new Effect.SetTimer("period", 1000, true));
+            }
+        });
+        sendAndAwaitMessages(openDeviceStream(), 50);
+        scheduler.runFor(1000);
+
+        assertThat(listExpirations())
+                .noneMatch(run -> run.getInvocation().timerName().equals(WATCHDOG.name()));
     }
 
     /** Sends a backlog of 9 s whose runs each set {@code timers}, and returns when it has been handled. */
