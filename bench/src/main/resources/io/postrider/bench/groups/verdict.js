@@ -36,7 +36,7 @@
     }
   },
   stopTimers(ctx) {
-    ctx.briefcase.durationMs = ctx.nowMs - ctx.briefcase.startedAtMs;
+    ctx.briefcase.durationMs = Date.now() - ctx.briefcase.startedAtMs;
     ctx.cancelTimer('silence');
     ctx.cancelTimer('tick');
   },
