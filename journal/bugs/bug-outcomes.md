@@ -151,6 +151,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N144 | Fixed | [A reused page id suspended a group after a move](reused-page-id.md) |
 | N150 | Fixed in part | [Logical time raised false alarms for clients that wait](logical-time-waits.md) |
 | N151 | Open | [Logical time raised false alarms for clients that wait](logical-time-waits.md) |
+| N152 | Open | [A forced recovery without the catalog can leave two copies of a mailbox](../../docs/known-issues.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |

@@ -7,6 +7,7 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -22,7 +23,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced recovery during which a shard has no running replica. */
 class IncompleteRecoveryTest extends RecoveryTestBase {
@@ -136,6 +139,30 @@ class IncompleteRecoveryTest extends RecoveryTestBase {
 
         assertThat(listNames()).containsExactly(NAME);
         assertThat(fixture.await(reader.poll(60_000))).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N152", withExceptions = AssertionError.class)
+    void mailboxHasOneOwnerIfTheCatalogWasDownAndTheDirectoryLacksTheMove() {
+        SimulatedNetwork.FrameFilter dropLocations = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.UpdateLocations);
+        fixture.cluster.getNetwork().addFilter(dropLocations);
+        ClusterClient otherClient = fixture.cluster.addClient(Role.OPERATOR).operations();
+        List<SimulatedMachine> catalogMachines = fixture.listReplicaMachines(ShardIds.CATALOG);
+        List<SimulatedMachine> stoppedMachines = recoverSourceWithout(destinationShardId, () -> {
+            var _ = otherClient.moveMailbox(Selector.of(NAME), getTarget(destinationShardId));
+            fixture.runFor(2000);
+            // Only the catalog records which shards missed the recovery.
+            catalogMachines.forEach(SimulatedMachine::kill);
+        });
+        fixture.cluster.getNetwork().removeFilter(dropLocations);
+
+        Stream.concat(catalogMachines.stream(), stoppedMachines.stream())
+                .distinct()
+                .forEach(SimulatedMachine::start);
+        fixture.runFor(60_000);
+
+        assertThat(countMailboxes()).isOne();
     }
 
     /** Kills the source shard's machines and restarts one, such that the directory and the destination keep a quorum. */
