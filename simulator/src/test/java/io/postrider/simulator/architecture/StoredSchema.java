@@ -7,6 +7,7 @@ import io.postrider.protocol.codec.FieldNumbers;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.store.RecordType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -41,8 +42,8 @@ final class StoredSchema {
                 .filter(field -> field.getRawType().isEquivalentTo(Codec.class))
                 .map(JavaField::reflect)
                 .forEach(schema::declareStoredType);
-        // Devices store tokens, and the ordinals of record types are written without a codec.
-        List.of(DeviceToken.class, RecordType.class).forEach(schema::declareType);
+        // Cluster files have tokens and roles, and the ordinals of record types are written without a codec.
+        List.of(DeviceToken.class, Role.class, RecordType.class).forEach(schema::declareType);
         schema.declarations.sort(Comparator.comparing(Declaration::name).thenComparing(Declaration::packageName));
         return schema.declarations;
     }
