@@ -8,6 +8,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The cost of applying the log](design/apply-path.md)
 - [Batch once](design/batch-once.md)
 - [Checkpoints](design/checkpoints.md)
+- [A client's own site judges whether it is alive](design/client-witnesses.md)
 - [Sending handler code once](design/code-references.md)
 - [Commits in flight](design/commits-in-flight.md)
 - [Faulty connections](design/connections.md)
@@ -15,9 +16,8 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Current controllers without the catalog](design/controllers.md)
 - [Batches under CPU pressure](design/cpu-pressure.md)
 - [Deferred commit](design/deferred-commit.md)
-- [Commits by replay work (rejected)](design/postponed-commits.md)
-- [Moving work off a busy machine](design/delegation.md)
-- [Destinations by load](design/destinations-by-load.md)
+- [Moving work off a busy machine](design/delegation.md) (superseded)
+- [Destinations by load](design/destinations-by-load.md) (superseded)
 - [Finding the late and the hottest mailboxes](design/diagnostics.md)
 - [Fan-in at the directory and the seeds](design/directory-relays.md)
 - [Pacing at full load](design/entry-pacing.md)
@@ -30,18 +30,25 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Modules and packages in handlers](design/handler-modules.md)
 - [Handler speed](design/handler-speed.md)
 - [Time slices on saturated cores](design/handler-time-slice.md)
-- [Heap budget](design/heap-budget.md)
+- [One account for the heap](design/heap-account.md)
+- [Heap budget](design/heap-budget.md) (superseded)
 - [Heap expansion near the peak](design/heap-expansion.md)
 - [A hot mailbox on a shared core](design/hot-mailbox.md)
+- [Copies of a message on a node with one core](design/hot-message-copies.md)
 - [HTTP and Python](design/http-and-python.md)
 - [Idle CPU](design/idle-cpu.md)
 - [Java briefcases that do not change on a reload](design/java-briefcases.md)
 - [Java handlers in worker processes](design/java-worker.md)
+- [The JavaScript path of a message](design/javascript-message-path.md)
 - [The lab's campaign](design/lab-campaign.md)
+- [One ranking for a shard's leader](design/leader-ranking.md)
 - [Moves to a restarted node](design/leadership-return.md)
+- [Limits in the catalog](design/live-limits.md)
 - [Load generator](design/load-generator.md)
 - [Log compression](design/log-compression.md)
+- [Timers in logical time](design/logical-time.md)
 - [Lost links](design/lost-links.md)
+- [The mailbox as the unit of scheduling](design/mailbox-scheduling.md)
 - [Where retained messages live](design/message-store.md)
 - [Move between batches](design/move-between-batches.md)
 - [The pause of a move](design/move-pause.md)
@@ -49,12 +56,18 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The node process](design/node-process.md)
 - [Start-up of nodes](design/node-start.md)
 - [JVM options for a whole core](design/one-core-jvm.md)
+- [One entry per batch of the main stream](design/one-entry-per-batch.md)
 - [Open problems](design/open-problems.md)
+- [The optimizing compiler on one core](design/optimizing-compiler.md)
 - [A full outbox pauses the group that filled it](design/outbox-limit.md)
 - [Owners and device tokens](design/owners-and-tokens.md)
+- [Packing and placement by cost](design/packing.md)
 - [Exact briefcases whose commits cost what changed](design/paged-briefcases.md)
+- [A hot mailbox with state for each sender](design/partial-pages.md)
 - [Replica placement and repair](design/placement.md)
+- [Commits by replay work (rejected)](design/postponed-commits.md)
 - [Predicted messages](design/predicted-messages.md)
+- [Pushed outputs](design/pushed-outputs.md)
 - [Raft library or a core of our own](design/raft-library.md)
 - [Rebalancing and repair](design/rebalancing.md)
 - [Request routing](design/request-routing.md)
@@ -64,7 +77,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [One busy node per core](design/secondary-nodes.md)
 - [Segment store](design/segment-store.md)
 - [Sender batching](design/sender-batching.md)
-- [A sender to many shards](design/sender-fan-out.md)
+- [A sender to many shards](design/sender-fan-out.md) (superseded)
 - [Shards, the catalog and the directory](design/shards.md)
 - [The deterministic simulator](design/simulator.md)
 - [Slow and flapping leaders](design/slow-leaders.md)
@@ -76,18 +89,22 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [JavaScript on V8 in worker processes](design/v8-engine.md)
 - [Value format](design/value-format.md)
 - [Moves across a WAN](design/wan-moves.md)
+- [Warm nodes](design/warm-nodes.md)
 - [Which run a worker's end fails](design/worker-crashes.md)
+- [The hand-off to the JavaScript worker](design/worker-hand-off.md)
 
 ## Measurements
 
 - [Baseline](measurements/baseline.md)
 - [The Java client's cost per message](measurements/client-cost.md)
+- [Creations with their own params](measurements/creations-with-params.md)
 - [Faults on one-core machines](measurements/faults-on-small-machines.md)
 - [Independent check](measurements/independent-check.md)
 - [Latency of the campaign with timers on one large machine](measurements/large-machine-latency.md)
 - [The floor of the main job's latency](measurements/latency-floor.md)
 - [The code against its libraries](measurements/library-audit.md)
 - [The tail while a hot mailbox moves](measurements/moving-tail.md)
+- [A parallel test suite](measurements/parallel-test-suite.md)
 - [Peak throughput and overload](measurements/peak-throughput.md)
 - [Why `peer` became slower](measurements/peer-throughput.md)
 - [Performance up to release 0.4.0](measurements/performance-0.4.0.md)
@@ -95,9 +112,12 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Bottlenecks of a mass start](measurements/scale-bottlenecks.md)
 - [One-core machines, large clusters and a WAN](measurements/scale-machines.md)
 - [Runs on many machines up to release 0.4.0](measurements/scaling-history.md)
+- [What pages, entries and small batches cost](measurements/stream-costs.md)
 - [Tail latency of the campaign](measurements/tail-latency.md)
 - [Review of changed checks](measurements/test-review.md)
-- [The time of the test suite](measurements/test-time.md)
+- [The time of the test suite](measurements/test-time.md) (superseded)
+- [Where the main job's time goes in 0.6.0](measurements/time-budget-0.6.0.md)
+- [The main job after packing, warm nodes, pushed outputs and logical time](measurements/time-budget-by-change.md)
 - [Workload shapes](measurements/workload-shapes.md)
 
 ## Bugs
@@ -122,6 +142,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N143: A field's arrow function has no name in handlers](bugs/field-function-name.md)
 - [A new client counted as dead](bugs/first-poll-after-first-message.md)
 - [`send` refused the `$graph` that `tail --bodies` printed](bugs/graph-input.md)
+- [`writeTextFile` ignored `{append: true}` and overwrote the file](bugs/ignored-arguments.md)
 - [A migration inherited the failures of `onDetach`](bugs/inherited-failure-count.md)
 - [Java collections from method references failed the commit](bugs/java-method-references.md)
 - [A snapshot overwrote a second history](bugs/k1-overwritten-divergence.md)
@@ -146,7 +167,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A leader with a full disk refused sends although its followers had space](bugs/k29-full-leader.md)
 - [K3: `send --resume` skipped lines that were never saved](bugs/k3-resume-under-another-name.md)
 - [`status` omitted shards that never started](bugs/k32-unstarted-shards.md)
-- [K35: a follower cannot refuse its leader's state](bugs/k35-follower-shortage.md)
+- [K35: a follower cannot refuse its leader's state](bugs/k35-follower-shortage.md) (superseded)
 - [On a saturated core, a faulty group was suspended only after a minute](bugs/k36-slow-suspension.md)
 - [K37: a healthy group waited for the loops of its code](bugs/k37-lost-probes.md)
 - [K38 and K65: collapse under overload, and stalled outputs](bugs/k38-k65-stalls.md)
@@ -293,6 +314,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N98: a deposed leader redelivered messages and vetoed with a removed controller](bugs/n98-deposed-leader-answers.md)
 - [`status` was healthy while an outbox fell behind](bugs/n99-lagging-outbox.md)
 - [Five ordinary uses of modules failed](bugs/ordinary-modules.md)
+- [An overlapping HTTP retry with equal bodies got status 409](bugs/overlapping-retry.md)
 - [N133: A message within a raised `maxMessageBytes` halted two nodes](bugs/oversized-message.md)
 - [A failover with many distinct params halted each next leader](bugs/params-in-a-batch.md)
 - [N131: Concurrent uploads halted two of three nodes](bugs/partial-frames.md)
@@ -300,6 +322,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A wait threw although it was asked to report](bugs/paused-group-report.md)
 - [Python sends to a distant owner slowed down or never finished](bugs/python-distant-owner.md)
 - [Positions that outlive their state](bugs/reader-positions.md)
+- [`recover` skipped a shard whose leader had outlived its followers](bugs/recover-skipped-a-shard.md)
 - [The outcome of a refused call](bugs/refusal-outcome.md)
 - [New messages hid repeated sends at a recovered relay](bugs/relay-hides-repeats.md)
 - [Sends stalled for 10 s where a mailbox with timers replies](bugs/reply-cycle-stall.md)
@@ -317,7 +340,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [`status` sometimes missed a slow disk](bugs/slow-disk-samples.md)
 - [Copies of a large call competed on a slow link](bugs/slow-link.md)
 - [A slowly read `tail` stopped a mailbox's senders](bugs/slow-tail.md)
-- [A leader kept the heap charge of briefcases that had left](bugs/stale-briefcase-charge.md)
+- [A leader kept the heap charge of briefcases that had left](bugs/stale-briefcase-charge.md) (superseded)
 - [N140: `status` reported a shard without a leader during a planned transfer](bugs/status-during-transfer.md)
 - [A node's restart made an idle device's expirations uncertain for days](bugs/stopped-gateway.md)
 - [systemd stopped a node when only a worker was killed](bugs/systemd-oom-policy.md)
