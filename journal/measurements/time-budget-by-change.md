@@ -85,3 +85,5 @@ On one 32-core machine, `bench campaign --warm-up-seconds 25 --duration-seconds 
 | p99 while moving | 369, 95, 85 | 109, 80, 94 |
 | The same in the first 25 s | 351, 260, 154 | 475, 390, 176 |
 | Set-up, in seconds | 4.6, 4.1, 4.1 | 4.9, 4.7, 4.8 |
+
+`bench peer` ran three times on each build, alternately, on a noisy host: 3.1, 3.8 and 3.7 million messages/s, against 3.0, 2.9 and 3.6 for 47bc3f33. The CPU time per message was unchanged.
