@@ -49,6 +49,17 @@ The last row charges each briefcase twice, because a leader keeps a copy, and ea
 **Cost.** `bench campaign` with 4,000 mailboxes at 150,000 messages/s, alternately: the servers took 9.7, 10.5 and 9.5 us per message before, and
 10.5, 9.9 and 9.3 with the account. The difference is below the noise of about 5%.
 
+## With the heap of a small machine
+
+The same loads ran once each on 39144358, with three one-core nodes and 1.5 GiB each, on a busy host. No node ran out of memory, and no group was suspended.
+
+| Load | Result | A probe's longest wait |
+|---|---|--:|
+| 1,400,000 creations, and a message to each mailbox | Refused after 529,340. No election. | 333 ms |
+| 50,000 briefcases of 100 KB, a kill and a forced delete | 40,464 mailboxes pause. No election without the kill. Healthy 1.1 s after the delete. | 205 ms |
+| 100,000 mailboxes with 12 groups, whose briefcases grow to 960 bytes | 81,700 mailboxes pause, and a full restart takes 9.6 s. **16 elections** in the 5 s in which the heaps filled; we suspect full collections, but did not log them. | 1,134 ms |
+| A timer of 40 s for each of 200,000 messages/s | **Sends get `BACKLOG_FULL` after 20 s, and did not resume in the next 150 s.** Those timers need 8,000,000 slots, and see "What remains". | |
+
 ## Workers
 
 The limits of a node's workers add up to several times its machine. A fixed share for them would be small, because secondary nodes already
