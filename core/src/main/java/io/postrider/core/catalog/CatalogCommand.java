@@ -32,7 +32,7 @@ public sealed interface CatalogCommand {
     record CompareState(@Nullable StateDigest previousDigest) implements CatalogCommand {}
 
     /**
-     * The first command of each leader.
+     * The first command of each leader. From format 4 it also places replicas.
      *
      * @param shardIdGap a random number of shard ids, which are skipped if {@code recoveryCount} is new
      * @param initialLimits those of the leader's cluster file, which apply if the catalog has none

@@ -37,7 +37,11 @@ final class CatalogUpdater {
             case CatalogCommand.Initialize initialization -> updater.initializeCatalog(initialization);
             case CatalogCommand.ApplyRequests batch -> batch.requests().forEach(updater::applyRequest);
             case CatalogCommand.CompareState _ -> {}
-            case CatalogCommand.RaiseVersion raise -> state.raiseVersion(raise);
+            case CatalogCommand.RaiseVersion raise -> {
+                state.raiseVersion(raise);
+                updater.needsPlacement =
+                        raise.initialLimits() != null && !state.listNodes().isEmpty();
+            }
             case CatalogCommand.ConfirmDeliveries confirmation ->
                 confirmation
                         .deliveries()

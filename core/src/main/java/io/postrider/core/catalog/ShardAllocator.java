@@ -143,7 +143,9 @@ final class ShardAllocator {
             replicas.removeIf(node -> !node.isIn(ring.getHosts()));
             replicaSets.add(replicas);
         }
-        new SystemPlacement(ring.getHosts(), state.getFailureDomain()).spreadReplicas(replicaSets);
+        // A replica that replays the entries of an older format must reach the state of those that applied them then.
+        new SystemPlacement(ring.getHosts(), state.getFailureDomain(), state.findLimits() == null)
+                .spreadReplicas(replicaSets);
         for (ShardRecord shard : shards) {
             List<NodeInfo> desired = replicaSets.get(shard.shardId());
             List<NodeInfo> nearest = ring.selectNearest(desired.getFirst(), desired, desired.size() + SPARE_COUNT);

@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,32 +13,64 @@ import java.util.Map;
 
 /**
  * Spreads the replicas and leaders of the catalog and the directory. A replica moves only if that lowers its cost, so
- * nothing moves once the cluster has a machine for each of them.
+ * nothing moves once the cluster has a machine for each of them. See journal/design/system-quorums.md.
  */
 final class SystemPlacement {
-    // In descending priority: one replica per machine, a quorum within one region, distinct sites, distinct nodes.
-    private static final int SAME_MACHINE_COST = 1024;
+    /** Five voters and a substitute, so that the cluster still repairs itself. */
+    private static final int MIN_DOMAINS_FOR_MAX_VOTERS = Membership.MAX_SYSTEM_VOTER_COUNT + 1;
+
+    // In descending priority: no quorum in one site, one replica per machine, one region, distinct sites, distinct
+    // nodes.
+    private static final int SITE_QUORUM_COST = 1 << 20;
+    private static final int SAME_MACHINE_COST = 2048;
     private static final int OTHER_REGION_COST = 384;
     private static final int SAME_SITE_COST = 32;
 
     private final List<NodeInfo> activeNodes;
     private final FailureDomain failureDomain;
+    private final int voterCount;
+    private final int maxVotersPerSite;
     private final Map<String, Integer> countsByMachine = new HashMap<>();
     private final Long2IntOpenHashMap countsByNode = new Long2IntOpenHashMap();
 
-    SystemPlacement(List<NodeInfo> activeNodes, FailureDomain failureDomain) {
+    /** @param isLegacy whether to repeat the placement of format 3, which had three voters in any sites */
+    SystemPlacement(List<NodeInfo> activeNodes, FailureDomain failureDomain, boolean isLegacy) {
         this.activeNodes = activeNodes;
         this.failureDomain = failureDomain;
+        boolean spansSites =
+                !isLegacy && FailureDomain.SITE.selectIndependent(activeNodes).size() == Membership.REPLICA_COUNT;
+        boolean hasEnoughDomains = failureDomain
+                        .selectIndependent(activeNodes, MIN_DOMAINS_FOR_MAX_VOTERS)
+                        .size()
+                == MIN_DOMAINS_FOR_MAX_VOTERS;
+        voterCount = !isLegacy && hasEnoughDomains && (!spansSites || canSpreadMaxVoters())
+                ? Membership.MAX_SYSTEM_VOTER_COUNT
+                : Membership.REPLICA_COUNT;
+        maxVotersPerSite = spansSites ? voterCount / 2 : voterCount;
+    }
+
+    private boolean canSpreadMaxVoters() {
+        List<NodeInfo> voters = new ArrayList<>();
+        for (NodeInfo node : activeNodes) {
+            if (voters.size() < Membership.MAX_SYSTEM_VOTER_COUNT
+                    && node.countInSameSite(voters) < Membership.MAX_SYSTEM_VOTER_COUNT / 2
+                    && failureDomain.isIndependent(node, voters)) {
+                voters.add(node);
+            }
+        }
+        return voters.size() == Membership.MAX_SYSTEM_VOTER_COUNT;
     }
 
     /** Completes and improves each list in place, and puts its leader first. The first list changes least. */
     void spreadReplicas(List<List<NodeInfo>> replicaSets) {
+        replicaSets.forEach(replicas -> replicas.subList(Math.min(voterCount, replicas.size()), replicas.size())
+                .clear());
         replicaSets.forEach(replicas -> replicas.forEach(node -> addCount(node, 1)));
         boolean hasChanged = true;
         while (hasChanged) {
             hasChanged = false;
             for (List<NodeInfo> replicas : replicaSets.reversed()) {
-                for (int index = 0; index < Math.min(replicas.size() + 1, Membership.REPLICA_COUNT); index++) {
+                for (int index = 0; index < Math.min(replicas.size() + 1, voterCount); index++) {
                     hasChanged |= improveReplica(replicas, index);
                 }
             }
@@ -81,9 +114,9 @@ final class SystemPlacement {
         int cost = SAME_MACHINE_COST * countsByMachine.getOrDefault(node.machine(), 0) + countsByNode.get(node.id());
         for (NodeInfo other : others) {
             cost += other.region().equals(node.region()) ? 0 : OTHER_REGION_COST;
-            cost += other.site().equals(node.site()) ? SAME_SITE_COST : 0;
         }
-        return cost;
+        int sameSiteCount = node.countInSameSite(others);
+        return cost + SAME_SITE_COST * sameSiteCount + (sameSiteCount >= maxVotersPerSite ? SITE_QUORUM_COST : 0);
     }
 
     private void addCount(NodeInfo node, int delta) {

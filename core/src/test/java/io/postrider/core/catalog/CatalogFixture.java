@@ -2,6 +2,7 @@ package io.postrider.core.catalog;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
+import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
@@ -33,6 +34,11 @@ final class CatalogFixture {
                 .map(node -> new Topology.NodeEntry(node, Topology.NodeState.ACTIVE, describeProcess(node)))
                 .toList();
         CatalogUpdater.applyCommand(state, 1, new CatalogCommand.Initialize(entries, domain));
+    }
+
+    /** Applies the first command of a leader, without which the catalog keeps the placement of format 3. */
+    void startLeader() {
+        CatalogUpdater.applyCommand(state, 1, new CatalogCommand.RaiseVersion(0, 0, 0, Limits.DEFAULT));
     }
 
     void joinNodes(List<NodeInfo> nodes) {

@@ -33,6 +33,7 @@ class PlacementTest {
             }
         }
         Collections.shuffle(nodes, random);
+        fixture.startLeader();
         fixture.initializeCatalog(domain.selectIndependent(nodes), domain);
         nodes.forEach(node -> fixture.joinNodes(List.of(node)));
 
@@ -56,6 +57,36 @@ class PlacementTest {
         }
     }
 
+    @Property(seed = "1", tries = 200)
+    void noSiteHasTheQuorumOfASystemShard(@ForAll long seed, @ForAll boolean isUpgraded) {
+        SplittableRandom random = new SplittableRandom(seed);
+        CatalogFixture fixture = new CatalogFixture();
+        if (!isUpgraded) {
+            fixture.startLeader();
+        }
+        List<NodeInfo> nodes = new ArrayList<>(fixture.createSite("region-0", "site-0", 3));
+        fixture.initializeCatalog(nodes, FailureDomain.MACHINE);
+        int capacity = 2;
+        for (int site = random.nextInt(2, 7); site > 0; site--) {
+            int machineCount = random.nextInt(1, 4);
+            capacity += Math.min(2, machineCount);
+            nodes.addAll(fixture.createSite("region-" + random.nextInt(3), "site-" + site, machineCount));
+        }
+        nodes.forEach(node -> fixture.joinNodes(List.of(node)));
+        if (isUpgraded) {
+            assertThat(fixture.state.listSystemShards())
+                    .allMatch(shard -> fixture.listDesired(shard).size() == 3);
+            fixture.startLeader();
+        }
+
+        int expectedCount = capacity >= 5 && nodes.size() >= 6 ? 5 : 3;
+        for (ShardRecord shard : fixture.state.listSystemShards()) {
+            List<NodeInfo> voters = fixture.listDesired(shard);
+            assertThat(voters).map(NodeInfo::machine).hasSize(expectedCount).doesNotHaveDuplicates();
+            assertThat(voters).allMatch(voter -> voter.countInSameSite(voters) <= expectedCount / 2);
+        }
+    }
+
     @Test
     void loadIsBalancedOverSitesOfOneToThreeMachines() {
         List<NodeInfo> nodes = joinSites(400);
@@ -66,7 +97,7 @@ class PlacementTest {
         List<NodeInfo> systemReplicas = catalog.state.listSystemShards().stream()
                 .flatMap(shard -> catalog.listDesired(shard).stream())
                 .toList();
-        assertThat(systemReplicas).map(NodeInfo::machine).hasSize(27).doesNotHaveDuplicates();
+        assertThat(systemReplicas).map(NodeInfo::machine).hasSize(45).doesNotHaveDuplicates();
     }
 
     @Test
@@ -124,6 +155,7 @@ class PlacementTest {
         for (int site = 0; site < siteCount; site++) {
             nodes.addAll(catalog.createSite("region-" + (site % 4), "site-" + site, 1 + site % 3));
         }
+        catalog.startLeader();
         catalog.initializeCatalog(nodes.subList(0, 3), FailureDomain.MACHINE);
         catalog.joinNodes(nodes);
         return nodes;

@@ -51,6 +51,14 @@ public record NodeInfo(
         return false;
     }
 
+    public int countInSameSite(List<NodeInfo> nodes) {
+        int count = 0;
+        for (NodeInfo node : nodes) {
+            count += node.site.equals(site) ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Returns the index of the event loop that hosts this node's replica of {@code shardId}. */
     public int getLoopIndex(int shardId) {
         return Math.floorMod(shardId, loopCount);

@@ -29,9 +29,13 @@ public enum FailureDomain {
 
     /** Returns the first nodes of {@code candidates} in distinct failure domains, at most one per replica of a shard. */
     public List<NodeInfo> selectIndependent(List<NodeInfo> candidates) {
+        return selectIndependent(candidates, Membership.REPLICA_COUNT);
+    }
+
+    public List<NodeInfo> selectIndependent(List<NodeInfo> candidates, int maxCount) {
         List<NodeInfo> selected = new ArrayList<>();
         for (NodeInfo candidate : candidates) {
-            if (selected.size() < Membership.REPLICA_COUNT && isIndependent(candidate, selected)) {
+            if (selected.size() < maxCount && isIndependent(candidate, selected)) {
                 selected.add(candidate);
             }
         }

@@ -12,6 +12,10 @@ import java.util.function.Function;
  */
 public record Membership(int shardId, long version, List<NodeInfo> voters, List<NodeInfo> learners) {
     public static final int REPLICA_COUNT = 3;
+
+    /** The voters of the catalog and of each directory shard in a cluster with enough machines. */
+    public static final int MAX_SYSTEM_VOTER_COUNT = 5;
+
     public static final long INITIAL_VERSION = 1;
 
     /** Returns the voters, then the learners. */

@@ -31,9 +31,16 @@ public record ShardPlan(
                 && current.version() == membership.version()
                 && leaderId == getDesiredLeaderId()
                 && current.learners().isEmpty()
-                && desired.size() == Membership.REPLICA_COUNT
+                && desired.size() >= Membership.REPLICA_COUNT
                 && current.voters().size() == desired.size()
                 && desired.stream().allMatch(node -> node.isIn(current.voters()));
+    }
+
+    /** Returns how many voters the shard should have. A plan without desired nodes keeps five voters. */
+    public int getVoterCount() {
+        return desired.isEmpty() && membership.voters().size() >= Membership.MAX_SYSTEM_VOTER_COUNT
+                ? Membership.MAX_SYSTEM_VOTER_COUNT
+                : Math.max(Membership.REPLICA_COUNT, desired.size());
     }
 
     /** Returns 0 if no active node exists. */

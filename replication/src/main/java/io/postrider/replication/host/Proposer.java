@@ -80,7 +80,9 @@ final class Proposer {
     long getIsolationMs() {
         return consensus.listFollowers().stream()
                 .mapToLong(FollowerHealth::getOverdueMs)
-                .min()
+                .sorted()
+                .skip(Memberships.countRequiredFollowers(log.getEffectiveMembership()) - 1)
+                .findFirst()
                 .orElse(0);
     }
 
@@ -109,10 +111,11 @@ final class Proposer {
     /** Returns whether another voter has {@code fault} and no responsive voter can take its place in the quorum. */
     boolean isQuorumAffected(Predicate<FollowerHealth> fault) {
         boolean isAnyAffected = false;
+        int missingCount = Memberships.countRequiredFollowers(log.getEffectiveMembership());
         for (FollowerHealth follower : consensus.listFollowers()) {
             if (follower.isVoter() && fault.test(follower)) {
                 isAnyAffected = true;
-            } else if (follower.isVoter() && follower.isResponsive()) {
+            } else if (follower.isVoter() && follower.isResponsive() && --missingCount == 0) {
                 return false;
             }
         }
@@ -143,10 +146,7 @@ final class Proposer {
                 responsiveIds.add(follower.getNode().id());
             }
         }
-        List<NodeInfo> jointQuorum =
-                Memberships.listJointQuorum(log.getCommittedMembership(), context.getFailureDomain());
         return findFollower(nodeId) != null
-                && Memberships.findNode(jointQuorum, nodeId) == null
                 && Memberships.isQuorum(remaining, context.getFailureDomain(), responsiveIds)
                 && changeMembership(remaining);
     }
@@ -201,7 +201,9 @@ final class Proposer {
     }
 
     private boolean changeMembership(Membership membership) {
-        if (isChangeInProgress() || !spansFailureDomains(membership)) {
+        if (isChangeInProgress()
+                || !spansFailureDomains(membership)
+                || !Memberships.isSafeChange(log.getCommittedMembership(), membership, context.getFailureDomain())) {
             return false;
         }
         consensus.appendEntry(RecordType.MEMBERSHIP, EntryIndex.MEMBERSHIP_CODEC.encode(membership));

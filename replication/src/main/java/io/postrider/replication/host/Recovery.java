@@ -154,7 +154,7 @@ final class Recovery {
         Set<String> names = new TreeSet<>();
         for (Membership membership : listMemberships()) {
             boolean isVoter = Memberships.isVoter(membership, context.getNodeId());
-            boolean isReplacement = !isVoter && membership.voters().size() == Membership.REPLICA_COUNT;
+            boolean isReplacement = !isVoter && membership.voters().size() >= Membership.REPLICA_COUNT;
             List<String> missing = (isVoter ? Memberships.listMembers(membership) : membership.voters())
                     .stream()
                             .filter(node -> node.id() != context.getNodeId())

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries and single-member changes of a {@link Membership}. Nodes are compared by id. */
 public final class Memberships {
-    /** Three, and a fourth while a voter is replaced. */
-    public static final int MAX_VOTER_COUNT = 4;
+    /** Includes the successor of a voter that is being replaced. */
+    public static final int MAX_VOTER_COUNT = Membership.MAX_SYSTEM_VOTER_COUNT + 1;
+
+    private static final int JOINT_VOTER_COUNT = Membership.REPLICA_COUNT + 1;
 
     private static final int EPOCH_SHIFT = 32;
 
@@ -54,13 +56,32 @@ public final class Memberships {
      */
     public static List<NodeInfo> listJointQuorum(Membership membership, FailureDomain failureDomain) {
         List<NodeInfo> voters = membership.voters();
-        if (voters.size() < MAX_VOTER_COUNT) {
+        if (voters.size() != JOINT_VOTER_COUNT) {
             return List.of();
         }
         List<NodeInfo> others = voters.stream()
                 .filter(voter -> !failureDomain.isShared(voter, voters.getLast()))
                 .toList();
         return others.size() == 2 && !failureDomain.isShared(others.getFirst(), others.getLast()) ? others : List.of();
+    }
+
+    /**
+     * Returns whether every quorum of {@code current} intersects every quorum of {@code next}, which differs by one member.
+     * Majorities always do. A joint quorum intersects only those of the three voters before and after it.
+     */
+    public static boolean isSafeChange(Membership current, Membership next, FailureDomain failureDomain) {
+        List<NodeInfo> jointQuorum = listJointQuorum(current, failureDomain);
+        if (jointQuorum.isEmpty()) {
+            return current.voters().size() <= JOINT_VOTER_COUNT
+                    || listJointQuorum(next, failureDomain).isEmpty();
+        }
+        return next.voters().size() <= JOINT_VOTER_COUNT
+                && jointQuorum.stream().allMatch(voter -> voter.isIn(next.voters()));
+    }
+
+    /** Returns how many other voters a leader needs at least for a quorum. */
+    public static int countRequiredFollowers(Membership membership) {
+        return Math.max(1, (membership.voters().size() - 1) / 2);
     }
 
     public static boolean isQuorum(Membership membership, FailureDomain failureDomain, Set<Long> nodeIds) {

@@ -265,7 +265,10 @@ final class StatusBuilder {
         leader.silentIds().stream()
                 .filter(nodeId -> !leader.voterIds().contains(nodeId))
                 .forEach(nodeId -> causes.add("the learner " + describeNode(nodeId) + " does not answer the leader"));
-        if (liveCount >= Membership.REPLICA_COUNT) {
+        int requiredCount = leader.voterIds().size() >= Membership.MAX_SYSTEM_VOTER_COUNT
+                ? Membership.MAX_SYSTEM_VOTER_COUNT
+                : Membership.REPLICA_COUNT;
+        if (liveCount >= requiredCount) {
             // A voter that reboots waits for every member, so the repair is unfinished while one is silent.
             return leader.silentIds().isEmpty()
                     ? null
@@ -279,8 +282,8 @@ final class StatusBuilder {
         if (leader.voterIds().size() < Membership.REPLICA_COUNT) {
             causes.add("a removed replica is not yet replaced");
         }
-        String reason = describeShard(leader.shardId()) + " has " + liveCount + " of " + Membership.REPLICA_COUNT
-                + " replicas: " + String.join("; ", causes);
+        String reason = describeShard(leader.shardId()) + " has " + liveCount + " of " + requiredCount + " replicas: "
+                + String.join("; ", causes);
         return new DegradedShard(leader.shardId(), true, liveCount, reason);
     }
 

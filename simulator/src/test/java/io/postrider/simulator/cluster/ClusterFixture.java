@@ -6,6 +6,7 @@ import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.Failure;
@@ -160,7 +161,15 @@ final class ClusterFixture {
         for (int shardId : cluster.groupReplicasByShard().keySet()) {
             assertThat(listReplicaMachines(shardId))
                     .as("shard %d", shardId)
-                    .hasSize(3)
+                    .hasSize(
+                            ShardIds.isDataShard(shardId)
+                                    ? 3
+                                    : cluster.findLeader(shardId)
+                                            .getReplica()
+                                            .getMembership()
+                                            .voters()
+                                            .size())
+                    .hasSizeBetween(3, 5)
                     .doesNotHaveDuplicates();
         }
     }

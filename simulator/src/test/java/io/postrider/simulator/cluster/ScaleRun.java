@@ -2,6 +2,7 @@ package io.postrider.simulator.cluster;
 
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.SimulatedCluster;
@@ -31,6 +32,8 @@ final class ScaleRun {
             long servingMs,
             long settledMs,
             long statusMs,
+            long dataMembershipChanges,
+            long systemMembershipChanges,
             LongSummaryStatistics replicas,
             LongSummaryStatistics peers,
             LongSummaryStatistics idlePeers,
@@ -99,6 +102,8 @@ final class ScaleRun {
                 servingMs,
                 settledMs,
                 statusMs,
+                countMembershipChanges(true),
+                countMembershipChanges(false),
                 ordinaryNodes.stream()
                         .mapToLong(node -> node.getReplicas().size())
                         .summaryStatistics(),
@@ -107,6 +112,17 @@ final class ScaleRun {
                 summarizeTraffic(ordinaryNodes, traffic -> traffic.frameCount * 1000 / IDLE_MS),
                 busiestFrames,
                 busiestBytes);
+    }
+
+    private long countMembershipChanges(boolean ofDataShards) {
+        return fixture.cluster.groupReplicasByShard().entrySet().stream()
+                .filter(shard -> ShardIds.isDataShard(shard.getKey()) == ofDataShards)
+                .mapToLong(shard -> shard.getValue().stream()
+                        .mapToLong(
+                                replica -> replica.getReplica().getMembership().version() - Membership.INITIAL_VERSION)
+                        .max()
+                        .orElseThrow())
+                .sum();
     }
 
     private static boolean hostsSystemShard(SimulatedNode node) {

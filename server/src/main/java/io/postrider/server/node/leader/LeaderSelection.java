@@ -174,7 +174,7 @@ public final class LeaderSelection {
         if (loop.isStopping()) {
             return false;
         }
-        if (!membership.learners().isEmpty() || membership.voters().size() > Membership.REPLICA_COUNT) {
+        if (!membership.learners().isEmpty() || membership.voters().size() > plan.getVoterCount()) {
             return true;
         }
         for (Voter voter : voters) {

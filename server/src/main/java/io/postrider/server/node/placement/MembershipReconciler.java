@@ -1,6 +1,8 @@
 package io.postrider.server.node.placement;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
@@ -43,6 +45,7 @@ public final class MembershipReconciler {
     private long failedLearnerId;
 
     private boolean isSearching;
+    private boolean isSiteLimited;
     private boolean isStopped;
 
     /** In ascending order of how much the shard gains from replacing a node. */
@@ -84,7 +87,7 @@ public final class MembershipReconciler {
         }
         if (!membership.learners().isEmpty()
                 || membership.version() != plan.membership().version()
-                || membership.voters().size() > Membership.REPLICA_COUNT) {
+                || hasSurplus(plan)) {
             nodeIds.add(config.node().id());
         }
         return nodeIds;
@@ -116,12 +119,35 @@ public final class MembershipReconciler {
         }
         if (learner != null) {
             advanceLearner(plan, status, learner);
-        } else if (voters.size() > Membership.REPLICA_COUNT) {
+        } else if (hasSurplus(plan)) {
             NodeInfo surplus = chooseSurplus(plan, status, resolveVoters(), null);
             removeMember(plan, surplus == null ? voters.getLast() : surplus);
         } else {
             searchCandidate(plan, status);
         }
+    }
+
+    private boolean hasSurplus(ShardPlan plan) {
+        Membership membership = replica.getMembership();
+        int voterCount = membership.voters().size();
+        return voterCount > plan.getVoterCount()
+                || (voterCount > Membership.REPLICA_COUNT
+                        && (countDomains(resolveVoters()) < voterCount
+                                || !Memberships.listJointQuorum(membership, getFailureDomain())
+                                        .isEmpty()));
+    }
+
+    private FailureDomain getFailureDomain() {
+        return config.failureDomain();
+    }
+
+    private int countDomains(List<NodeInfo> nodes) {
+        return getFailureDomain().selectIndependent(nodes, nodes.size()).size();
+    }
+
+    /** Returns how many of the voters that stay may be silent during a promotion, which can raise the quorum. */
+    private int getSilentVoterLimit() {
+        return replica.getMembership().voters().size() > Membership.REPLICA_COUNT ? 1 : 0;
     }
 
     private void advanceLearner(ShardPlan plan, ReplicaStatus status, Follower learner) {
@@ -132,7 +158,8 @@ public final class MembershipReconciler {
         } else if (!isImprovement(plan, status, node)) {
             removeMember(plan, node);
         } else if (learner.isCaughtUp()) {
-            promoteLearner(plan, status, node, choosePredecessor(plan, status, node));
+            promoteLearner(
+                    plan, status, node, canGrow(plan, status, node) ? null : choosePredecessor(plan, status, node));
         }
     }
 
@@ -145,8 +172,11 @@ public final class MembershipReconciler {
         // A fourth voter raises the quorum, so those that stay must have responded since the learner caught up.
         long maxSilenceMs = Math.min(learnerCaughtUpAge.getElapsedMs(), ReplicaStatus.SILENCE_TIMEOUT_MS);
         if (status.followers().stream()
-                .filter(follower -> predecessor == null || follower.node().id() != predecessor.id())
-                .anyMatch(follower -> follower.silenceMs() >= maxSilenceMs)) {
+                        .filter(follower ->
+                                predecessor == null || follower.node().id() != predecessor.id())
+                        .filter(follower -> follower.silenceMs() >= maxSilenceMs)
+                        .count()
+                > getSilentVoterLimit()) {
             return;
         }
         if (predecessor != null && predecessor.id() == config.node().id()) {
@@ -176,25 +206,63 @@ public final class MembershipReconciler {
                         && lastSearchAge.getElapsedMs() < SEARCH_INTERVAL_MS)) {
             return;
         }
-        boolean needsSubstitute = voters.size() < Membership.REPLICA_COUNT
-                || voters.stream()
-                        .anyMatch(voter -> getFitness(plan, status, voter).compareTo(Fitness.SUBSTITUTE) > 0);
+        boolean needsSubstitute =
+                voters.size() < plan.getVoterCount() || voters.stream().anyMatch(voter -> isUnfit(plan, status, voter));
         if (!needsSubstitute && plan.desired().stream().allMatch(node -> node.isIn(voters))) {
             return;
         }
         isSearching = true;
+        isSiteLimited = needsSubstitute && !ShardIds.isDataShard(replica.getShardId());
         CandidateSearch search = new CandidateSearch(
                 config.node(),
                 loop.getRouter(),
                 plan,
                 node -> !isStopped
                         && !(needsSubstitute && node.id() == failedLearnerId)
-                        && isImprovement(plan, replica.getStatus(), node));
+                        && isImprovement(plan, replica.getStatus(), node)
+                        && !(isSiteLimited && exceedsSiteLimit(plan, node)));
         if (needsSubstitute) {
-            search.findAnyNode(plan.desired(), node -> onSearchResult(plan, node));
+            findSubstitute(plan, search);
         } else {
             search.findNode(plan.desired(), node -> onSearchResult(plan, node));
         }
+    }
+
+    private void findSubstitute(ShardPlan plan, CandidateSearch search) {
+        search.findAnyNode(plan.desired(), node -> {
+            if (node == null && isSiteLimited) {
+                isSiteLimited = false;
+                findSubstitute(plan, search);
+                return;
+            }
+            if (node == null && !isStopped) {
+                removeUnfitVoter(plan);
+            }
+            onSearchResult(plan, node);
+        });
+    }
+
+    /** Returns whether {@code substitute} would give its site a quorum. */
+    private boolean exceedsSiteLimit(ShardPlan plan, NodeInfo substitute) {
+        ReplicaStatus status = replica.getStatus();
+        List<NodeInfo> staying = resolveVoters().stream()
+                .filter(voter -> !isUnfit(plan, status, voter))
+                .toList();
+        return !substitute.isIn(plan.desired()) && substitute.countInSameSite(staying) >= plan.getVoterCount() / 2;
+    }
+
+    /** A rebooted voter waits for every member, so above three voters one that has no successor is removed too. */
+    private void removeUnfitVoter(ShardPlan plan) {
+        ReplicaStatus status = replica.getStatus();
+        List<NodeInfo> voters = resolveVoters();
+        NodeInfo surplus = voters.size() > Membership.REPLICA_COUNT ? chooseSurplus(plan, status, voters, null) : null;
+        if (surplus != null && isUnfit(plan, status, surplus)) {
+            removeMember(plan, surplus);
+        }
+    }
+
+    private boolean isUnfit(ShardPlan plan, ReplicaStatus status, NodeInfo voter) {
+        return getFitness(plan, status, voter).compareTo(Fitness.SUBSTITUTE) > 0;
     }
 
     private void onSearchResult(ShardPlan plan, @Nullable NodeInfo node) {
@@ -220,9 +288,21 @@ public final class MembershipReconciler {
         if (candidate.isIn(voters)) {
             return false;
         }
-        return voters.size() < Membership.REPLICA_COUNT
-                ? config.failureDomain().isIndependent(candidate, voters)
-                : choosePredecessor(plan, status, candidate) != null;
+        return canGrow(plan, status, candidate)
+                || (voters.size() >= Membership.REPLICA_COUNT && choosePredecessor(plan, status, candidate) != null);
+    }
+
+    /** Returns whether {@code candidate} can become a voter without replacing one. */
+    private boolean canGrow(ShardPlan plan, ReplicaStatus status, NodeInfo candidate) {
+        List<NodeInfo> voters = replica.getMembership().voters();
+        List<NodeInfo> silentNodes = listSilentNodes(status);
+        return voters.size() < plan.getVoterCount()
+                && getFailureDomain().isIndependent(candidate, voters)
+                && (voters.size() < Membership.REPLICA_COUNT
+                        || voters.stream()
+                                        .filter(voter -> voter.isIn(silentNodes))
+                                        .count()
+                                <= getSilentVoterLimit());
     }
 
     private List<NodeInfo> resolveVoters() {
@@ -238,29 +318,33 @@ public final class MembershipReconciler {
         NodeInfo surplus = chooseSurplus(plan, status, nodes, candidate);
         // While another voter is silent the learner cannot be promoted, and it would block that voter's repair.
         List<NodeInfo> silentNodes = listSilentNodes(status);
-        boolean isBlocked =
-                nodes.stream().anyMatch(node -> node != surplus && node != candidate && node.isIn(silentNodes));
+        boolean isBlocked = nodes.stream()
+                        .filter(node -> node != surplus && node != candidate && node.isIn(silentNodes))
+                        .count()
+                > getSilentVoterLimit();
         return surplus == candidate || isBlocked ? null : surplus;
     }
 
-    /** Returns the least fit of four nodes without which three failure domains remain. A tie goes against the newcomer. */
+    /** Returns the least fit of {@code nodes} without which the most failure domains remain, and at least three. A tie goes against the newcomer. */
     private @Nullable NodeInfo chooseSurplus(
             ShardPlan plan, ReplicaStatus status, List<NodeInfo> nodes, @Nullable NodeInfo newcomer) {
         List<NodeInfo> silentNodes = listSilentNodes(status);
         // Quorums follow the labels in the membership, which may differ from the current ones.
-        List<NodeInfo> jointQuorum = Memberships.listJointQuorum(replica.getMembership(), config.failureDomain());
+        Membership membership = replica.getMembership();
+        int requiredDomainCount = Math.max(Membership.REPLICA_COUNT, Math.min(nodes.size() - 1, countDomains(nodes)));
+        boolean isSystemShard = !ShardIds.isDataShard(replica.getShardId());
         return nodes.stream()
-                .filter(node -> !node.isIn(jointQuorum))
-                .filter(node -> config.failureDomain()
-                                .selectIndependent(nodes.stream()
-                                        .filter(other -> other != node)
-                                        .toList())
-                                .size()
-                        == Membership.REPLICA_COUNT)
+                .filter(node -> newcomer != null
+                        || Memberships.isSafeChange(
+                                membership, Memberships.removeMember(membership, node.id()), getFailureDomain()))
+                .filter(node -> countDomains(
+                                nodes.stream().filter(other -> other != node).toList())
+                        >= requiredDomainCount)
                 .max(Comparator.comparing((NodeInfo node) -> newcomer == null && node.isIn(silentNodes))
                         .thenComparing(node -> getFitness(plan, status, node))
                         .thenComparing(node -> node == newcomer)
                         .thenComparing(node -> node.isIn(silentNodes))
+                        .thenComparing(node -> isSystemShard ? node.countInSameSite(nodes) : 0)
                         .thenComparing(node -> node.id() != config.node().id()))
                 .orElse(null);
     }
