@@ -12,6 +12,7 @@ import io.postrider.routing.access.Router;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,18 +24,30 @@ import org.jspecify.annotations.Nullable;
 /** For one term of the catalog's leader, sends changed assignments to their nodes. Nodes never poll. */
 final class AssignmentPublisher {
     private static final int MAX_CONCURRENT_CALLS = 64;
+
+    /** Each costs a TLS handshake, which delays the leader's heartbeats and responses. */
+    private static final int MAX_CONCURRENT_FIRST_CALLS = 12;
+
     private static final int CALL_TIMEOUT_MS = 2000;
     private static final int MAX_RETRY_DELAY_MS = 8000;
     private static final int MAX_ATTEMPTS_FOR_INACTIVE_NODE = 100;
     private static final int CONFIRMATION_DELAY_MS = 1000;
 
+    /** The pause between two assignments of one node. In a large cluster each makes dozens of mirrors fetch the topology. */
+    private static final int PAUSE_MS_PER_NODE = 1;
+
+    private static final int MAX_PAUSE_MS = 2000;
+
+    private final long ownNodeId;
     private final EventLoop loop;
     private final Router router;
     private final CatalogState state;
     private final Consumer<CatalogCommand> proposer;
     private final LongLinkedOpenHashSet queuedNodeIds = new LongLinkedOpenHashSet();
 
-    /** The nodes that are queued, being called, or waiting for a retry. */
+    private final LongLinkedOpenHashSet newNodeIds = new LongLinkedOpenHashSet();
+
+    /** The nodes that are queued, being called, or waiting for a retry or for the end of their pause. */
     private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
 
     /** A node confirms an assignment only after it has saved the controllers of that assignment. */
@@ -43,6 +56,7 @@ final class AssignmentPublisher {
     private List<CatalogCommand.Delivery> unconfirmed = new ArrayList<>();
     private Cancellable confirmationTimer = Cancellable.NONE;
     private int callCount;
+    private int firstCallCount;
     private boolean isStopped;
 
     private static final class Attempt {
@@ -51,7 +65,9 @@ final class AssignmentPublisher {
         Cancellable pending = Cancellable.NONE;
     }
 
-    AssignmentPublisher(EventLoop loop, Router router, CatalogState state, Consumer<CatalogCommand> proposer) {
+    AssignmentPublisher(
+            long ownNodeId, EventLoop loop, Router router, CatalogState state, Consumer<CatalogCommand> proposer) {
+        this.ownNodeId = ownNodeId;
         this.loop = loop;
         this.router = router;
         this.state = state;
@@ -97,6 +113,16 @@ final class AssignmentPublisher {
         }
     }
 
+    /** Queues nodes that have just joined. Neighbors get their assignments together, because a new shard waits for all its voters. */
+    void enqueueNewNodes(List<Long> nodeIds) {
+        state.resolveNodes(nodeIds).stream()
+                .sorted(Comparator.comparing(NodeInfo::region)
+                        .thenComparing(NodeInfo::site)
+                        .thenComparing(NodeInfo::machine))
+                .filter(node -> attempts.putIfAbsent(node.id(), new Attempt()) == null)
+                .forEach(node -> newNodeIds.add(node.id()));
+    }
+
     /** Ends the retry delay of a node that has shown that it is up. */
     void resetBackoff(long nodeId) {
         Attempt attempt = attempts.get(nodeId);
@@ -110,8 +136,12 @@ final class AssignmentPublisher {
     }
 
     void sendQueued() {
-        while (callCount < MAX_CONCURRENT_CALLS && !queuedNodeIds.isEmpty()) {
-            long nodeId = queuedNodeIds.removeFirstLong();
+        while (callCount < MAX_CONCURRENT_CALLS
+                && (!queuedNodeIds.isEmpty()
+                        || (!newNodeIds.isEmpty() && firstCallCount < MAX_CONCURRENT_FIRST_CALLS))) {
+            boolean isFirstCall = queuedNodeIds.isEmpty();
+            long nodeId = (isFirstCall ? newNodeIds : queuedNodeIds).removeFirstLong();
+            firstCallCount += isFirstCall ? 1 : 0;
             Attempt attempt = Objects.requireNonNull(attempts.get(nodeId));
             Assignment assignment = CatalogViews.buildAssignment(state, nodeId);
             callCount++;
@@ -119,10 +149,11 @@ final class AssignmentPublisher {
                     assignment.entry().info(),
                     ShardIds.CATALOG,
                     () -> chooseRelay(assignment),
-                    new ClusterRequest.Assign(assignment),
+                    new ClusterRequest.Assign(assignment, ownNodeId),
                     CALL_TIMEOUT_MS,
                     response -> {
                         callCount--;
+                        firstCallCount -= isFirstCall ? 1 : 0;
                         if (!(response instanceof Failure)) {
                             savedControllerVersions.put(nodeId, assignment.controllerVersion());
                         }
@@ -149,9 +180,18 @@ final class AssignmentPublisher {
             attempt.pending = loop.schedule(delayMs, TimeUnit.MILLISECONDS, () -> retryDelivery(nodeId, attempt));
             return;
         }
+        int nodeCount = state.listNodes().size();
+        attempt.pending = loop.schedule(
+                Math.min(MAX_PAUSE_MS, PAUSE_MS_PER_NODE * nodeCount),
+                TimeUnit.MILLISECONDS,
+                () -> finishAttempt(nodeId, sentVersion));
+    }
+
+    private void finishAttempt(long nodeId, long sentVersion) {
         attempts.remove(nodeId);
-        if (node.assignmentVersion() != sentVersion) {
+        if (state.getNode(nodeId).assignmentVersion() != sentVersion) {
             enqueueNode(nodeId);
+            sendQueued();
             return;
         }
         if (unconfirmed.isEmpty()) {

@@ -15,11 +15,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CatalogCommand {
     Codec<CatalogCommand> CODEC = Codec.ofStored(CatalogCommand.class);
 
-    /** Registers the founders and the shards that they bootstrapped. Only the first one has an effect. */
+    /**
+     * Registers the founders and the shards that they bootstrapped. Only the first one has an effect.
+     *
+     * @param leaderId the founder that won the catalog's election and should keep leading it, or 0 for the first
+     */
     @Tag(1)
-    record Initialize(List<Topology.NodeEntry> founders, FailureDomain failureDomain) implements CatalogCommand {}
+    record Initialize(
+            List<Topology.NodeEntry> founders,
+            FailureDomain failureDomain,
+            @Field(2) long leaderId) implements CatalogCommand {}
 
-    /** Applies the requests in order, and then places replicas once. */
+    /** Applies the requests in order, and then places replicas once, unless only new nodes need that. */
     @Tag(2)
     record ApplyRequests(List<CatalogRequest> requests) implements CatalogCommand {}
 
@@ -43,6 +50,10 @@ public sealed interface CatalogCommand {
             int recoveryCount,
             int shardIdGap,
             @Field(3) @Nullable Limits initialLimits) implements CatalogCommand {}
+
+    /** Places replicas after new nodes have joined. */
+    @Tag(160)
+    record PlaceShards() implements CatalogCommand {}
 
     record Delivery(long nodeId, long assignmentVersion) {}
 }

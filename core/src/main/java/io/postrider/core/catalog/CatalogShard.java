@@ -52,6 +52,7 @@ public final class CatalogShard implements ShardService {
     private final ControllerEvaluator evaluator;
     private final Supplier<CatalogCommand.@Nullable Initialize> initialization;
     private final ReturningShards returningShards;
+    private final JoinBatch joinBatch;
     private CatalogState state = new CatalogState(this::onAssignmentChanged);
     private boolean isRestoring;
     private @Nullable ReplicatedLog log;
@@ -78,6 +79,7 @@ public final class CatalogShard implements ShardService {
         this.context = context;
         this.router = router;
         returningShards = new ReturningShards(router);
+        joinBatch = new JoinBatch(context.loop(), this::placeJoinedNodes);
         this.evaluator = evaluator;
         this.initialization = initialization;
     }
@@ -352,6 +354,13 @@ public final class CatalogShard implements ShardService {
         }
         List<Update> batch = queuedUpdates;
         queuedUpdates = new ArrayList<>();
+        for (Update update : batch) {
+            // The log orders the placement after this entry.
+            if (update.request() instanceof ClusterRequest.Join join
+                    && state.findNode(join.node().id()) == null) {
+                joinBatch.addNode(join.node().id());
+            }
+        }
         proposeCommand(
                 new CatalogCommand.ApplyRequests(
                         batch.stream().map(Update::request).toList()),
@@ -366,8 +375,16 @@ public final class CatalogShard implements ShardService {
         getLog().propose(CatalogCommand.CODEC.encode(command), onApplied);
     }
 
+    private void placeJoinedNodes(List<Long> nodeIds) {
+        proposeCommand(new CatalogCommand.PlaceShards(), () -> {
+            joinBatch.removeNodes(nodeIds);
+            Objects.requireNonNull(publisher).enqueueNewNodes(nodeIds);
+        });
+    }
+
     private void onAssignmentChanged(long nodeId) {
-        if (publisher != null) {
+        // Until its placement, a new node has all that it needs from the response to its join.
+        if (publisher != null && !joinBatch.containsNode(nodeId)) {
             publisher.enqueueNode(nodeId);
         }
     }
@@ -404,7 +421,8 @@ public final class CatalogShard implements ShardService {
                                 : 0,
                         context.getLimits()),
                 null);
-        publisher = new AssignmentPublisher(context.loop(), router, state, command -> proposeCommand(command, null));
+        publisher = new AssignmentPublisher(
+                context.node().id(), context.loop(), router, state, command -> proposeCommand(command, null));
         publisher.start();
         returningShards.awaitShards(state);
         applyRebalancing(state.getRebalancing().policy());
@@ -423,6 +441,7 @@ public final class CatalogShard implements ShardService {
         returningShards.cancelCalls();
         applyRebalancing(null);
         batchTimer.cancel();
+        joinBatch.clear();
         digestTimer.cancel();
         queuedUpdates = new ArrayList<>();
     }

@@ -154,6 +154,11 @@ final class CatalogState {
         failureDomain = domain;
     }
 
+    /** A replica that replays entries from before format 4 must reach the state of those that applied them then. */
+    boolean hasLegacyPlacement() {
+        return limits == null;
+    }
+
     boolean hasAcceptedDataLoss() {
         return recoveryCount > 0;
     }
@@ -248,7 +253,9 @@ final class CatalogState {
                 return;
             }
             entryVersion = previous.goal().ownerId() == goal.ownerId() ? previous.entryVersion() : version;
-        } else if (shardId == ShardIds.CATALOG && members.learnerIds().isEmpty()) {
+        } else if (shardId == ShardIds.CATALOG
+                && members.learnerIds().isEmpty()
+                && (hasLegacyPlacement() || needsAnnouncement(previous, members, goal))) {
             // A node must learn of new catalog replicas before all those that it knows are gone.
             invalidateAllAssignments();
         }
@@ -257,6 +264,13 @@ final class CatalogState {
         if (shard.isInTopology()) {
             topologyVersion = Math.max(topologyVersion, entryVersion);
         }
+    }
+
+    private static boolean needsAnnouncement(
+            @Nullable ShardRecord previous, ShardRecord.Members members, ShardRecord.Goal goal) {
+        return previous == null
+                || !members.voterIds().containsAll(previous.members().voterIds())
+                || members.voterIds().containsAll(goal.desiredIds());
     }
 
     void abandonShard(int shardId) {

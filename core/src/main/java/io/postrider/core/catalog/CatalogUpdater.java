@@ -10,6 +10,7 @@ import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology.NodeEntry;
 import io.postrider.protocol.topology.Topology.NodeState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,7 @@ final class CatalogUpdater {
             case CatalogCommand.Initialize initialization -> updater.initializeCatalog(initialization);
             case CatalogCommand.ApplyRequests batch -> batch.requests().forEach(updater::applyRequest);
             case CatalogCommand.CompareState _ -> {}
+            case CatalogCommand.PlaceShards _ -> updater.needsPlacement = true;
             case CatalogCommand.RaiseVersion raise -> {
                 state.raiseVersion(raise);
                 updater.needsPlacement =
@@ -86,11 +88,13 @@ final class CatalogUpdater {
         List<Long> founderIds = initialization.founders().stream()
                 .map(founder -> founder.info().id())
                 .toList();
+        List<Long> desiredIds = new ArrayList<>(founderIds);
+        Collections.swap(desiredIds, 0, Math.max(0, desiredIds.indexOf(initialization.leaderId())));
         for (int shardId = 0; shardId < ShardIds.FIRST_DATA_SHARD; shardId++) {
             state.putShard(
                     shardId,
                     ShardRecord.Members.createInitial(founderIds),
-                    new ShardRecord.Goal(founderIds.getFirst(), founderIds, List.of()));
+                    new ShardRecord.Goal(desiredIds.getFirst(), desiredIds, List.of()));
         }
         needsPlacement = true;
     }
@@ -138,7 +142,7 @@ final class CatalogUpdater {
                 || previous.entry().state() != nodeState
                 || !previous.getInfo().equals(join.node())) {
             replacePredecessors(entry, previous == null);
-            needsPlacement = true;
+            needsPlacement |= previous != null || state.hasLegacyPlacement();
         }
         state.putNode(entry);
     }

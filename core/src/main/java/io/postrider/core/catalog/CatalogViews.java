@@ -62,7 +62,7 @@ final class CatalogViews {
                         .toList());
     }
 
-    private static Membership buildMembership(CatalogState state, ShardRecord shard) {
+    static Membership buildMembership(CatalogState state, ShardRecord shard) {
         ShardRecord.Members members = shard.members();
         return new Membership(
                 shard.shardId(),

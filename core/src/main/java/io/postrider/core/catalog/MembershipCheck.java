@@ -34,6 +34,12 @@ final class MembershipCheck {
             check.refuseReport();
             return;
         }
+        // The first report of a shard has the voters that the catalog gave it.
+        ShardRecord shard = state.findShard(reported.shardId());
+        if (shard != null && isSameMembership(CatalogViews.buildMembership(state, shard), reported)) {
+            callback.accept(null);
+            return;
+        }
         List<NodeInfo> voters = state.resolveNodes(voterIds);
         check.pendingCount = voters.size();
         for (int index = 0; index < voters.size(); index++) {
@@ -53,14 +59,18 @@ final class MembershipCheck {
             return;
         }
         if (response instanceof ClusterResponse.KnownMembership(Membership known)
-                && known.version() == reported.version()
-                && NodeInfo.listIds(known.voters()).equals(NodeInfo.listIds(reported.voters()))
-                && NodeInfo.listIds(known.learners()).equals(NodeInfo.listIds(reported.learners()))) {
+                && isSameMembership(known, reported)) {
             pendingCount = 0;
             callback.accept(null);
         } else if (--pendingCount == 0) {
             refuseReport();
         }
+    }
+
+    private static boolean isSameMembership(Membership known, Membership reported) {
+        return known.version() == reported.version()
+                && NodeInfo.listIds(known.voters()).equals(NodeInfo.listIds(reported.voters()))
+                && NodeInfo.listIds(known.learners()).equals(NodeInfo.listIds(reported.learners()));
     }
 
     private void refuseReport() {

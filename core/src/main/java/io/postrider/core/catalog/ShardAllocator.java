@@ -143,8 +143,7 @@ final class ShardAllocator {
             replicas.removeIf(node -> !node.isIn(ring.getHosts()));
             replicaSets.add(replicas);
         }
-        // A replica that replays the entries of an older format must reach the state of those that applied them then.
-        new SystemPlacement(ring.getHosts(), state.getFailureDomain(), state.findLimits() == null)
+        new SystemPlacement(ring.getHosts(), state.getFailureDomain(), state.hasLegacyPlacement())
                 .spreadReplicas(replicaSets);
         for (ShardRecord shard : shards) {
             List<NodeInfo> desired = replicaSets.get(shard.shardId());

@@ -28,6 +28,7 @@ final class SystemPlacement {
 
     private final List<NodeInfo> activeNodes;
     private final FailureDomain failureDomain;
+    private final boolean isLegacy;
     private final int voterCount;
     private final int maxVotersPerSite;
     private final Map<String, Integer> countsByMachine = new HashMap<>();
@@ -37,6 +38,7 @@ final class SystemPlacement {
     SystemPlacement(List<NodeInfo> activeNodes, FailureDomain failureDomain, boolean isLegacy) {
         this.activeNodes = activeNodes;
         this.failureDomain = failureDomain;
+        this.isLegacy = isLegacy;
         boolean spansSites =
                 !isLegacy && FailureDomain.SITE.selectIndependent(activeNodes).size() == Membership.REPLICA_COUNT;
         boolean hasEnoughDomains = failureDomain
@@ -66,15 +68,28 @@ final class SystemPlacement {
         replicaSets.forEach(replicas -> replicas.subList(Math.min(voterCount, replicas.size()), replicas.size())
                 .clear());
         replicaSets.forEach(replicas -> replicas.forEach(node -> addCount(node, 1)));
+        if (!isLegacy && !replicaSets.getFirst().isEmpty()) {
+            // Every node has a connection to the catalog's leader, so that replica is the last to move.
+            improveReplicas(replicaSets, true);
+        }
+        improveReplicas(replicaSets, false);
+        chooseLeaders(replicaSets);
+    }
+
+    private void improveReplicas(List<List<NodeInfo>> replicaSets, boolean keepsCatalogLeader) {
         boolean hasChanged = true;
         while (hasChanged) {
             hasChanged = false;
             for (List<NodeInfo> replicas : replicaSets.reversed()) {
-                for (int index = 0; index < Math.min(replicas.size() + 1, voterCount); index++) {
+                int firstIndex = keepsCatalogLeader && replicas == replicaSets.getFirst() ? 1 : 0;
+                for (int index = firstIndex; index < Math.min(replicas.size() + 1, voterCount); index++) {
                     hasChanged |= improveReplica(replicas, index);
                 }
             }
         }
+    }
+
+    private void chooseLeaders(List<List<NodeInfo>> replicaSets) {
         countsByMachine.clear();
         countsByNode.clear();
         for (List<NodeInfo> replicas : replicaSets) {

@@ -33,7 +33,7 @@ final class CatalogFixture {
         List<Topology.NodeEntry> entries = founders.stream()
                 .map(node -> new Topology.NodeEntry(node, Topology.NodeState.ACTIVE, describeProcess(node)))
                 .toList();
-        CatalogUpdater.applyCommand(state, 1, new CatalogCommand.Initialize(entries, domain));
+        CatalogUpdater.applyCommand(state, 1, new CatalogCommand.Initialize(entries, domain, 0));
     }
 
     /** Applies the first command of a leader, without which the catalog keeps the placement of format 3. */
@@ -52,6 +52,9 @@ final class CatalogFixture {
 
     void applyRequests(ClusterRequest.CatalogRequest... requests) {
         CatalogUpdater.applyCommand(state, 1, new CatalogCommand.ApplyRequests(List.of(requests)));
+        if (!state.hasLegacyPlacement()) {
+            CatalogUpdater.applyCommand(state, 1, new CatalogCommand.PlaceShards());
+        }
     }
 
     /** Reports that every shard has reached its desired membership. */

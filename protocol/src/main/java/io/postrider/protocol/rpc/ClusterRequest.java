@@ -89,7 +89,7 @@ public sealed interface ClusterRequest extends Request {
 
     /** From the catalog's leader to a node whose assignment has changed. Refused until the node has saved its controllers. */
     @Tag(80)
-    record Assign(Assignment assignment) implements ClusterRequest {}
+    record Assign(Assignment assignment, long leaderId) implements ClusterRequest {}
 
     /** Answered with the {@code PlanResult} that the node has for the addressed shard. */
     @Tag(81)
@@ -114,6 +114,10 @@ public sealed interface ClusterRequest extends Request {
      */
     @Tag(84)
     record Join(NodeInfo node, ProcessInfo process, long entryVersion) implements CatalogRequest {}
+
+    /** Makes a seed send {@code join} over its own connection to the catalog, and answer with the result. */
+    @Tag(160)
+    record ForwardJoin(Join join) implements ClusterRequest {}
 
     @Tag(85)
     record ReportMembership(Membership membership) implements CatalogRequest {}

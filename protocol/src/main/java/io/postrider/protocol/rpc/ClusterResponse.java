@@ -28,7 +28,7 @@ public sealed interface ClusterResponse extends Response {
      * What a node knows of the cluster.
      *
      * @param addresses claims that the receiver must verify
-     * @param delayMs how long a caller without a cluster waits before it uses this answer, which paces a mass start
+     * @param delayMs how long a caller without a cluster pauses before its next call
      */
     @Tag(73)
     record Discovered(@Nullable ClusterContact contact, List<NodeInfo> addresses, int delayMs)

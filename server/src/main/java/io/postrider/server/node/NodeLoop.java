@@ -296,7 +296,12 @@ final class NodeLoop implements HostListener, LoopContext {
         }
         CatalogShard catalog = new CatalogShard(context, router, environment.evaluator(), () -> {
             ClusterContact contact = agent.getDiscovery().getContact();
-            return contact == null ? null : new CatalogCommand.Initialize(contact.founders(), config.failureDomain());
+            return contact == null
+                    ? null
+                    : new CatalogCommand.Initialize(
+                            contact.founders(),
+                            config.failureDomain(),
+                            config.node().id());
         });
         agent.getTopology().setLocalCatalog(catalog);
         return catalog;

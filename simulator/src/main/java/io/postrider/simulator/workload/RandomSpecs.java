@@ -20,7 +20,7 @@ public final class RandomSpecs {
     private RandomSpecs() {}
 
     public static ClusterSpec drawClusterSpec(Scheduler scheduler) {
-        int machineCount = scheduler.drawElement(List.of(3, 3, 3, 3, 3, 4, 4, 4, 5, 6));
+        int machineCount = scheduler.drawElement(List.of(3, 3, 3, 3, 4, 4, 4, 5, 6, 7));
         NodeSettings settings = new NodeSettings(
                 drawShardSettings(scheduler),
                 drawReplicationSettings(scheduler),

@@ -157,7 +157,11 @@ final class ClusterFixture {
 
     /** Waits for stale replicas to be deleted. */
     void assertThreeReplicasPerShard() {
-        runFor(15_000);
+        assertNoStaleReplicasAfter(15_000);
+    }
+
+    void assertNoStaleReplicasAfter(long delayMs) {
+        runFor(delayMs);
         for (int shardId : cluster.groupReplicasByShard().keySet()) {
             assertThat(listReplicaMachines(shardId))
                     .as("shard %d", shardId)

@@ -151,7 +151,7 @@ class FormationTest {
         for (SimulatedNode node : fixture.cluster.getNodes()) {
             assertThat(node.getReplicas())
                     .filteredOn(replica -> !ShardIds.isDataShard(replica.getShardId()))
-                    .hasSizeBetween(4, 5);
+                    .hasSizeBetween(7, 8);
         }
         fixture.assertMessagesRetained();
     }

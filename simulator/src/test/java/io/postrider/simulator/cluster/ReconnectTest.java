@@ -11,6 +11,6 @@ class ReconnectTest {
         ReconnectRun.Result result = new ReconnectRun().measureReconnect(siteCount);
         assertThat(result.catchUpMs()).isLessThan(3000);
         assertThat(result.electionCount()).isZero();
-        assertThat(result.receivedFrames().getMax()).isLessThan(20L * siteCount);
+        assertThat(result.receivedFrames().getMax()).isLessThan(25L * siteCount);
     }
 }

@@ -41,10 +41,11 @@ abstract class RecoveryTestBase {
     final int destinationShardId;
 
     RecoveryTestBase() {
-        fixture.setSeeds(fixture.addSite("site-0", 14).subList(0, 3));
+        fixture.setSeeds(fixture.addSite("site-0", 20).subList(0, 3));
         fixture.cluster.startMachines();
         fixture.waitUntilSettled();
-        fixture.assertThreeReplicasPerShard();
+        // The tests must stop their machines before leaders repair shards, which starts 30 s after a process.
+        fixture.assertNoStaleReplicasAfter(10_000);
         sourceShardId = listIndependentShards(DIRECTORY_SHARD_ID).stream()
                 .filter(shardId -> retainsMetadataShards(shardId, DIRECTORY_SHARD_ID))
                 .filter(shardId -> findDestinationShard(shardId).isPresent())

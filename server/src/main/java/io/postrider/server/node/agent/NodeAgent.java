@@ -178,7 +178,11 @@ public final class NodeAgent {
                 responder.accept(new ClusterResponse.Discovered(discovery.getContact(), List.of(), 0));
             case ClusterRequest.ProposeFounders proposal ->
                 discovery.getFormation().onProposal(proposal, responder);
-            case ClusterRequest.Assign assign -> responder.accept(onAssign(assign.assignment()));
+            case ClusterRequest.ForwardJoin forward -> catalog.callCatalog(forward.join(), responder);
+            case ClusterRequest.Assign assign -> {
+                discovery.setCatalogLeaderId(assign.leaderId());
+                responder.accept(onAssign(assign.assignment()));
+            }
             default -> responder.accept(Refusals.createWrongShardFailure(request, ShardIds.CATALOG));
         }
     }

@@ -154,7 +154,7 @@ public final class Registration {
 
     private void sendJoin(long entryVersion) {
         isJoining = true;
-        catalog.callCatalog(new ClusterRequest.Join(config.node(), config.process(), entryVersion), response -> {
+        catalog.sendJoin(new ClusterRequest.Join(config.node(), config.process(), entryVersion), response -> {
             if (!(response instanceof ClusterResponse.Joined(Assignment received)) || !offerAssignment(received)) {
                 scheduleJoin(entryVersion);
                 return;

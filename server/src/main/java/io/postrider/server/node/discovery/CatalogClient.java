@@ -21,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * thousands of nodes neither poll an absent catalog nor fetch the whole topology to find it.
  */
 public final class CatalogClient {
+    /** The first attempts may precede the catalog's first election. */
+    private static final int MAX_FORWARDED_JOIN_COUNT = 5;
+
     private final Discovery discovery;
     private final AddressBook addresses;
     private final AdaptiveCaller caller;
     private final Router router;
-    private long leaderId;
     private int callCount;
+    private int forwardedJoinCount;
 
     public CatalogClient(Discovery discovery, AddressBook addresses, Router router) {
         this.discovery = discovery;
@@ -45,11 +48,24 @@ public final class CatalogClient {
         }
     }
 
+    /**
+     * A new node first joins through the seed that it has a connection to. The catalog's leader then opens its connections at
+     * its own pace, instead of accepting thousands at once.
+     */
+    public void sendJoin(ClusterRequest.Join join, Consumer<Response> callback) {
+        NodeInfo seed = discovery.getIntroducingSeed();
+        if (seed == null || forwardedJoinCount++ >= MAX_FORWARDED_JOIN_COUNT) {
+            callCatalog(join, callback);
+        } else {
+            caller.callNode(seed, new ClusterRequest.ForwardJoin(join), callback);
+        }
+    }
+
     private void callNextReplica(
             Membership membership, Set<Long> triedIds, Request request, Consumer<Response> callback) {
         NodeInfo node = membership.voters().stream()
                 .filter(voter -> !triedIds.contains(voter.id()))
-                .max(Comparator.comparing(voter -> voter.id() == leaderId))
+                .max(Comparator.comparing(voter -> voter.id() == discovery.getCatalogLeaderId()))
                 .orElse(null);
         if (node == null) {
             discovery.reportSilentNodes(membership.voters());
@@ -60,7 +76,7 @@ public final class CatalogClient {
         NodeInfo relay = chooseRelay(membership, node);
         caller.callNode(addresses.resolveNode(node), relay, request, response -> {
             if (response instanceof Response.NotLeader notLeader) {
-                leaderId = notLeader.leaderId() == 0 ? node.id() : notLeader.leaderId();
+                discovery.setCatalogLeaderId(notLeader.leaderId() == 0 ? node.id() : notLeader.leaderId());
                 Membership reported = notLeader.membership();
                 if (reported != null && reported.version() > membership.version()) {
                     discovery.reportCatalogMembership(reported);
@@ -71,7 +87,7 @@ public final class CatalogClient {
             } else if (response instanceof Failure) {
                 callNextReplica(membership, triedIds, request, callback);
             } else {
-                leaderId = node.id();
+                discovery.setCatalogLeaderId(node.id());
                 callback.accept(response);
             }
         });

@@ -24,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,13 +42,12 @@ public final class Discovery {
     private static final int MIN_LOOKUP_INTERVAL_MS = 3000;
     private static final int MAX_LOOKUP_INTERVAL_MS = 30_000;
 
-    /** A seed admits a burst of callers without a cluster, and then one per interval. */
-    private static final int ADMISSION_INTERVAL_MS = 40;
+    /** Until a cluster exists, a seed with many callers tells each to pause for this time per caller. */
+    private static final int PAUSE_MS_PER_CALLER = 3;
 
-    private static final int ADMISSION_BURST_COUNT = 32;
-    private static final int MAX_ADMISSION_DELAY_MS = 60_000;
+    private static final int MIN_PAUSED_CALLER_COUNT = 32;
     private static final int MAX_CLAIM_COUNT = 8192;
-    /** Seeds that are all silent for this long may be overloaded, so a node then calls them in turn, ever more rarely. */
+    /** Seeds that are all silent for this long may be overloaded, so a node then calls them ever more rarely. */
     private static final int SEED_SILENCE_TIMEOUT_MS = 2000;
 
     private static final int MAX_PROBE_INTERVAL_MS = 10_000;
@@ -78,16 +76,17 @@ public final class Discovery {
     private final Map<Long, NodeInfo> silentNodes = new LinkedHashMap<>();
     private final Set<NodeInfo> calledNodes = new HashSet<>();
     private volatile @Nullable ClusterContact contact;
+    private volatile long catalogLeaderId;
     private @Nullable NodeInfo newestMirror;
+    private @Nullable NodeInfo introducingSeed;
     private long newestTopologyVersion;
     private boolean hasLeaderlessReplica;
     private boolean hostsCatalog;
     private boolean isAcceptor;
     private boolean hasReportedConflict;
-    private boolean isDelayed;
+    private boolean isSeedBusy;
     private long roundCount;
     private long lookupIntervalMs = MIN_LOOKUP_INTERVAL_MS;
-    private long nextAdmissionMs;
     private long nextProbeMs;
     private long probeCount;
 
@@ -117,6 +116,16 @@ public final class Discovery {
         return contact;
     }
 
+    /** Returns the node that last acted as the catalog's leader, or 0. May be called from any thread. */
+    public long getCatalogLeaderId() {
+        return catalogLeaderId;
+    }
+
+    /** May be called from any thread. */
+    public void setCatalogLeaderId(long nodeId) {
+        catalogLeaderId = nodeId;
+    }
+
     public Formation getFormation() {
         return formation;
     }
@@ -125,11 +134,13 @@ public final class Discovery {
         ClusterContact saved = contact;
         if (saved != null) {
             onClusterFound.accept(saved);
-            runRound();
-            return;
         }
-        // One seed is usually enough, which matters when thousands of nodes start at once.
-        sendDiscover(chooseRandom(seeds), List.of(), this::runRound);
+        runRound();
+    }
+
+    /** Returns the seed that last answered this process before it knew a cluster, if any did. */
+    public @Nullable NodeInfo getIntroducingSeed() {
+        return introducingSeed;
     }
 
     /** Returns a caller whose topology is newer than that of this node, once for each of its calls. */
@@ -179,16 +190,9 @@ public final class Discovery {
         if (contact == null) {
             formation.addCandidate(request.sender());
         }
+        boolean isBusy = contact == null && claims.size() > MIN_PAUSED_CALLER_COUNT;
         return new ClusterResponse.Discovered(
-                contact, listAddresses(request.silentIds()), request.contact() == null ? reserveAdmission() : 0);
-    }
-
-    /** Returns the delay in milliseconds for the next caller without a cluster. */
-    private int reserveAdmission() {
-        long nowMs = uptime.getElapsedMs();
-        nextAdmissionMs = Math.max(nextAdmissionMs, nowMs) + ADMISSION_INTERVAL_MS;
-        return (int) (Math.max(0, nextAdmissionMs - nowMs - ADMISSION_BURST_COUNT * ADMISSION_INTERVAL_MS)
-                % MAX_ADMISSION_DELAY_MS);
+                contact, listAddresses(request.silentIds()), isBusy ? PAUSE_MS_PER_CALLER * claims.size() : 0);
     }
 
     private List<NodeInfo> listAddresses(List<Long> nodeIds) {
@@ -210,16 +214,13 @@ public final class Discovery {
         ClusterContact current = contact;
         Set<NodeInfo> targets = new LinkedHashSet<>();
         List<Long> silentIds = List.copyOf(silentNodes.keySet());
-        boolean isSearching = current == null && !isDelayed;
-        if (isSearching && seedSilence.getElapsedMs() > SEED_SILENCE_TIMEOUT_MS) {
-            isSearching = false;
-            probeSilentSeeds();
-        }
-        if (isSearching || (hostsCatalog && (!isAcceptor || roundCount % ROUNDS_PER_ACCEPTOR_ANNOUNCEMENT == 0))) {
+        // Only a seed is called before a cluster exists.
+        boolean isFounding = current == null && !claims.isEmpty();
+        if (isFounding || (hostsCatalog && (!isAcceptor || roundCount % ROUNDS_PER_ACCEPTOR_ANNOUNCEMENT == 0))) {
             targets.addAll(formation.getAcceptors());
         }
-        if (isSearching) {
-            targets.add(chooseRandom(seeds));
+        if (current == null) {
+            callNextSeed();
         }
         // A forced recovery must find this node, even through a seed that was down when it joined.
         if (hasLeaderlessReplica && roundCount % ROUNDS_PER_LEADERLESS_ANNOUNCEMENT == 0) {
@@ -244,13 +245,18 @@ public final class Discovery {
         ROUND_BACKOFF.scheduleRetry(loop, current == null ? retryCount / 4 : retryCount + 4, this::runRound);
     }
 
-    private void probeSilentSeeds() {
-        if (calledNodes.isEmpty() && uptime.getElapsedMs() >= nextProbeMs) {
+    /** Keeps one call open, and stays with a seed that is busy, because each new connection costs the seed a TLS handshake. */
+    private void callNextSeed() {
+        if (!calledNodes.isEmpty() || uptime.getElapsedMs() < nextProbeMs) {
+            return;
+        }
+        if (seedSilence.getElapsedMs() > SEED_SILENCE_TIMEOUT_MS) {
             long intervalMs = Math.min(MAX_PROBE_INTERVAL_MS, seedSilence.getElapsedMs() / 2);
             nextProbeMs =
                     uptime.getElapsedMs() + intervalMs / 2 + loop.getRandom().nextLong(intervalMs);
-            callNode(seeds.get(Math.floorMod(self.info().id() + probeCount++, seeds.size())), List.of());
         }
+        probeCount += isSeedBusy ? 0 : 1;
+        callNode(seeds.get(Math.floorMod(self.info().id() + probeCount, seeds.size())), List.of());
     }
 
     private void callNode(NodeInfo node, List<Long> silentIds) {
@@ -265,32 +271,21 @@ public final class Discovery {
                 new ClusterRequest.Discover(
                         self, contact, silentIds, topology.getSnapshot().getVersion()),
                 response -> {
+                    isSeedBusy = response instanceof ClusterResponse.Discovered answer && answer.delayMs() > 0;
                     if (response instanceof ClusterResponse.Discovered discovered) {
                         seedSilence.restart();
                         isAcceptor |= discovered.addresses().getFirst().id()
                                         == self.info().id()
                                 && formation.getAcceptors().contains(node);
-                        if (discovered.delayMs() == 0) {
-                            learnContact(discovered.contact());
-                        } else if (!isDelayed) {
-                            isDelayed = true;
-                            loop.schedule(discovered.delayMs(), TimeUnit.MILLISECONDS, () -> resumeSearch(node));
+                        if (contact == null) {
+                            introducingSeed = node;
+                            nextProbeMs = uptime.getElapsedMs() + discovered.delayMs();
                         }
+                        learnContact(discovered.contact());
                         discovered.addresses().forEach(addresses::offerAddress);
                     }
                     onDone.run();
                 });
-    }
-
-    /** Asks {@code seed} again after the delay that it set. A cluster that it names is then joined at once. */
-    private void resumeSearch(NodeInfo seed) {
-        caller.callNode(seed, new ClusterRequest.Discover(self, contact, List.of(), 0), response -> {
-            isDelayed = false;
-            if (response instanceof ClusterResponse.Discovered discovered) {
-                seedSilence.restart();
-                learnContact(discovered.contact());
-            }
-        });
     }
 
     private void onFounded(ClusterContact founded) {

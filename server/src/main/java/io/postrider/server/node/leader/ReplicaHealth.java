@@ -1,6 +1,7 @@
 package io.postrider.server.node.leader;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
@@ -27,6 +28,7 @@ public final class ReplicaHealth {
     private static final int TOLERATED_PRESSURE_DELAY_COUNT = 4;
 
     private static final int PREDECESSOR_DELAY_EXPIRY_MS = 300_000;
+    private static final long RECONNECTION_MS_PER_NODE = 5;
     private static final int PEER_TIMEOUT_MS = 1000;
 
     final Hysteresis hysteresis;
@@ -90,11 +92,20 @@ public final class ReplicaHealth {
                 Locality.of(node, plan),
                 ineligibleAge == null || ineligibleAge.getElapsedMs() < settings.ineligibleMs(),
                 new Delay(getCommitDelayMs(status, Delay::sustainedMs), getCommitDelayMs(status, Delay::highMs)),
-                Math.max(settings.minDelayMs() + TOLERATED_PRESSURE_DELAY_COUNT * pressureMs, 2 * loadDelayMs),
+                Math.max(settings.minDelayMs() + TOLERATED_PRESSURE_DELAY_COUNT * pressureMs, 2 * loadDelayMs)
+                        + getReconnectionCostMs(),
                 isActive && !isClaimed && !node.isSecondary()
                         ? loop.getConfig().load().get()
                         : MachineLoad.IDLE,
                 hysteresis.getHoldMs(false) > 0);
+    }
+
+    /** The catalog's load follows its leader, and a successor must first accept a connection from each node. */
+    private long getReconnectionCostMs() {
+        return replica.getShardId() == ShardIds.CATALOG
+                ? RECONNECTION_MS_PER_NODE
+                        * loop.getRouter().getTopology().getSnapshot().getNodeCount()
+                : 0;
     }
 
     /** Returns the delay of the leader itself or of its fastest voter, whichever is longer. */
