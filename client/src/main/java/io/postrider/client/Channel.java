@@ -3,6 +3,7 @@ package io.postrider.client;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SendChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,12 @@ public final class Channel {
     private volatile long releasedBytes;
     /** Guarded by the lock of the {@link HandoffQueue}. */
     long acceptedBytes;
+
+    // The thread that has sent last. The lock of the HandoffQueue guards their changes.
+    long producerThreadId;
+
+    @Nullable
+    Producer producer;
 
     // Only the loop uses the remaining fields.
     private @Nullable SendChannel channel;
@@ -93,7 +100,7 @@ public final class Channel {
 
     void deliverMessage(byte[] body, int offset, int length) {
         deliveredBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
-        openChannel().send(body, offset, length);
+        openChannel().send(producer, body, offset, length);
         if (failure != null) {
             sender.recordFailure(this);
             releaseBytes();

@@ -7,15 +7,19 @@ import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.routing.sending.BatchClock;
 import io.postrider.routing.sending.ClientClock;
+import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SendContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries messages from producer threads to the event loop, and bounds the unacknowledged bytes.
@@ -47,15 +51,19 @@ final class HandoffQueue {
     private final Condition spaceChange = lock.newCondition();
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
-    private final ProducerTracker producers = new ProducerTracker();
+
+    /** The channels that have refused a message and are still full, with the waits of their threads once the loop has started them. */
+    private final Map<Refusal, ClientClock.@Nullable Wait> refusals = new LinkedHashMap<>();
+
     private long acceptedBytes;
     private long publishedReleasedBytes;
     private boolean drainScheduled;
-    private int blockedProducerCount;
 
     // Only the loop uses these two.
     private long releasedBytes;
     private final CoalescedTask publication;
+
+    private record Refusal(Channel channel, Producer producer) {}
 
     HandoffQueue(EventLoop loop, SendContext context, long clientLimitBytes) {
         this.loop = loop;
@@ -71,13 +79,14 @@ final class HandoffQueue {
         lock.lock();
         try {
             channel.checkUsable();
-            if (isFull(channel)) {
-                clock.assumeAcknowledgementWaits();
-                return false;
+            long threadId = Thread.currentThread().threadId();
+            if (channel.producerThreadId != threadId) {
+                channel.producerThreadId = threadId;
+                channel.producer = clock.getProducer();
             }
-            // Another thread may be awaiting an acknowledgement outside a call, while this one keeps the clock running.
-            if ((producers.recordProducer() && clock.mayAwaitAcknowledgements()) || blockedProducerCount > 0) {
-                clock.endEventTimes();
+            if (isFull(channel)) {
+                recordRefusal(new Refusal(channel, clock.getProducer()));
+                return false;
             }
             long nowNs = loop.getNanoTime();
             batchClock.lastOfferNs.lazySet(nowNs);
@@ -104,6 +113,26 @@ final class HandoffQueue {
         return true;
     }
 
+    /** The thread may wait for space from now on. */
+    private void recordRefusal(Refusal refusal) {
+        clock.assumeAcknowledgementWaits();
+        if (!refusals.containsKey(refusal)) {
+            refusals.put(refusal, null);
+            loop.execute(() -> startWait(refusal));
+        }
+    }
+
+    private void startWait(Refusal refusal) {
+        lock.lock();
+        try {
+            if (refusals.containsKey(refusal) && refusals.get(refusal) == null) {
+                refusals.put(refusal, clock.startWait(refusal.producer(), loop.getMonotonicMs()));
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
     /** Waits until {@code channel} has space, and returns false if {@code timeoutMs} passes without progress. */
     boolean awaitSpace(Channel channel, long timeoutMs) throws InterruptedException {
         long lastProgressAtNs = System.nanoTime();
@@ -120,12 +149,7 @@ final class HandoffQueue {
                 if (remainingMs <= 0) {
                     return false;
                 }
-                blockedProducerCount++;
-                try {
-                    var _ = spaceChange.await(remainingMs, TimeUnit.MILLISECONDS);
-                } finally {
-                    blockedProducerCount--;
-                }
+                var _ = spaceChange.await(remainingMs, TimeUnit.MILLISECONDS);
             }
         } finally {
             lock.unlock();
@@ -174,6 +198,14 @@ final class HandoffQueue {
         lock.lock();
         try {
             publishedReleasedBytes = releasedBytes;
+            refusals.entrySet().removeIf(entry -> {
+                boolean hasSpace = !isFull(entry.getKey().channel());
+                if (hasSpace && entry.getValue() != null) {
+                    entry.getValue().confirm();
+                    entry.getValue().end();
+                }
+                return hasSpace;
+            });
             spaceChange.signalAll();
         } finally {
             lock.unlock();

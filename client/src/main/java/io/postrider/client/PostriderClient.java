@@ -15,6 +15,7 @@ import io.postrider.protocol.value.ValueMap;
 import io.postrider.protocol.value.Values;
 import io.postrider.routing.access.Router;
 import io.postrider.routing.access.TopologyPoller;
+import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SenderSession;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.FileErrors;
@@ -67,7 +68,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                 new OpenSenders(Integer.getInteger("postrider.maxSenders", (int)
                         Math.min(Runtime.getRuntime().maxMemory() >> 13, 1 << 19))));
         singleMessages = new SingleMessageSender(router, bufferLimitBytes);
-        router.getSendContext().reporter.messageCollector = services.queue()::drainSegments;
+        router.getSendContext().clock.messageCollector = services.queue()::drainSegments;
     }
 
     /** Connects with the addresses and credentials in {@code clusterFile}, and returns once a node has responded. */
@@ -154,7 +155,9 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         } catch (PostriderException exception) {
             return CompletableFuture.failedFuture(exception);
         }
-        return getRunner().runCall("sendMessage", options, call -> singleMessages.sendMessage(call, mailbox, bytes));
+        Producer producer = services.queue().clock.getProducer();
+        return getRunner()
+                .runCall("sendMessage", options, call -> singleMessages.sendMessage(call, producer, mailbox, bytes));
     }
 
     public CompletableFuture<Sender> openSender() {

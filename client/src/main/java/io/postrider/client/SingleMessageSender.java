@@ -11,6 +11,7 @@ import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.PendingItem;
 import io.postrider.routing.access.Router;
 import io.postrider.routing.sending.ChannelRelease;
+import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SenderSession;
 import java.util.ArrayDeque;
@@ -44,13 +45,13 @@ final class SingleMessageSender {
         this.limitBytes = limitBytes;
     }
 
-    void sendMessage(Call<Void> call, String mailbox, byte[] body) {
+    void sendMessage(Call<Void> call, Producer producer, String mailbox, byte[] body) {
         if (pendingBytes >= limitBytes) {
             throw new PostriderException(
                     ErrorCode.UNAVAILABLE,
                     "unacknowledged sendMessage calls hold " + pendingBytes + " bytes; the limit is " + limitBytes);
         }
-        PendingMessage message = new PendingMessage(call, body);
+        PendingMessage message = new PendingMessage(call, producer, body);
         message.mayGetStaleRefusal = streams.containsKey(mailbox);
         Stream stream = getStream(mailbox);
         if (stream.veto != null) {
@@ -98,6 +99,7 @@ final class SingleMessageSender {
 
     private final class PendingMessage implements PendingItem {
         private final Call<Void> call;
+        private final Producer producer;
         private final byte[] body;
         private @Nullable Stream stream;
         private boolean ended;
@@ -105,7 +107,8 @@ final class SingleMessageSender {
         /** Whether the channel is older than the call, so that its refusal may describe an earlier mailbox or controller. */
         private boolean mayGetStaleRefusal;
 
-        PendingMessage(Call<Void> call, byte[] body) {
+        PendingMessage(Call<Void> call, Producer producer, byte[] body) {
+            this.producer = producer;
             this.call = call;
             this.body = body;
         }
@@ -154,7 +157,7 @@ final class SingleMessageSender {
             message.stream = this;
             messages.add(message);
             openCallCount++;
-            channel.send(message.body);
+            channel.send(message.producer, message.body, 0, message.body.length);
             channel.markAwaited();
         }
 

@@ -55,7 +55,7 @@ public final class DeviceAccess {
     public static @Nullable Failure checkOperation(Principal principal, Operation operation, String mailbox) {
         return switch (operation) {
             case Operation.Locate _ -> null;
-            case Operation.OpenChannel _, Operation.GetChannel _, Operation.CloseChannel _ ->
+            case Operation.OpenChannel _, Operation.GetChannel _, Operation.CloseChannel _, Operation.AwaitOutputs _ ->
                 checkSend(principal, mailbox);
             default -> checkSubscribe(principal, mailbox);
         };

@@ -4,6 +4,8 @@ import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.rpc.ClientTime;
+import io.postrider.protocol.rpc.MessageRun;
+import java.util.List;
 
 /**
  * The clock of a client when it created a batch with stamps, or answered a query.
@@ -12,7 +14,13 @@ import io.postrider.protocol.rpc.ClientTime;
  * @param minShardClockMs the client's lower bound for the shard's clock at {@code nowMs}, or 0 if it has none
  * @param hasExactBound whether that bound holds: it stems from this leader, whose clock has not stopped, and {@code nowMs} was the present
  */
-public record SenderClock(long clientKey, long nowMs, long wallOffsetMs, long minShardClockMs, boolean hasExactBound) {
+public record SenderClock(
+        long clientKey,
+        long nowMs,
+        long wallOffsetMs,
+        long minShardClockMs,
+        boolean hasExactBound,
+        List<ClientTime.Block> blocks) {
     /** The key of a clock whose stamps become no event times. */
     public static final long NO_CLIENT = 0;
 
@@ -23,9 +31,23 @@ public record SenderClock(long clientKey, long nowMs, long wallOffsetMs, long mi
         return clientKey != NO_CLIENT;
     }
 
+    /** Returns the blocked time that precedes the run at {@code position}. */
+    public long findBlockedMs(byte[] array, int position) {
+        for (int index = 0; index < blocks.size(); index++) {
+            ClientTime.Block block = blocks.get(index);
+            if (block.mailboxId() == LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID)
+                    && block.channelId() == LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID)
+                    && block.sequence() == LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE)) {
+                return block.blockedMs();
+            }
+        }
+        return 0;
+    }
+
     /** Gives {@code times} the event time of the message whose stamp is at {@code position}. */
     public void readStamp(Mailbox mailbox, byte[] array, int position, EventTimes times) {
         long sentMs = ClientTime.expandStamp(LittleEndian.getInt(array, position), nowMs);
+        mailbox.lastStampMs = sentMs;
         times.setStamp(sentMs + mailbox.inputOffsetMs, sentMs + wallOffsetMs);
     }
 

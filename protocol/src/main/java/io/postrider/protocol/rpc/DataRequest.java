@@ -57,7 +57,15 @@ public sealed interface DataRequest extends Request {
     }
 
     /** For each channel of a query, the last sequence that the application has sent, or 0 if the client does not have it. */
-    record SequenceAnswer(long queryId, List<Long> sequences) {
+    record SequenceAnswer(
+            long queryId,
+            List<Long> sequences,
+            List<ChannelPromise> promises,
+            @Nullable ClientTime time) {
+        public SequenceAnswer(long queryId, List<Long> sequences) {
+            this(queryId, sequences, List.of(), null);
+        }
+
         /** Replaces a sequence that is acknowledged. It is below all sequences, so no timer waits for it. */
         public static final long ACKNOWLEDGED = -2;
 
@@ -81,9 +89,10 @@ public sealed interface DataRequest extends Request {
     @Tag(31)
     record CloseClient(long clientKey) implements DataRequest {}
 
-    /** Nodes only. Asks a client that polls this shard, and is answered with {@code ClientSequences}. */
+    /** Nodes only. Asks a client that polls this shard on behalf of {@code shardId}, and is answered with {@code ClientSequences}. */
     @Tag(32)
-    record QueryClient(long clientKey, List<ChannelKey> channels, boolean asksForPromises) implements DataRequest {}
+    record QueryClient(long clientKey, int shardId, List<ChannelKey> channels, boolean asksForPromises)
+            implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time

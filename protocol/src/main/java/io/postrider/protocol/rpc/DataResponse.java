@@ -98,19 +98,8 @@ public sealed interface DataResponse extends Response {
     @Tag(30)
     record SequenceQueries(List<SequenceQuery> queries) implements DataResponse {}
 
-    /**
-     * With {@code asksForPromises}, each sequence of the answer is instead a stamp below which the channel's messages are
-     * acknowledged. It is shifted left by two bits, for the flags below.
-     */
-    record SequenceQuery(long id, List<ChannelKey> channels, boolean asksForPromises) {
-        /** The stamp is the client's present. */
-        public static final int PRESENT_FLAG = 1;
-
-        /** The client's further messages get no event times. */
-        public static final int NO_EVENT_TIMES_FLAG = 2;
-
-        public static final int FLAG_BITS = 2;
-
+    /** With {@code asksForPromises}, the answer has promises instead of sequences, and the time of a batch to {@code shardId}. */
+    record SequenceQuery(long id, int shardId, List<ChannelKey> channels, boolean asksForPromises) {
         /** JSON carries smaller numbers exactly. */
         public static final long MAX_ID = 1L << 53;
     }
@@ -121,7 +110,17 @@ public sealed interface DataResponse extends Response {
      * @param absentMs a lower bound for the time since the last poll of a client that has timed out
      */
     @Tag(31)
-    record ClientSequences(List<Long> sequences, boolean hasTimedOut, long absentMs) implements DataResponse {}
+    record ClientSequences(
+            List<Long> sequences,
+            boolean hasTimedOut,
+            long absentMs,
+            List<ChannelPromise> promises,
+            @Nullable ClientTime time)
+            implements DataResponse {
+        public ClientSequences(List<Long> sequences, boolean hasTimedOut, long absentMs) {
+            this(sequences, hasTimedOut, absentMs, List.of(), null);
+        }
+    }
 
     /** What a shard holds of a mailbox. */
     enum Presence {

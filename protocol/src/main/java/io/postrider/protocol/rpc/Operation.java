@@ -188,6 +188,10 @@ public sealed interface Operation {
     @Tag(14)
     record WaitUntilHandled(boolean reportsPausedGroups) implements Read {}
 
+    /** Like {@link WaitUntilHandled}, for a sender that may await a reply. It reveals nothing, and returns {@code Completed}. */
+    @Tag(240)
+    record AwaitOutputs() implements Read {}
+
     /**
      * Like {@link WaitUntilHandled}, but fails like a delete on a suspended group or a dead letter, whose repair can cause sends.
      * The call yields {@code Completed} if another party deletes the mailbox meanwhile.

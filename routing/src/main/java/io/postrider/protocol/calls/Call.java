@@ -7,6 +7,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.routing.PendingItem;
+import io.postrider.routing.sending.ClientClock;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ public final class Call<T> {
             failure -> new PostriderException(failure, step instanceof PendingItem item && item.isInDoubt());
     private Consumer<Runnable> failureCleanup = Runnable::run;
     private @Nullable RuntimeException firstException;
+    private ClientClock.@Nullable Wait wait;
     private long lastProgressAtNs;
     private volatile boolean hasEnded;
 
@@ -53,6 +55,11 @@ public final class Call<T> {
     /** Sets work that precedes the report of a failure, and then runs its argument. After a cancellation it runs too. */
     void setFailureCleanup(Consumer<Runnable> cleanup) {
         failureCleanup = cleanup;
+    }
+
+    /** Sets the time for which the call blocks the application. It ends with the call. */
+    void setWait(ClientClock.Wait newWait) {
+        wait = newWait;
     }
 
     /** Restarts the timeout. */
@@ -130,6 +137,11 @@ public final class Call<T> {
 
     void releaseResources() {
         hasEnded = true;
+        if (wait != null) {
+            wait.confirm();
+            wait.end();
+            wait = null;
+        }
         timer.cancel();
         Cancellable finishedStep = step;
         step = Cancellable.NONE;

@@ -5,10 +5,11 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.routing.access.Router;
 import io.postrider.routing.sending.ClientClock;
-import java.util.LinkedHashMap;
+import io.postrider.routing.sending.Producer;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
 public final class CallRunner {
     private static final Failure CLOSED = new Failure(ErrorCode.CANCELLED, "the client is closed");
 
-    /** Only a delay of the cluster makes these slow, so the client's clock stops during them. Other calls can wait by design. */
+    /** Only a delay of the cluster makes these slow, so they block their thread. Other calls can wait by design. */
     private static final Set<String> PROMPT_CALLS = Set.of(
             "openSender",
             "openChannel",
@@ -30,49 +31,42 @@ public final class CallRunner {
             "getBriefcase",
             "describeMailbox");
 
+    final ReplyWaits replyWaits;
+
     private final EventLoop loop;
     private final ClientClock clock;
 
-    /** With the times since which the application waits for them. */
-    private final Map<Call<?>, Long> openCalls = new LinkedHashMap<>();
+    private final Set<Call<?>> openCalls = new LinkedHashSet<>();
 
     private boolean closed;
 
-    CallRunner(EventLoop loop, ClientClock clock) {
-        this.clock = clock;
-        clock.callStartSource = this::findFirstStartMs;
-        this.loop = loop;
+    CallRunner(Router router) {
+        loop = router.getLoop();
+        clock = router.getSendContext().clock;
+        replyWaits = new ReplyWaits(router);
     }
 
     /** Runs {@code body} on the loop. An exception that it throws fails the call. */
     public <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {
-        long startMs = PROMPT_CALLS.contains(name) ? loop.getMonotonicMs() : ClientClock.NOT_WAITING;
-        return runCall(name, options, new CompletableFuture<>(), startMs, body);
-    }
-
-    /** Runs a call that can wait for the reply of a handler. */
-    <T> CompletableFuture<T> runPoll(CallOptions options, CompletableFuture<T> future, Consumer<Call<T>> body) {
-        clock.endEventTimes();
-        return runCall("poll", options, future, ClientClock.NOT_WAITING, body);
-    }
-
-    private long findFirstStartMs() {
-        synchronized (openCalls) {
-            return openCalls.values().stream()
-                    .filter(startMs -> startMs != ClientClock.NOT_WAITING)
-                    .findFirst()
-                    .orElse(ClientClock.NOT_WAITING);
+        if (!PROMPT_CALLS.contains(name)) {
+            return runCall(name, options, new CompletableFuture<>(), body);
         }
+        Producer producer = clock.getProducer();
+        long startMs = loop.getMonotonicMs();
+        return runCall(name, options, new CompletableFuture<>(), call -> {
+            call.setWait(clock.startWait(producer, startMs));
+            body.accept(call);
+        });
     }
 
-    private <T> CompletableFuture<T> runCall(
-            String name, CallOptions options, CompletableFuture<T> future, long startMs, Consumer<Call<T>> body) {
+    <T> CompletableFuture<T> runCall(
+            String name, CallOptions options, CompletableFuture<T> future, Consumer<Call<T>> body) {
         Call<T> call = new Call<>(loop, name, options, future);
         synchronized (openCalls) {
             if (closed) {
                 return CompletableFuture.failedFuture(new PostriderException(CLOSED, false));
             }
-            openCalls.put(call, startMs);
+            openCalls.add(call);
         }
         var _ = future.whenComplete((_, _) -> {
             synchronized (openCalls) {
@@ -83,7 +77,7 @@ public final class CallRunner {
                 loop.execute(() -> call.fail(new CancellationException()));
             }
         });
-        loop.execute(() -> startCall(name, call, body));
+        loop.execute(() -> startCall(call, body));
         return future;
     }
 
@@ -92,20 +86,16 @@ public final class CallRunner {
         List<Call<?>> calls;
         synchronized (openCalls) {
             closed = true;
-            calls = List.copyOf(openCalls.keySet());
+            calls = List.copyOf(openCalls);
         }
         calls.forEach(call -> call.abort(CLOSED));
         calls.forEach(Call::reportFailure);
     }
 
-    private <T> void startCall(String name, Call<T> call, Consumer<Call<T>> body) {
+    private <T> void startCall(Call<T> call, Consumer<Call<T>> body) {
         if (call.future.isDone()) {
             return;
         }
-        if (name.equals("waitUntilHandled") && clock.hasStampedMessage()) {
-            clock.endEventTimes();
-        }
-        clock.startChecks();
         call.startTimeout();
         try {
             body.accept(call);

@@ -64,12 +64,7 @@ public class ClusterClient {
     private final LogCalls logs;
 
     public ClusterClient(Router router) {
-        this(
-                router,
-                new CallRunner(router.getLoop(), router.getSendContext().clock),
-                new SessionPool(router.getLoop()),
-                CallOptions.DEFAULT,
-                null);
+        this(router, new CallRunner(router), new SessionPool(router.getLoop()), CallOptions.DEFAULT, null);
     }
 
     private ClusterClient(
@@ -409,7 +404,7 @@ public class ClusterClient {
     public final CompletableFuture<Subscription> openSubscription(
             String mailbox, String name, @Nullable String reader) {
         return runner.runCall("openSubscription", options, call -> {
-            router.getSendContext().clock.endEventTimes();
+            runner.replyWaits.watchSenders();
             Arguments.checkName("subscription", name, getCachedLimits());
             if (reader != null) {
                 Arguments.checkName("reader", reader, getCachedLimits());

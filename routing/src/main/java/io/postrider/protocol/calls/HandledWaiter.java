@@ -15,6 +15,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.SendContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,21 @@ final class HandledWaiter {
     }
 
     void startWait(Selector selector, List<SelectedMailbox> mailboxes) {
+        SendContext context = router.getSendContext();
+        long startMs = call.getLoop().getMonotonicMs();
+        // A slow handler is no reason to delay the timers of other mailboxes, so the call blocks only the channels to
+        // these.
+        call.getLoop().schedule(context.clock.getThresholdMs(), TimeUnit.MILLISECONDS, () -> {
+            if (!call.hasEnded()) {
+                Set<String> names =
+                        mailboxes.stream().map(SelectedMailbox::name).collect(Collectors.toSet());
+                call.setWait(context.clock.startHandlerWait(context.reporter.listIdleChannels(names, startMs)));
+            }
+        });
+        awaitSelection(selector, mailboxes);
+    }
+
+    private void awaitSelection(Selector selector, List<SelectedMailbox> mailboxes) {
         runRound(
                 mailboxes,
                 results -> listTombstones(
@@ -195,7 +212,8 @@ final class HandledWaiter {
         if (destinations.isEmpty() && !deferredPatterns.isEmpty()) {
             Selector selector = Selector.of(deferredPatterns);
             deferredPatterns.clear();
-            new NameLister(router).expandSelector(call, selector, true, mailboxes -> startWait(selector, mailboxes));
+            new NameLister(router)
+                    .expandSelector(call, selector, true, mailboxes -> awaitSelection(selector, mailboxes));
         } else if (destinations.isEmpty()) {
             call.complete(listIncompleteGroups());
         } else if (roundsSinceDiscovery++ > Math.min(lastResults.size(), MAX_CHAIN_LENGTH)

@@ -18,12 +18,14 @@ import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.PageFetcher;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.Producer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ final class StreamingSubscription extends Subscription {
 
     private final Router router;
     private final CallRunner runner;
+    private final ReplyWaits replyWaits;
     private final CallOptions options;
     private final String mailbox;
     private final String name;
@@ -53,7 +56,7 @@ final class StreamingSubscription extends Subscription {
     private final long openedAtMs;
     private final Function<MailboxLocation, CompletableFuture<Void>> deleter;
     private final Acknowledger acknowledger;
-    private final ArrayDeque<Call<List<Message>>> polls = new ArrayDeque<>();
+    private final ArrayDeque<Poll> polls = new ArrayDeque<>();
     private MailboxLocation location;
     private List<Message> messages = new ArrayList<>();
     private int bufferedBytes;
@@ -65,6 +68,8 @@ final class StreamingSubscription extends Subscription {
     private @Nullable Cancellable tailTimer;
     private @Nullable Failure failure;
 
+    private record Poll(Call<List<Message>> call, Producer poller) {}
+
     StreamingSubscription(
             Router router,
             CallRunner runner,
@@ -75,6 +80,7 @@ final class StreamingSubscription extends Subscription {
             Function<MailboxLocation, CompletableFuture<Void>> deleter) {
         this.router = router;
         this.runner = runner;
+        replyWaits = runner.replyWaits;
         this.options = options;
         this.nextOffset = nextOffset;
         this.deleter = deleter;
@@ -94,10 +100,13 @@ final class StreamingSubscription extends Subscription {
 
     @Override
     public CompletableFuture<List<Message>> poll(long timeoutMs) {
-        return runner.runPoll(options, new PollFuture(), call -> {
+        Producer poller = router.getSendContext().clock.getProducer();
+        return runner.runCall("poll", options, new PollFuture(), call -> {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
-            polls.add(call);
+            Poll poll = new Poll(call, poller);
+            polls.add(poll);
+            replyWaits.startPoll(this, poller);
             CancellableSlot timer = new CancellableSlot();
             timer.setStep(router.getLoop()
                     .schedule(Math.min(timeoutMs, MAX_POLL_TIMEOUT_MS), TimeUnit.MILLISECONDS, () -> {
@@ -109,7 +118,8 @@ final class StreamingSubscription extends Subscription {
                     }));
             call.setStep(() -> {
                 timer.cancel();
-                polls.remove(call);
+                polls.remove(poll);
+                replyWaits.endPoll(this);
             });
             deliverMessages();
         });
@@ -148,7 +158,20 @@ final class StreamingSubscription extends Subscription {
     /** Messages and failures are left to the outstanding fetch, which gets them too. */
     private Cancellable confirmEmpty(Call<List<Message>> call, long timeoutMs) {
         Cancellable timer = router.getLoop().schedule(timeoutMs, TimeUnit.MILLISECONDS, () -> expirePoll(call));
-        Cancellable query = router.getPages().fetchAt(mailbox, location, new PageFetcher.Listener() {
+        Cancellable query = checkForMessages(isEmpty -> {
+            if (isEmpty) {
+                call.complete(List.of());
+            }
+        });
+        return () -> {
+            timer.cancel();
+            query.cancel();
+        };
+    }
+
+    /** Asks the leader, and reports whether it has confirmed that no message is waiting. */
+    Cancellable checkForMessages(Consumer<Boolean> callback) {
+        return router.getPages().fetchAt(mailbox, location, new PageFetcher.Listener() {
             @Override
             public DataRequest.Fetch createRequest(long mailboxId) {
                 return new DataRequest.Fetch(mailboxId, name, "", nextOffset, 1, 0, 0);
@@ -156,18 +179,14 @@ final class StreamingSubscription extends Subscription {
 
             @Override
             public void onPage(DataResponse.Page page) {
-                if (page.status() == DataResponse.Page.Status.EMPTY) {
-                    call.complete(List.of());
-                }
+                callback.accept(page.status() == DataResponse.Page.Status.EMPTY);
             }
 
             @Override
-            public void onFailure(Failure ignored) {}
+            public void onFailure(Failure ignored) {
+                callback.accept(false);
+            }
         });
-        return () -> {
-            timer.cancel();
-            query.cancel();
-        };
     }
 
     private void expirePoll(Call<List<Message>> call) {
@@ -182,7 +201,9 @@ final class StreamingSubscription extends Subscription {
 
     private void deliverMessages() {
         while (!polls.isEmpty() && (!messages.isEmpty() || failure != null)) {
-            Call<List<Message>> call = polls.removeFirst();
+            Poll poll = polls.removeFirst();
+            Call<List<Message>> call = poll.call();
+            replyWaits.recordDelivery(poll.poller(), mailbox, messages);
             if (messages.isEmpty()) {
                 call.finish(failure);
             } else if (call.complete(messages)) {

@@ -35,6 +35,7 @@ import io.postrider.routing.RemoteTopologySource;
 import io.postrider.routing.RpcCaller;
 import io.postrider.routing.ShardCaller;
 import io.postrider.routing.placement.TargetResolver;
+import io.postrider.routing.sending.ClockSettings;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SendContext;
 import io.postrider.routing.sending.Witnesses;
@@ -67,11 +68,16 @@ public final class Router implements ClusterAccess {
 
     /** Creates the router of a node's loop. */
     public Router(EventLoop loop, Network network, TopologySource topology, NodeInfo self) {
-        this(loop, network, new RpcCaller(loop, network), topology, self);
+        this(loop, network, new RpcCaller(loop, network), topology, self, ClockSettings.DEFAULT);
     }
 
     private Router(
-            EventLoop loop, Network network, RpcCaller caller, TopologySource topology, @Nullable NodeInfo self) {
+            EventLoop loop,
+            Network network,
+            RpcCaller caller,
+            TopologySource topology,
+            @Nullable NodeInfo self,
+            ClockSettings settings) {
         this.loop = loop;
         this.caller = caller;
         this.topology = topology;
@@ -87,13 +93,18 @@ public final class Router implements ClusterAccess {
         fences = new FenceDispatcher(loop, shards);
         targets = new TargetResolver(loop, caller, shards, topology);
         witnesses = new Witnesses(loop, caller, shards, topology);
-        sendContext = new SendContext(loop, shards, locator, operations, topology, witnesses, self == null);
+        sendContext = new SendContext(loop, shards, locator, operations, topology, witnesses, self == null, settings);
     }
 
     /** Creates a router that fetches the topology from {@code seeds}, and later from any node. */
     public static Router createForClient(EventLoop loop, Network network, List<NodeInfo> seeds) {
+        return createForClient(loop, network, seeds, ClockSettings.DEFAULT);
+    }
+
+    public static Router createForClient(
+            EventLoop loop, Network network, List<NodeInfo> seeds, ClockSettings settings) {
         RpcCaller caller = new RpcCaller(loop, network);
-        return new Router(loop, network, caller, new RemoteTopologySource(loop, caller, seeds), null);
+        return new Router(loop, network, caller, new RemoteTopologySource(loop, caller, seeds), null, settings);
     }
 
     public EventLoop getLoop() {

@@ -2,6 +2,7 @@ package io.postrider.routing.sending;
 
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The runs of one append request, kept until its response tells each channel the outcome. */
 final class AppendBatch {
     final List<DataRequest.EndedSilence> silences = new ArrayList<>();
+    final List<ClientTime.Block> blocks = new ArrayList<>();
 
     /** No message of the batch has an earlier stamp. */
     final long minStampMs;

@@ -3,57 +3,79 @@ package io.postrider.routing.sending;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
-import java.util.function.LongSupplier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The clock from which a client's messages get their stamps. It stops while the application waits for the cluster and sends nothing,
- * so that a fault does not look like a silence. It never makes up for that time, which would lengthen later gaps. See journal/design/logical-time.md.
+ * The clock from which a client's messages get their stamps. It also measures for how long the cluster blocks each {@link Producer},
+ * so that a fault does not look like a silence. See journal/design/blocked-senders.md.
  */
 public final class ClientClock {
-    public static final long NOT_WAITING = Long.MAX_VALUE;
+    private static final int MAX_PAUSE_COUNT = 64;
 
-    private static final int CHECK_INTERVAL_MS = 50;
+    /** Passes the messages that the application has sent on other threads to their channels. */
+    public Runnable messageCollector = () -> {};
 
-    /** A shorter wait, beyond the round trip, is ordinary latency. */
-    private static final int MIN_BLOCK_MS = 100;
+    /** Gets the thread of each message, once the client has a subscription. */
+    public @Nullable Consumer<Producer> sendListener;
 
-    private static final int MAX_ROUND_TRIP_MS = 250;
+    /** While a poll is open, the application may await the replies to its unacknowledged messages. */
+    public int openPollCount;
 
-    /** Returns when the oldest unfinished call of the application began, or {@link #NOT_WAITING}. */
-    public LongSupplier callStartSource = () -> NOT_WAITING;
+    public final ClockSettings settings;
 
     private final EventLoop loop;
-    private final BatchClock batchClock;
     private final CoalescedTask check;
     private final long epochOffsetMs;
+
+    @SuppressWarnings("ThreadLocalUsage") // Each client has its own producers.
+    private final ThreadLocal<Producer> producers = ThreadLocal.withInitial(Producer::new);
+
+    private final List<Producer> waitingProducers = new ArrayList<>();
+
+    /** The latest pauses of this process. They are silences, even if the application was waiting. */
+    private final ArrayDeque<Pause> pauses = new ArrayDeque<>();
+
     private volatile boolean mayAwaitAcknowledgements;
-    private volatile boolean hasEventTimes = true;
-
-    /** The channels whose acknowledgements a call awaits. */
-    int awaitedChannelCount;
-
-    private long lagMs;
 
     /** No stamp is below an earlier stamp or promise. */
     private long lastIssuedMs;
 
-    private long lastSendMs = Long.MIN_VALUE;
+    // These times are on the loop's clock.
+    private long lastPromiseMs = Long.MIN_VALUE / 2;
+    private long lastBlockMs = Long.MIN_VALUE / 2;
     private long lastCheckMs;
-    private long lastPauseEndMs = Long.MIN_VALUE;
-    private long roundTripMs;
-    private int waitingChannelCount;
-    private long acknowledgementWaitStartMs = NOT_WAITING;
-    private boolean isChecking;
-    private boolean isStopped;
-    private boolean isStoppedByCall;
-    private boolean hasAcknowledgementSinceStop;
-    private long lagBeforeStopMs;
 
-    ClientClock(EventLoop loop, BatchClock batchClock) {
+    private long thresholdMs;
+    private int waitingChannelCount;
+    private int blockedChannelCount;
+    private boolean hasBlockedProducer;
+
+    private record Pause(long startMs, long endMs) {}
+
+    /** An open wait of the application for the cluster. */
+    public interface Wait {
+        /** Counts the time that it has blocked so far. */
+        void confirm();
+
+        /** Discards the time since the last confirmation. */
+        void end();
+    }
+
+    ClientClock(EventLoop loop, ClockSettings settings) {
         this.loop = loop;
-        this.batchClock = batchClock;
+        this.settings = settings;
+        thresholdMs = settings.minBlockMs();
         epochOffsetMs = loop.getWallClockMs() - loop.getMonotonicMs();
-        check = CoalescedTask.createDelayed(loop, CHECK_INTERVAL_MS, this::checkWaits);
+        check = CoalescedTask.createDelayed(loop, settings.checkIntervalMs(), this::checkWaits);
+    }
+
+    /** Returns the producer of the current thread. Any thread may call this. */
+    public Producer getProducer() {
+        return producers.get();
     }
 
     /** Records that the application can wait for an acknowledgement outside a call. Any thread may call this. */
@@ -61,52 +83,129 @@ public final class ClientClock {
         mayAwaitAcknowledgements = true;
     }
 
-    public boolean mayAwaitAcknowledgements() {
-        return mayAwaitAcknowledgements;
+    boolean mayAwaitAcknowledgements() {
+        return mayAwaitAcknowledgements || openPollCount > 0;
     }
 
-    /**
-     * Keeps all further messages from getting event times, because the application waits in a way that one clock cannot show: for a
-     * handler, or on one thread while another sends. A fault would then look like a silence. Any thread may call this.
-     */
-    public void endEventTimes() {
-        hasEventTimes = false;
+    /** Returns the duration from which a wait blocks. */
+    public long getThresholdMs() {
+        return thresholdMs;
     }
 
-    boolean hasEventTimes() {
-        return hasEventTimes;
+    /** Records that {@code producer} waits since {@code startMs} on the loop's clock. The result must be ended once. */
+    public Wait startWait(Producer producer, long startMs) {
+        int generation = addWait(producer, startMs);
+        return new Wait() {
+            @Override
+            public void confirm() {
+                if (producer.hasWait(generation)) {
+                    confirmBlock(producer);
+                }
+            }
+
+            @Override
+            public void end() {
+                removeWait(producer, generation);
+            }
+        };
     }
 
-    public boolean hasStampedMessage() {
-        return lastSendMs != Long.MIN_VALUE;
+    /** Records that the application waits for the handlers of the messages of {@code channels}, until each sends again. */
+    public Wait startHandlerWait(List<SendChannel> channels) {
+        long startMs = loop.getMonotonicMs() - thresholdMs;
+        List<ChannelClock> clocks =
+                channels.stream().map(channel -> channel.clock).toList();
+        clocks.forEach(clock -> clock.addHandlerWait(startMs));
+        blockedChannelCount += clocks.size();
+        requestChecks();
+        return new Wait() {
+            @Override
+            public void confirm() {
+                clocks.forEach(ChannelClock::confirmBlock);
+            }
+
+            @Override
+            public void end() {
+                clocks.forEach(ChannelClock::removeHandlerWait);
+                blockedChannelCount -= clocks.size();
+            }
+        };
     }
 
-    /** Must follow the start of each wait. */
-    public void startChecks() {
-        if (!isChecking && hasStampedMessage()) {
-            isChecking = true;
-            lastCheckMs = loop.getMonotonicMs();
-            check.request();
+    int addWait(Producer producer, long startMs) {
+        if (!producer.isListed) {
+            producer.isListed = true;
+            waitingProducers.add(producer);
+            requestChecks();
+        }
+        return producer.addWait(startMs);
+    }
+
+    void removeWait(Producer producer, int generation) {
+        producer.removeWait(generation);
+        if (!producer.isWaiting()) {
+            producer.pendingMs = 0;
         }
     }
 
-    /** {@code sendMs} is on the loop's clock. */
-    long stampMessage(long sendMs) {
-        if (awaitedChannelCount > 0) {
-            endEventTimes();
+    /** Counts the channels with unacknowledged messages, for whose waits pauses must be known. */
+    void addWaitingChannels(int count) {
+        waitingChannelCount += count;
+        requestChecks();
+    }
+
+    /** Returns whether a wait since {@code startMs} may have reached the threshold. It does not read the loop's clock. */
+    boolean mayBeOverdue(long startMs) {
+        return lastCheckMs + settings.checkIntervalMs() - startMs >= thresholdMs;
+    }
+
+    long getMonotonicMs() {
+        return loop.getMonotonicMs();
+    }
+
+    /** Follows progress of a wait of {@code producer}. */
+    void confirmBlock(Producer producer) {
+        if (mayBeOverdue(producer.lastSendMs)) {
+            countBlockedTime(producer, loop.getMonotonicMs());
+            producer.blockedMs += producer.pendingMs;
+            producer.pendingMs = 0;
         }
-        lastSendMs = sendMs;
-        if (isStopped && !isStoppedByCall && !hasAcknowledgementSinceStop) {
-            // The application was not waiting, so this silence was real, and its later waits cannot be told from
-            // silences.
-            lagMs = lagBeforeStopMs;
-            isStopped = false;
-            endEventTimes();
-        } else if (isStopped) {
-            addLag(lastCheckMs, sendMs);
-            isStopped = false;
+    }
+
+    /** Adds the time up to {@code nowMs} to the pending time of {@code producer}, and returns whether it is blocked. */
+    boolean countBlockedTime(Producer producer, long nowMs) {
+        long startMs = getBlockStartMs(producer);
+        if (!producer.isWaiting() || startMs >= nowMs) {
+            return false;
         }
-        return issueTime(sendMs);
+        // A block cannot start before a promise that has not mentioned it.
+        long fromMs = producer.countedUntilMs >= startMs ? producer.countedUntilMs : Math.max(startMs, lastPromiseMs);
+        producer.pendingMs += measureActiveMs(fromMs, nowMs);
+        producer.countedUntilMs = nowMs;
+        hasBlockedProducer = true;
+        recordBlock(nowMs);
+        return true;
+    }
+
+    private long getBlockStartMs(Producer producer) {
+        return Math.max(producer.lastSendMs, producer.waitStartMs) + thresholdMs;
+    }
+
+    void recordBlock(long nowMs) {
+        lastBlockMs = nowMs;
+    }
+
+    /** Returns for how long this process ran between the two times, of which the second is the present. */
+    long measureActiveMs(long startMs, long nowMs) {
+        if (startMs >= nowMs) {
+            return 0;
+        }
+        detectPause(nowMs);
+        long activeMs = nowMs - startMs;
+        for (Pause pause : pauses) {
+            activeMs -= Math.max(0, pause.endMs() - Math.max(startMs, pause.startMs()));
+        }
+        return activeMs;
     }
 
     /** Returns the time at {@code monotonicMs}, below which no later message gets its stamp. */
@@ -116,9 +215,15 @@ public final class ClientClock {
     }
 
     long readTime(long monotonicMs) {
-        long untilMs = isStopped && !followsPause(monotonicMs) ? Math.min(monotonicMs, lastCheckMs) : monotonicMs;
+        return Math.max(lastIssuedMs, monotonicMs + epochOffsetMs);
+    }
 
-        return Math.max(lastIssuedMs, untilMs + epochOffsetMs - lagMs);
+    /** Records a promise up to {@code promiseMs}, and returns {@link ClientTime#lastBlockMs} for it. */
+    long recordPromise(long promiseMs) {
+        lastPromiseMs = Math.max(lastPromiseMs, promiseMs - epochOffsetMs);
+        return hasBlockedProducer || blockedChannelCount > 0
+                ? readTime(loop.getMonotonicMs()) + 1
+                : Math.max(0, lastBlockMs + epochOffsetMs);
     }
 
     /** Returns the send time of an unacknowledged message. */
@@ -126,68 +231,43 @@ public final class ClientClock {
         return ClientTime.expandStamp(stamp, lastIssuedMs);
     }
 
-    long getLagMs() {
-        return lagMs;
-    }
-
     /** Sets the shortest recent round trip of the stream that has sent last. */
-    void setRoundTripMs(long value) {
-        roundTripMs = Math.min(value, MAX_ROUND_TRIP_MS);
+    void setRoundTripMs(long roundTripMs) {
+        thresholdMs = settings.minBlockMs() + Math.min(roundTripMs, settings.maxRoundTripMs());
     }
 
-    /** Counts a channel that has unacknowledged messages. */
-    void addWaitingChannel() {
-        if (waitingChannelCount++ == 0) {
-            acknowledgementWaitStartMs = lastSendMs;
-            startChecks();
+    private void requestChecks() {
+        if (!check.isRequested()) {
+            lastCheckMs = loop.getMonotonicMs();
+            check.request();
         }
     }
 
-    void recordAcknowledgement() {
-        hasAcknowledgementSinceStop = true;
-    }
-
-    void removeWaitingChannel() {
-        recordAcknowledgement();
-        if (--waitingChannelCount == 0) {
-            acknowledgementWaitStartMs = NOT_WAITING;
-        }
-    }
-
-    /** A pause of this process is a silence, even if the application was waiting. */
-    private boolean followsPause(long nowMs) {
-        return nowMs - lastCheckMs >= CHECK_INTERVAL_MS + MIN_BLOCK_MS;
-    }
-
-    private void addLag(long startMs, long endMs) {
-        if (endMs > startMs && !followsPause(endMs)) {
-
-            lagMs += endMs - startMs;
+    private void detectPause(long nowMs) {
+        if (check.isRequested() && nowMs - lastCheckMs >= settings.checkIntervalMs() + settings.minBlockMs()) {
+            pauses.add(new Pause(lastCheckMs, nowMs));
+            lastCheckMs = nowMs;
+            if (pauses.size() > MAX_PAUSE_COUNT) {
+                pauses.removeFirst();
+            }
         }
     }
 
     private void checkWaits() {
         long nowMs = loop.getMonotonicMs();
-        lastPauseEndMs = followsPause(nowMs) ? nowMs : lastPauseEndMs;
-        long callStartMs = callStartSource.getAsLong();
-        long waitStartMs = Math.min(
-                callStartMs, mayAwaitAcknowledgements && hasEventTimes ? acknowledgementWaitStartMs : NOT_WAITING);
-        long lastOfferMs = Math.max(lastSendMs, Math.floorDiv(batchClock.lastOfferNs.get(), 1_000_000));
-        long stopMs = waitStartMs == NOT_WAITING
-                ? NOT_WAITING
-                : Math.max(Math.max(waitStartMs, lastOfferMs), lastPauseEndMs) + MIN_BLOCK_MS + roundTripMs;
-        if (!isStopped) {
-            lagBeforeStopMs = lagMs;
-            hasAcknowledgementSinceStop = false;
-            isStoppedByCall = false;
-        }
-        isStoppedByCall |= callStartMs != NOT_WAITING;
-        addLag(isStopped ? lastCheckMs : Math.max(stopMs, lastCheckMs), nowMs);
-        isStopped = stopMs <= nowMs;
-        lastCheckMs = nowMs;
-        isChecking = waitStartMs != NOT_WAITING || waitingChannelCount > 0;
-        if (isChecking) {
+        if (waitingChannelCount + blockedChannelCount > 0 || !waitingProducers.isEmpty()) {
             check.request();
         }
+        detectPause(nowMs);
+        lastCheckMs = nowMs;
+        if (waitingProducers.stream().anyMatch(producer -> producer.isWaiting() && getBlockStartMs(producer) < nowMs)) {
+            messageCollector.run();
+        }
+        hasBlockedProducer = false;
+        waitingProducers.removeIf(producer -> {
+            countBlockedTime(producer, nowMs);
+            producer.isListed = producer.isWaiting();
+            return !producer.isListed;
+        });
     }
 }

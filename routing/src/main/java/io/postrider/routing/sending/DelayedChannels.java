@@ -9,10 +9,12 @@ import java.util.Set;
  * may be on another shard.
  */
 final class DelayedChannels {
-    /** With more, batches promise nothing, and owners ask about the mailboxes that have a due timer. */
-    private static final int MAX_EXCEPTION_COUNT = 128;
-
+    private final int maxExceptionCount;
     private final Set<SendChannel> channels = new LinkedHashSet<>();
+
+    DelayedChannels(int maxExceptionCount) {
+        this.maxExceptionCount = maxExceptionCount;
+    }
 
     void updateChannel(SendChannel channel, boolean isDelayed) {
         if (isDelayed) {
@@ -24,7 +26,7 @@ final class DelayedChannels {
 
     /** Returns the promise of a stream whose own oldest stamp is {@code streamPromiseMs}, and adds its exceptions to {@code mailboxIds}. */
     long limitPromise(long streamPromiseMs, List<Long> mailboxIds) {
-        if (channels.size() > MAX_EXCEPTION_COUNT) {
+        if (channels.size() > maxExceptionCount) {
             return 0;
         }
         long promiseMs = limitToOpeningChannels(streamPromiseMs);

@@ -7,6 +7,7 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataRequest;
@@ -20,8 +21,11 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.MailboxTracker;
 import io.postrider.routing.OperationCall;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,10 +105,19 @@ public final class SendChannel extends MailboxTracker
     private long uncertainUntilMs = Long.MIN_VALUE;
 
     private final boolean isStamping;
-    private int awaitedMessageCount;
+    final ChannelClock clock;
+
+    /** The unacknowledged messages that follow blocked time, oldest first. */
+    private @Nullable ArrayDeque<PendingBlock> blocks;
+
+    /** {@code sequence} counts from 1 until the channel is open. */
+    private record PendingBlock(long sequence, long blockedMs) {}
 
     /** Whether the current attempt has had an acknowledgement, which shows that the mailbox was on its shard. */
     private boolean isSettled;
+
+    /** The messages up to this one were in flight when another shard asked about the channel, so their acknowledgements show nothing. */
+    private long unsettledSequence;
 
     /** Whether it is one of the {@link DelayedChannels}. */
     private boolean isDelayed;
@@ -124,6 +137,7 @@ public final class SendChannel extends MailboxTracker
         this.session = session;
         this.listener = listener;
         buffer = new MessageBuffer(context.blocks);
+        clock = new ChannelClock(context.clock);
         isStamping = context.isStamping();
     }
 
@@ -196,8 +210,16 @@ public final class SendChannel extends MailboxTracker
         send(body, 0, body.length);
     }
 
-    /** Copies one encoded body into the buffer. Does nothing after the channel has failed or been cancelled. */
     public void send(byte[] body, int offset, int length) {
+        send(isStamping ? context.clock.getProducer() : null, body, offset, length);
+    }
+
+    /**
+     * Copies one encoded body into the buffer. Does nothing after the channel has failed or been cancelled.
+     *
+     * @param producer the thread that has sent it, or null if the channel has no stamps
+     */
+    public void send(@Nullable Producer producer, byte[] body, int offset, int length) {
         if (closed) {
             return;
         }
@@ -205,12 +227,8 @@ public final class SendChannel extends MailboxTracker
             measureSilence();
         }
         int previousBytes = buffer.getByteCount();
-        if (isStamping) {
-            long sendMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
-            buffer.addStampedMessage((int) context.clock.stampMessage(sendMs), body, offset, length);
-            if (previousBytes == 0) {
-                context.clock.addWaitingChannel();
-            }
+        if (producer != null) {
+            buffer.addStampedMessage((int) stampMessage(producer), body, offset, length);
         } else {
             buffer.addMessage(body, offset, length);
         }
@@ -220,6 +238,21 @@ public final class SendChannel extends MailboxTracker
             context.getShardSender(queuedShardId).addReadyBytes(buffer.getByteCount() - previousBytes);
         }
         updateDelay();
+    }
+
+    private long stampMessage(Producer producer) {
+        long sendMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
+        long blockedMs = clock.recordSend(producer, sendMs);
+        if (blockedMs > 0) {
+            blocks = blocks == null ? new ArrayDeque<>(1) : blocks;
+            blocks.add(new PendingBlock(getLastSentSequence() + 1, blockedMs));
+        }
+        Consumer<Producer> sendListener = context.clock.sendListener;
+        if (sendListener != null) {
+            producer.unprobedChannel = this;
+            sendListener.accept(producer);
+        }
+        return context.clock.issueTime(sendMs);
     }
 
     /** Must follow each change of the buffer, the queue or the attempt. */
@@ -236,6 +269,21 @@ public final class SendChannel extends MailboxTracker
     /** Returns the lower of {@code promiseMs} and the stamp of the first unacknowledged message. */
     long limitPromise(long promiseMs) {
         return buffer.isEmpty() ? promiseMs : Math.min(promiseMs, context.clock.expandStamp(buffer.getFirstStamp()));
+    }
+
+    /** Answers the shard {@code askingShardId}, whose stream's promises cover this channel from now on. {@code presentMs} is the client's time. */
+    ChannelPromise createPromise(int askingShardId, long presentMs) {
+        if (askingShardId != getShardId()) {
+            isSettled = false;
+            unsettledSequence = acknowledgedSequence + buffer.getSentCount();
+            updateDelay();
+        }
+        if (buffer.isEmpty()) {
+            return new ChannelPromise(presentMs, clock.measureBlockedMs(context.loop.getMonotonicMs()), true);
+        }
+        PendingBlock block = blocks == null ? null : blocks.getFirst();
+        long blockedMs = block != null && block.sequence() == acknowledgedSequence + 1 ? block.blockedMs() : 0;
+        return new ChannelPromise(limitPromise(presentMs), blockedMs, false);
     }
 
     boolean isOpened() {
@@ -338,17 +386,7 @@ public final class SendChannel extends MailboxTracker
 
     /** Records that a call awaits the acknowledgement of all buffered messages. */
     public void markAwaited() {
-        if (isStamping && !buffer.isEmpty()) {
-            context.clock.awaitedChannelCount += awaitedMessageCount == 0 ? 1 : 0;
-            awaitedMessageCount = buffer.getMessageCount();
-        }
-    }
-
-    private void releaseAwaitedMessages(int messageCount) {
-        if (awaitedMessageCount > 0) {
-            awaitedMessageCount = Math.max(0, awaitedMessageCount - messageCount);
-            context.clock.awaitedChannelCount -= awaitedMessageCount == 0 ? 1 : 0;
-        }
+        clock.markAwaited();
     }
 
     /** Sends the buffered messages without waiting for more. */
@@ -380,10 +418,8 @@ public final class SendChannel extends MailboxTracker
         if (session != null && !buffer.isEmpty()) {
             context.stalls.removeWaitingChannel();
         }
-        if (isStamping && !buffer.isEmpty()) {
-            context.clock.removeWaitingChannel();
-        }
-        releaseAwaitedMessages(buffer.getMessageCount());
+        clock.endAcknowledgementWait();
+        blocks = null;
         buffer.clear();
         updateDelay();
         if (needsRegistration || client != null || session != null) {
@@ -422,7 +458,7 @@ public final class SendChannel extends MailboxTracker
     public long prefetchState(int depth) {
         return depth == 0
                 ? getMailboxId() + lastSendMs + (closed ? 1 : 0) + (stallReason == null ? 0 : 1)
-                : buffer.prefetchFields();
+                : buffer.prefetchFields() + clock.getLastSendMs();
     }
 
     /** Reads what {@link #writeRun} needs, for a depth from 0 to 2. */
@@ -453,8 +489,8 @@ public final class SendChannel extends MailboxTracker
         }
         long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
         int position = writer.reserve(MessageRun.HEADER_BYTES);
-        int messageCount =
-                buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes), countRunMessages(firstSequence));
+        long maxCount = blocks == null ? countRunMessages(firstSequence) : addBlock(blocks, batch, firstSequence);
+        int messageCount = buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes), maxCount);
         MessageRun.putHeader(writer.getArray(), position, getMailboxId(), firstSequence, channelId, messageCount);
         int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
@@ -475,6 +511,18 @@ public final class SendChannel extends MailboxTracker
         }
         updateDelay();
         return messageCount;
+    }
+
+    /** Adds the block that precedes {@code firstSequence}, and returns the number of messages before the next block. */
+    private long addBlock(Iterable<PendingBlock> pending, AppendBatch batch, long firstSequence) {
+        for (PendingBlock block : pending) {
+            if (block.sequence() > firstSequence) {
+                return block.sequence() - firstSequence;
+            } else if (block.sequence() == firstSequence) {
+                batch.blocks.add(new ClientTime.Block(getMailboxId(), channelId, firstSequence, block.blockedMs()));
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     /** An outbox starts a run at each silence, because the owner defers whole runs and must accept the earlier messages. */
@@ -505,7 +553,7 @@ public final class SendChannel extends MailboxTracker
     void onRunSaved(AppendBatch.Run run) {
         if (isCurrentAttempt(run.attempt())) {
             confirmLocation();
-            isSettled = true;
+            isSettled = run.lastSequence() > unsettledSequence;
             needsRegistration = false;
             retryCount = 0;
             windowBytes = Math.min(WINDOW_BYTES, windowBytes + run.byteCount());
@@ -528,11 +576,11 @@ public final class SendChannel extends MailboxTracker
         }
         int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
-        releaseAwaitedMessages(messageCount);
-        context.clock.recordAcknowledgement();
-        if (isStamping && buffer.isEmpty()) {
-            context.clock.removeWaitingChannel();
+        while (blocks != null && blocks.getFirst().sequence() <= acknowledgedSequence) {
+            blocks.removeFirst();
+            blocks = blocks.isEmpty() ? null : blocks;
         }
+        clock.recordAcknowledgement(buffer.isEmpty());
         if (session != null && buffer.isEmpty()) {
             stalledAtAcknowledgementMs = context.stalls.getStalledMs();
             context.stalls.removeWaitingChannel();
@@ -652,6 +700,12 @@ public final class SendChannel extends MailboxTracker
                 acknowledgedSequence = state.lastSequence();
                 context.reporter.addChannel(this);
                 lastSilence = PendingSilence.renumber(lastSilence, acknowledgedSequence);
+                blocks = blocks == null
+                        ? null
+                        : blocks.stream()
+                                .map(block ->
+                                        new PendingBlock(block.sequence() + acknowledgedSequence, block.blockedMs()))
+                                .collect(Collectors.toCollection(ArrayDeque::new));
                 retryCount = 0;
                 stallReason = null;
                 onLocated();
@@ -714,6 +768,7 @@ public final class SendChannel extends MailboxTracker
         paused = true;
         queuedShardId = NOT_QUEUED;
         isSettled = false;
+        unsettledSequence = 0;
         buffer.markAllUnsent();
         updateDelay();
     }

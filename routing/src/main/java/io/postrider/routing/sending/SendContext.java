@@ -37,7 +37,7 @@ public final class SendContext {
 
     public final BatchClock batchClock;
     public final ClientClock clock;
-    final DelayedChannels delayedChannels = new DelayedChannels();
+    final DelayedChannels delayedChannels;
 
     /** The last {@code ClientTime.wallOffsetMs} of any stream, with which a new stream starts. */
     @Nullable
@@ -64,12 +64,14 @@ public final class SendContext {
             OperationDispatcher operations,
             TopologySource topology,
             Witnesses witnesses,
-            boolean isClient) {
+            boolean isClient,
+            ClockSettings settings) {
         this.loop = loop;
         batchClock = new BatchClock(loop, isClient);
-        clock = new ClientClock(loop, batchClock);
+        clock = new ClientClock(loop, settings);
+        delayedChannels = new DelayedChannels(settings.maxExceptionCount());
         this.isClient = isClient;
-        reporter = new SequenceReporter(loop, shards, witnesses, clock, delayedChannels);
+        reporter = new SequenceReporter(loop, shards, witnesses, clock, delayedChannels, this::getShardSender);
         stalls = new StallDetector(loop, batchClock);
         this.shards = shards;
         this.locator = locator;

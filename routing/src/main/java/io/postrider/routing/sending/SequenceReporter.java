@@ -1,6 +1,7 @@
 package io.postrider.routing.sending;
 
 import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -14,20 +15,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the owners of mailboxes what a client has sent, so that their timers wait for it. See journal/design/timers.md. */
 public final class SequenceReporter {
-    /** Passes the messages that the application has sent on other threads to their channels. */
-    public Runnable messageCollector = () -> {};
-
     public boolean isGateway;
 
     private final EventLoop loop;
     private final ShardCaller shards;
     private final ClientClock clock;
     private final DelayedChannels delayedChannels;
+    private final IntFunction<ShardSender> streams;
     private final Map<ChannelKey, SendChannel> channels = new HashMap<>();
     private final Set<SendChannel> openingChannels = new HashSet<>();
 
@@ -40,7 +40,9 @@ public final class SequenceReporter {
             ShardCaller shards,
             Witnesses witnesses,
             ClientClock clock,
-            DelayedChannels delayedChannels) {
+            DelayedChannels delayedChannels,
+            IntFunction<ShardSender> streams) {
+        this.streams = streams;
         this.clock = clock;
         this.delayedChannels = delayedChannels;
         this.loop = loop;
@@ -92,6 +94,14 @@ public final class SequenceReporter {
         return id;
     }
 
+    /** Returns the open channels to {@code mailboxes} whose last message was sent by {@code untilMs} on the loop's clock. */
+    public List<SendChannel> listIdleChannels(Set<String> mailboxes, long untilMs) {
+        clock.messageCollector.run();
+        return channels.values().stream()
+                .filter(channel -> channel.clock.getLastSendMs() <= untilMs && mailboxes.contains(channel.getName()))
+                .toList();
+    }
+
     void addOpeningChannel(SendChannel channel) {
         openingChannels.add(channel);
     }
@@ -108,24 +118,23 @@ public final class SequenceReporter {
 
     private List<DataRequest.SequenceAnswer> answerQueries(List<DataResponse.SequenceQuery> queries) {
         long collectionMs = loop.getMonotonicMs();
-        messageCollector.run();
+        clock.messageCollector.run();
         return queries.stream()
                 .map(query -> query.asksForPromises() ? createPromises(query, collectionMs) : answerQuery(query))
                 .toList();
     }
 
     private DataRequest.SequenceAnswer createPromises(DataResponse.SequenceQuery query, long collectionMs) {
-        long nowMs = clock.issueTime(collectionMs);
-        long releasedPromiseMs = delayedChannels.limitToOpeningChannels(nowMs);
+        long presentMs = clock.issueTime(collectionMs);
+        long releasedPromiseMs = delayedChannels.limitToOpeningChannels(presentMs);
+        ChannelPromise releasedPromise = new ChannelPromise(releasedPromiseMs, 0, releasedPromiseMs == presentMs);
+        List<ChannelPromise> promises = query.channels().stream()
+                .map(channels::get)
+                .map(channel -> channel == null ? releasedPromise : channel.createPromise(query.shardId(), presentMs))
+                .toList();
+        clock.recordPromise(presentMs);
         return new DataRequest.SequenceAnswer(
-                query.id(),
-                query.channels().stream()
-                        .map(channels::get)
-                        .map(channel -> channel == null ? releasedPromiseMs : channel.limitPromise(nowMs))
-                        .map(promiseMs -> (promiseMs << DataResponse.SequenceQuery.FLAG_BITS)
-                                | (promiseMs == nowMs ? DataResponse.SequenceQuery.PRESENT_FLAG : 0)
-                                | (clock.hasEventTimes() ? 0 : DataResponse.SequenceQuery.NO_EVENT_TIMES_FLAG))
-                        .toList());
+                query.id(), List.of(), promises, streams.apply(query.shardId()).createClientTime(presentMs, List.of()));
     }
 
     private DataRequest.SequenceAnswer answerQuery(DataResponse.SequenceQuery query) {

@@ -231,7 +231,7 @@ final class ShardSender {
                         batch.listRegistrations(),
                         leaderClock.estimateTime(nowMs),
                         batch.silences,
-                        context.isStamping() ? createClientTime(nowMs) : null),
+                        context.isStamping() ? createClientTime(context.clock.readTime(nowMs), batch.blocks) : null),
                 response -> {
                     if (response instanceof DataResponse.Appended appended) {
                         connectingShardIds = appended.destinationShardIds();
@@ -240,6 +240,7 @@ final class ShardSender {
                         long roundTripMs = context.loop.getMonotonicMs() - nowMs + 1;
                         baseRoundTripMs =
                                 baseRoundTripMs == 0 ? roundTripMs : Math.min(roundTripMs, baseRoundTripMs + 1);
+                        context.clock.setRoundTripMs(baseRoundTripMs);
                         leaderClock.recordTime(appended.time(), Math.ceilDiv(context.loop.getNanoTime(), 1_000_000));
                     }
                     minRoundTripNs =
@@ -251,24 +252,23 @@ final class ShardSender {
                 }));
     }
 
-    /** The new batch is in flight, and has a message that precedes all those that the loop has yet to get. */
-    private ClientTime createClientTime(long nowMs) {
-        long streamPromiseMs = minReadyStampMs;
+    /** The messages that the loop has yet to get must follow a queued or unacknowledged one, or {@code presentMs}. */
+    ClientTime createClientTime(long presentMs, List<ClientTime.Block> blocks) {
+        long streamPromiseMs = Math.min(presentMs, minReadyStampMs);
         for (AppendBatch batch : bytesByBatch.keySet()) {
             streamPromiseMs = Math.min(streamPromiseMs, batch.minStampMs);
         }
         List<Long> delayedMailboxIds = new ArrayList<>(0);
         long promiseMs = context.delayedChannels.limitPromise(streamPromiseMs, delayedMailboxIds);
         ClientId client = context.reporter.getId();
-        context.clock.setRoundTripMs(baseRoundTripMs);
         return new ClientTime(
                 client == null ? 0 : client.key(),
-                context.clock.readTime(nowMs),
-                context.clock.getLagMs(),
-                context.clock.hasEventTimes(),
+                presentMs,
                 wallOffsetMs == null ? context.wallOffsetMs : wallOffsetMs,
                 promiseMs,
-                delayedMailboxIds);
+                delayedMailboxIds,
+                context.clock.recordPromise(promiseMs),
+                blocks);
     }
 
     private void prefetchChannels() {

@@ -20,6 +20,7 @@ public final class SenderHistory {
     private final long openStartTime;
     private long openEndTime = Long.MAX_VALUE;
     private @Nullable SenderSession session;
+    private boolean awaitsAcknowledgements;
 
     SenderHistory(History history, SimulatedClient client, @Nullable String name) {
         this.history = history;
@@ -42,11 +43,12 @@ public final class SenderHistory {
     /** Declares that the application may wait for its acknowledgements, so that its clock stops while they are overdue. */
     public SenderHistory assumeAcknowledgementWaits() {
         client.router().getSendContext().clock.assumeAcknowledgementWaits();
+        awaitsAcknowledgements = true;
         return this;
     }
 
     public boolean awaitsAcknowledgements() {
-        return client.router().getSendContext().clock.mayAwaitAcknowledgements();
+        return awaitsAcknowledgements;
     }
 
     public boolean isOpen() {

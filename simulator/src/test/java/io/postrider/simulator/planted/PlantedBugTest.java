@@ -125,7 +125,7 @@ class PlantedBugTest {
 
     @Test
     void promiseBeyondAnUnacknowledgedMessageIsAFalseAlarm() throws Exception {
-        Patch patch = new Patch("routing.sending.SequenceReporter", "channel.limitPromise(nowMs)", "nowMs");
+        Patch patch = new Patch("routing.sending.SendChannel", "limitPromise(presentMs)", "presentMs");
         assertThat(Probe.findViolation("delayed heartbeats", "P3")).isEmpty();
         assertThat(findViolation("delayed heartbeats", "P3", List.of(patch))).contains("false alarm");
     }

@@ -13,8 +13,6 @@ import io.postrider.simulator.history.SenderHistory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The watchdog in "rig" of a gateway whose messages to other mailboxes wait for overdue timers. */
 class DeferredClientTest {
@@ -75,12 +73,8 @@ class DeferredClientTest {
         assertThat(alarms).containsExactly(Uncertainty.NONE);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void waitOfANewChannelRaisesNoCertainAlarm(boolean hasEventTimes) {
-        if (!hasEventTimes) {
-            gateway.client.router().getSendContext().clock.endEventTimes();
-        }
+    @Test
+    void waitOfANewChannelRaisesNoAlarm() {
         sendMessages("rig", "first");
         delayTimers("first", 5000);
         delayTimers("second", 9000);
@@ -89,15 +83,11 @@ class DeferredClientTest {
         assertThat(measureWaitMs("first")).isGreaterThan(3000);
         assertThat(measureWaitMs("second")).isGreaterThan(3000);
         resumeHeartbeats(700);
-        assertThat(alarms).isEqualTo(hasEventTimes ? List.of() : List.of(Uncertainty.BLOCKED_CLIENT));
+        assertThat(alarms).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void waitThatShiftsTheHeartbeatRaisesNoCertainAlarm(boolean hasEventTimes) {
-        if (!hasEventTimes) {
-            gateway.client.router().getSendContext().clock.endEventTimes();
-        }
+    @Test
+    void waitThatShiftsTheHeartbeatRaisesNoAlarm() {
         timeoutMs = 10_000;
         sendMessages("rig", "first");
         scenario.scheduler.runFor(8300);
@@ -106,7 +96,7 @@ class DeferredClientTest {
         sendMessages("rig");
         assertThat(measureWaitMs("first")).isGreaterThan(2000);
         resumeHeartbeats(9000);
-        assertThat(alarms).isEqualTo(hasEventTimes ? List.of() : List.of(Uncertainty.BLOCKED_CLIENT));
+        assertThat(alarms).isEmpty();
     }
 
     private void sendMessages(String... mailboxes) {

@@ -24,7 +24,6 @@ class DelayedDeviceTest {
     private final Scheduler scheduler = scenario.scheduler;
     private final SimulatedNetwork network = scenario.cluster.getNetwork();
     private long timeoutMs = 1000;
-    private boolean hasEventTimes = true;
     private final List<Uncertainty> alarms = new ArrayList<>();
 
     DelayedDeviceTest() {
@@ -72,15 +71,6 @@ class DelayedDeviceTest {
         assertThat(alarms).containsExactly(Uncertainty.NONE);
     }
 
-    @Test
-    void alarmOfABlockedDeviceWithoutEventTimesIsUncertain() {
-        hasEventTimes = false;
-        timeoutMs = 60_000;
-        runBlockedDevice(500, 50_000, 50_000);
-        scheduler.runFor(61_000);
-        assertThat(alarms).containsExactly(Uncertainty.BLOCKED_CLIENT, Uncertainty.NONE);
-    }
-
     private void checkBlockedDevice(long previousPeriodMs, long blockedMs, long periodMs) {
         runBlockedDevice(previousPeriodMs, blockedMs, periodMs);
         assertThat(alarms).isEmpty();
@@ -89,9 +79,6 @@ class DelayedDeviceTest {
     /** The device sends a heartbeat, awaits the acknowledgement of another mailbox, and then sleeps for {@code periodMs}. */
     private void runBlockedDevice(long previousPeriodMs, long blockedMs, long periodMs) {
         SenderHistory device = scenario.openSender(null);
-        if (!hasEventTimes) {
-            device.client.router().getSendContext().clock.endEventTimes();
-        }
         scenario.sendMessages(device.getStream("rig"), 1);
         scenario.sendMessages(device.getStream("archive"), 1);
         scheduler.runFor(previousPeriodMs);

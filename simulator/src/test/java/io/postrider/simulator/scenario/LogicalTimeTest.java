@@ -35,7 +35,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The timers of a mailbox with one sender, judged by the times at which that sender has sent. {@code -Dwatchdog.seedCount} extends it. */
 class LogicalTimeTest {
@@ -240,7 +239,7 @@ class LogicalTimeTest {
     }
 
     @Test
-    void clientThatMayAwaitAReplyLeavesLogicalTime() {
+    void silenceOfAClientWithASubscriptionRaisesItsAlarm() {
         startCluster(1, "rig", "replies");
         WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
         scheduler.runFor(1000);
@@ -250,12 +249,12 @@ class LogicalTimeTest {
         device.startSilence(1300);
         scheduler.runFor(3000);
 
-        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isFalse();
+        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isTrue();
         assertThat(device.countAlarms()).isOne();
     }
 
     @Test
-    void clientThatSendsDespiteAnOverdueAcknowledgementLeavesLogicalTime() {
+    void stuckChannelHidesNoSilenceOfAnother() {
         startCluster(1, "rig");
         int shardId = scenario.createMailbox("archive", scenario.getMachine(1)).shardId;
         WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
@@ -266,10 +265,11 @@ class LogicalTimeTest {
                 .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
                         || RequestFrame.CODEC.decode(frame).shardId() != shardId);
         archive.sendMessage(20);
-        device.startSilence(500);
         scheduler.runFor(1000);
+        device.startSilence(1150);
+        scheduler.runFor(2000);
 
-        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isFalse();
+        assertThat(device.countAlarms()).isOne();
     }
 
     enum OwnerChange {
@@ -340,7 +340,6 @@ class LogicalTimeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N150", withExceptions = AssertionError.class)
     void deviceThatAwaitsItsListenerBesideAnotherDeviceRaisesNoAlarm() {
         startCluster(1, "rig");
         scenario.createMailbox("other", scenario.getMachine(1), "group");
@@ -365,7 +364,6 @@ class LogicalTimeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N151", withExceptions = AssertionError.class)
     void tickOfAnotherGroupDoesNotReleaseTheWatchdogOfAnAwaitedBacklog() {
         startCluster(1);
         scenario.createMailbox("rig", scenario.getMachine(0), "watchdog", "periodic");

@@ -119,7 +119,7 @@ public final class AppendServer {
                 appended.refusals(),
                 appended.destinationShardIds(),
                 new DataResponse.LeaderTime(leadership.term, leadership.clock.getNowMs()),
-                time == null || clock == null ? 0 : clock.wallOffsetMs() - time.lagMs());
+                time == null || clock == null ? 0 : clock.wallOffsetMs());
     }
 
     /** Holds the runs of the mailboxes that are about to depart or arrive, and enqueues the others. */

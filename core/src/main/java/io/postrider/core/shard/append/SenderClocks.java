@@ -23,7 +23,7 @@ final class SenderClocks {
         long shardClockMs = leadership.clock.getNowMs();
         long minShardClockMs = sentAfter == null ? 0 : Math.min(sentAfter.clockMs(), shardClockMs);
         boolean isSameTerm = sentAfter != null && sentAfter.term() == leadership.term;
-        long maxOffsetMs = leadership.context.loop().getWallClockMs() - (time.nowMs() + time.lagMs());
+        long maxOffsetMs = leadership.context.loop().getWallClockMs() - time.nowMs();
         long minOffsetMs = maxOffsetMs - (isSameTerm ? shardClockMs - minShardClockMs : 0);
         long offsetMs = Objects.requireNonNullElse(time.wallOffsetMs(), 0L);
         // A batch of unknown age cannot show that an earlier response was wrong.
@@ -32,11 +32,6 @@ final class SenderClocks {
         if (isTooLow || offsetMs > maxOffsetMs + SenderClock.MAX_WALL_ERROR_MS) {
             offsetMs = isTooLow ? minOffsetMs : maxOffsetMs;
         }
-        return new SenderClock(
-                time.hasEventTimes() ? time.clientKey() : SenderClock.NO_CLIENT,
-                time.nowMs(),
-                offsetMs + time.lagMs(),
-                minShardClockMs,
-                isSameTerm);
+        return new SenderClock(time.clientKey(), time.nowMs(), offsetMs, minShardClockMs, isSameTerm, time.blocks());
     }
 }

@@ -97,12 +97,17 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
         });
         query.setStep(leadership.callShard(
                 client.shardId(),
-                new DataRequest.QueryClient(client.key(), List.of(new ChannelKey(mailboxId, channel.id)), false),
+                new DataRequest.QueryClient(
+                        client.key(),
+                        leadership.context.shardId(),
+                        List.of(new ChannelKey(mailboxId, channel.id)),
+                        false),
                 response -> {
                     timeout.cancel();
                     callback.accept(
-                            response instanceof DataResponse.ClientSequences(List<Long> sequences, boolean _, long _)
-                                    ? !sequences.isEmpty() && (isRecent || sequences.getFirst() != 0)
+                            response instanceof DataResponse.ClientSequences answer
+                                    ? !answer.sequences().isEmpty()
+                                            && (isRecent || answer.sequences().getFirst() != 0)
                                     : isRecent);
                 }));
     }

@@ -139,6 +139,8 @@ public final class OperationEvaluator {
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));
             case Operation.GetBriefcase get -> readBriefcase(item, mailbox, get.group());
             case Operation.WaitUntilHandled wait -> checkHandled(item, mailbox, wait.reportsPausedGroups(), false);
+            case Operation.AwaitOutputs _ ->
+                checkHandled(item, mailbox, true, false) == null ? null : OperationResult.COMPLETED;
             case Operation.PrepareDeletion(boolean previewsDetach) -> prepareDeletion(item, mailbox, previewsDetach);
             case Operation.AwaitDetaches(long sessionId) -> DetachWait.checkDetaches(leadership, mailbox, sessionId);
             case Operation.CheckDeletion check -> {

@@ -8,7 +8,6 @@ import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClientTime;
-import io.postrider.protocol.rpc.DataResponse;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -43,10 +42,9 @@ public final class ClientPromises {
      * The mailbox has all messages whose event times are below {@code timeMs}.
      *
      * @param clock null only in {@link #NONE}
-     * @param mayAwaitHandlers whether the client has left logical time, and may be waiting for the runs of its last messages
      */
-    record Promise(long timeMs, @Nullable SenderClock clock, boolean mayAwaitHandlers) {
-        static final Promise NONE = new Promise(0, null, false);
+    record Promise(long timeMs, @Nullable SenderClock clock) {
+        static final Promise NONE = new Promise(0, null);
     }
 
     private static final class Stream {
@@ -57,6 +55,7 @@ public final class ClientPromises {
         SenderClock clock;
 
         long promiseMs;
+        long lastBlockMs;
         List<Long> delayedMailboxIds = List.of();
         long lastBatchMs;
         long meanIntervalMs = MAX_GRACE_MS;
@@ -94,12 +93,11 @@ public final class ClientPromises {
                     (Math.min(nowMs - stream.lastBatchMs, 2 * MAX_GRACE_MS) - stream.meanIntervalMs) / SMOOTHING_COUNT;
         }
         stream.lastBatchMs = nowMs;
-        // An older batch may precede the client's knowledge that a mailbox is here. The clock can stop, but not with
-        // its lag.
-        if (time.nowMs() + time.lagMs() >= stream.clientNowMs) {
-
+        // An older batch may precede the client's knowledge that a mailbox is here.
+        if (time.nowMs() >= stream.clientNowMs) {
+            stream.lastBlockMs = time.lastBlockMs();
             stream.device = device;
-            stream.clientNowMs = time.nowMs() + time.lagMs();
+            stream.clientNowMs = time.nowMs();
             stream.promiseMs = clock.hasExactBound() ? time.promiseMs() : 0;
             stream.clock = clock;
             stream.delayedMailboxIds = time.delayedMailboxIds();
@@ -119,12 +117,7 @@ public final class ClientPromises {
     /** Returns the promise of the last batch. */
     Promise findPushedPromise(Mailbox mailbox) {
         Stream stream = findCoveringStream(mailbox);
-        return stream == null
-                ? Promise.NONE
-                : new Promise(
-                        stream.promiseMs + mailbox.inputOffsetMs,
-                        stream.clock,
-                        !Objects.requireNonNull(stream.clock).hasEventTimes());
+        return stream == null ? Promise.NONE : new Promise(stream.promiseMs + mailbox.inputOffsetMs, stream.clock);
     }
 
     /** Returns when to look for a further batch, or 0 if a timer with {@code dueMs} and {@code delayMs} should not wait for one. */
@@ -175,7 +168,7 @@ public final class ClientPromises {
 
     private Promise evaluateAnswer(Mailbox mailbox, ClientId client, Wait wait, Uncertainty uncertainty, long answer) {
         boolean isGone = answer == ClientQueryBatcher.CLIENT_GONE;
-        long stampMs = answer >> DataResponse.SequenceQuery.FLAG_BITS;
+        long stampMs = answer >> 1;
         long promiseMs = stampMs + mailbox.inputOffsetMs;
         long nowMs = leadership.clock.getNowMs();
         // Time in which this shard or this leader did not work is no fault of the client.
@@ -189,7 +182,7 @@ public final class ClientPromises {
             waits.remove(mailbox.id);
             return Promise.NONE;
         }
-        boolean isPresent = (answer & DataResponse.SequenceQuery.PRESENT_FLAG) != 0;
+        boolean isPresent = (answer & 1) != 0;
         // The offset of the mailbox's last batch lacks the time for which the client's clock has stopped since.
         long minWallOffsetMs = leadership.context.loop().getWallClockMs() - (nowMs - wait.queryStartMs) - stampMs;
         long wallOffsetMs = isPresent && minWallOffsetMs > mailbox.inputWallOffsetMs + SenderClock.MAX_WALL_ERROR_MS
@@ -197,14 +190,18 @@ public final class ClientPromises {
                 : mailbox.inputWallOffsetMs;
         return new Promise(
                 promiseMs,
-                new SenderClock(client.key(), stampMs, wallOffsetMs, wait.queryStartMs, isPresent),
-                (answer & DataResponse.SequenceQuery.NO_EVENT_TIMES_FLAG) != 0);
+                new SenderClock(client.key(), stampMs, wallOffsetMs, wait.queryStartMs, isPresent, List.of()));
     }
 
     /** A stream covers a mailbox once the client has sent it a message on this shard. */
     private @Nullable Stream findCoveringStream(Mailbox mailbox) {
         Stream stream = mailbox.lastMessageClockMs == 0 ? null : findStream(getChannel(mailbox));
-        return stream == null || stream.promiseMs == 0 || stream.delayedMailboxIds.contains(mailbox.id) ? null : stream;
+        return stream == null
+                        || stream.promiseMs == 0
+                        || mailbox.lastStampMs < stream.lastBlockMs
+                        || stream.delayedMailboxIds.contains(mailbox.id)
+                ? null
+                : stream;
     }
 
     /** Returns null unless the channel's client has sent a recent batch. */

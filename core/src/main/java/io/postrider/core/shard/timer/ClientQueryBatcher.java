@@ -4,6 +4,7 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
@@ -51,6 +52,11 @@ final class ClientQueryBatcher {
         queue.add(new Item(channel, callback));
     }
 
+    /** Returns the promise without its blocked time, and in the lowest bit whether it is the present. */
+    private static long packPromise(ChannelPromise promise) {
+        return ((promise.promiseMs() - promise.blockedMs()) << 1) | (promise.isPresent() ? 1 : 0);
+    }
+
     private void sendNextRequest(ClientId client, List<Item> queue) {
         if (queue.isEmpty()) {
             queues.remove(client);
@@ -91,7 +97,8 @@ final class ClientQueryBatcher {
 
         void sendRequest() {
             List<ChannelKey> channels = items.stream().map(Item::channel).toList();
-            DataRequest.QueryClient query = new DataRequest.QueryClient(client.key(), channels, asksForPromises);
+            DataRequest.QueryClient query =
+                    new DataRequest.QueryClient(client.key(), leadership.context.shardId(), channels, asksForPromises);
             call = leadership.track(complete -> leadership
                     .context
                     .cluster()
@@ -101,13 +108,23 @@ final class ClientQueryBatcher {
         private void onResponse(Response response) {
             if (!(response
                     instanceof
-                    DataResponse.ClientSequences(List<Long> sequences, boolean hasTimedOut, long absentMs))) {
+                    DataResponse.ClientSequences(
+                            List<Long> sequences,
+                            boolean hasTimedOut,
+                            long absentMs,
+                            List<ChannelPromise> promises,
+                            var _))) {
                 call = leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::sendRequest);
             } else if (hasTimedOut) {
                 boolean isIrrelevant = client.isGateway() && absentMs >= MAX_GATEWAY_ABSENCE_MS;
                 finishRequest(sequences, isIrrelevant ? Uncertainty.NONE : Uncertainty.CLIENT_TIMEOUT);
             } else {
-                onAnswer(sequences);
+                onAnswer(
+                        asksForPromises
+                                ? promises.stream()
+                                        .map(ClientQueryBatcher::packPromise)
+                                        .toList()
+                                : sequences);
             }
         }
 

@@ -107,15 +107,18 @@ public final class ClientQueryServer {
             if (query != null) {
                 int channelCount = query.content().channels().size();
                 // An owner would take a missing sequence for a client that is gone, and raise its alarm.
-                if (answer.sequences().size() != channelCount) {
+                int answerCount = answer.sequences().size() + answer.promises().size();
+                if (answerCount != channelCount) {
                     responder.accept(new Failure(
                             ErrorCode.INVALID_ARGUMENT,
-                            "the answer to query " + answer.queryId() + " has "
-                                    + answer.sequences().size() + " sequences; expected " + channelCount));
+                            "the answer to query " + answer.queryId() + " has " + answerCount + " sequences; expected "
+                                    + channelCount));
                     return;
                 }
                 client.queries.remove(answer.queryId());
-                query.responder().accept(new DataResponse.ClientSequences(answer.sequences(), false, 0));
+                query.responder()
+                        .accept(new DataResponse.ClientSequences(
+                                answer.sequences(), false, 0, answer.promises(), answer.time()));
             }
         }
         client.answerPoll();
@@ -179,7 +182,8 @@ public final class ClientQueryServer {
         client.queries.put(
                 id,
                 new Query(
-                        new DataResponse.SequenceQuery(id, request.channels(), request.asksForPromises()),
+                        new DataResponse.SequenceQuery(
+                                id, request.shardId(), request.channels(), request.asksForPromises()),
                         elapsedMs,
                         responder));
         client.answerPoll();

@@ -1,0 +1,11 @@
+package io.postrider.protocol.rpc;
+
+/**
+ * A client's answer about one channel.
+ *
+ * @param promiseMs all messages with an earlier stamp are acknowledged
+ * @param blockedMs the time for which the cluster has blocked the application since the last of them, up to the first unacknowledged message. The next message's
+ *     {@link ClientTime.Block} can be shorter, if the application turns out not to have waited.
+ * @param isPresent whether {@code promiseMs} is the client's present
+ */
+public record ChannelPromise(long promiseMs, long blockedMs, boolean isPresent) {}

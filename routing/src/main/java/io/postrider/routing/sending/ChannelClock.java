@@ -1,0 +1,157 @@
+package io.postrider.routing.sending;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures for how long the cluster has blocked one channel since its last message: the time in which the application waited for that
+ * channel, or its thread was blocked. Time counts once the wait makes progress. A message before that shows that nobody was waiting.
+ */
+final class ChannelClock {
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    private final ClientClock client;
+
+    /** The thread of the last message. */
+    private @Nullable Producer producer;
+
+    /** The part of {@link Producer#blockedMs} that precedes the last message, or that {@link #blockedMs} includes. */
+    private long producerBaseMs;
+
+    private long lastSendMs;
+    private long blockedMs;
+
+    /** The start of the channel's own wait. It moves forward as blocked time is confirmed. */
+    private long waitStartMs = NOT_WAITING;
+
+    private int handlerWaitCount;
+    private boolean isUnacknowledged;
+
+    /** The thread that may await the acknowledgement outside a call. */
+    private @Nullable Producer waiter;
+
+    private int waiterGeneration;
+
+    ChannelClock(ClientClock client) {
+        this.client = client;
+    }
+
+    long getLastSendMs() {
+        return lastSendMs;
+    }
+
+    /** Returns the blocked time since the previous message. {@code sendMs} is on the loop's clock. */
+    long recordSend(Producer sender, long sendMs) {
+        addProducerTime(0);
+        long resultMs = Math.min(blockedMs, Math.max(0, sendMs - lastSendMs));
+        if (producer != sender) {
+            producer = sender;
+        }
+        sender.recordSend(sendMs, sendMs - client.getThresholdMs());
+        producerBaseMs = sender.blockedMs;
+        blockedMs = 0;
+        lastSendMs = sendMs;
+        waitStartMs = NOT_WAITING;
+        if (!isUnacknowledged) {
+            isUnacknowledged = true;
+            client.addWaitingChannels(1);
+            if (client.mayAwaitAcknowledgements()) {
+                waiter = sender;
+                waiterGeneration = client.addWait(sender, sendMs);
+            }
+        }
+        return resultMs;
+    }
+
+    /** Records that a call awaits the acknowledgement. */
+    void markAwaited() {
+        if (isUnacknowledged) {
+            startWait(client.getMonotonicMs());
+        }
+    }
+
+    void addHandlerWait(long startMs) {
+        handlerWaitCount++;
+        startWait(startMs);
+    }
+
+    void removeHandlerWait() {
+        if (--handlerWaitCount == 0) {
+            waitStartMs = NOT_WAITING;
+        }
+    }
+
+    private void startWait(long startMs) {
+        if (getWaitStartMs() == NOT_WAITING) {
+            addProducerTime(0);
+        }
+        waitStartMs = Math.min(getWaitStartMs(), startMs);
+    }
+
+    void recordAcknowledgement(boolean isLast) {
+        if (waiter != null && waiter.hasWait(waiterGeneration)) {
+            client.confirmBlock(waiter);
+        }
+        confirmBlock();
+        if (isLast) {
+            endAcknowledgementWait();
+        }
+    }
+
+    /** Follows the last acknowledgement, or the loss of the buffered messages. */
+    void endAcknowledgementWait() {
+        if (isUnacknowledged) {
+            isUnacknowledged = false;
+            client.addWaitingChannels(-1);
+            waitStartMs = handlerWaitCount == 0 ? NOT_WAITING : waitStartMs;
+        }
+        if (waiter != null) {
+            client.removeWait(waiter, waiterGeneration);
+            waiter = null;
+        }
+    }
+
+    /** Follows progress of the channel's own wait. */
+    void confirmBlock() {
+        long startMs = getWaitStartMs();
+        if (startMs == NOT_WAITING || producer == null || !client.mayBeOverdue(startMs)) {
+            return;
+        }
+        long nowMs = client.getMonotonicMs();
+        long waitedMs = measureWaitMs(nowMs);
+        if (waitedMs > 0) {
+            // The thread may be in the same wait, which must count once.
+            client.confirmBlock(producer);
+            addProducerTime(waitedMs);
+            waitStartMs = nowMs - client.getThresholdMs();
+            client.recordBlock(nowMs);
+        }
+    }
+
+    /** Returns the blocked time since the last message, including that of open waits. */
+    long measureBlockedMs(long nowMs) {
+        if (producer == null) {
+            return 0;
+        }
+        client.countBlockedTime(producer, nowMs);
+        return blockedMs + Math.max(measureWaitMs(nowMs), producer.blockedMs - producerBaseMs + producer.pendingMs);
+    }
+
+    private long getWaitStartMs() {
+        return waitStartMs == NOT_WAITING && isUnacknowledged && client.mayAwaitAcknowledgements()
+                ? lastSendMs
+                : waitStartMs;
+    }
+
+    private long measureWaitMs(long nowMs) {
+        long startMs = getWaitStartMs();
+        return startMs == NOT_WAITING ? 0 : client.measureActiveMs(startMs + client.getThresholdMs(), nowMs);
+    }
+
+    /** Adds the thread's new blocked time, or {@code overlappingMs} if that is more. */
+    private void addProducerTime(long overlappingMs) {
+        if (producer != null) {
+            blockedMs += Math.max(overlappingMs, producer.blockedMs - producerBaseMs);
+            producerBaseMs = producer.blockedMs;
+        }
+    }
+}

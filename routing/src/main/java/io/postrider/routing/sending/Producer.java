@@ -1,0 +1,82 @@
+package io.postrider.routing.sending;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread of the application that sends. It is blocked while it waits for the cluster and sends nothing. A message shows that the thread
+ * does not depend on the waits that are overdue by then. Only the event loop uses the state.
+ */
+public final class Producer {
+    long lastSendMs = Long.MIN_VALUE / 2;
+
+    /** The total blocked time that progress of a wait has confirmed. */
+    long blockedMs;
+
+    /** The blocked time since then, which the next message takes back. */
+    long pendingMs;
+
+    /** The time before this is counted, or was not blocked. */
+    long countedUntilMs = Long.MIN_VALUE / 2;
+
+    /** When the number of open waits last rose from 0. */
+    long waitStartMs;
+
+    /** Whether the checks of the {@link ClientClock} include it. */
+    boolean isListed;
+
+    /** The channel of the last message, if the client has a subscription and has yet to ask whether a reply may follow. */
+    public @Nullable SendChannel unprobedChannel;
+
+    // Open waits are counted in two generations, so that a message discards the overdue ones in constant time.
+    private int generation;
+    private long generationStartMs = Long.MIN_VALUE / 2;
+    private int waitCount;
+    private long lastWaitStartMs;
+    private int previousWaitCount;
+    private long previousLastWaitStartMs;
+
+    public long getLastSendMs() {
+        return lastSendMs;
+    }
+
+    boolean isWaiting() {
+        return waitCount + previousWaitCount > 0;
+    }
+
+    /** Returns the argument for {@link #removeWait}. */
+    int addWait(long startMs) {
+        waitStartMs = isWaiting() ? waitStartMs : startMs;
+        lastWaitStartMs = Math.max(lastWaitStartMs, startMs);
+        waitCount++;
+        return generation;
+    }
+
+    /** Returns false if a message has discarded the wait. */
+    boolean hasWait(int waitGeneration) {
+        return waitGeneration == generation || (waitGeneration == generation - 1 && previousWaitCount > 0);
+    }
+
+    void removeWait(int waitGeneration) {
+        if (waitGeneration == generation) {
+            waitCount--;
+        } else if (hasWait(waitGeneration)) {
+            previousWaitCount--;
+        }
+    }
+
+    /** Waits that began before {@code overdueMs} are overdue. */
+    void recordSend(long sendMs, long overdueMs) {
+        lastSendMs = sendMs;
+        pendingMs = 0;
+        if (previousLastWaitStartMs < overdueMs) {
+            previousWaitCount = 0;
+        }
+        if (generationStartMs < overdueMs && previousWaitCount == 0) {
+            previousWaitCount = lastWaitStartMs < overdueMs ? 0 : waitCount;
+            previousLastWaitStartMs = lastWaitStartMs;
+            waitCount = 0;
+            generation++;
+            generationStartMs = sendMs;
+        }
+    }
+}
