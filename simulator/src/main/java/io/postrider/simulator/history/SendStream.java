@@ -2,6 +2,7 @@ package io.postrider.simulator.history;
 
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.sending.ClientClock;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SenderSession;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
 
     private final History history;
     private final SendChannel channel;
+    private ClientClock.@Nullable Wait flush;
     private long baseSequence;
     private int answeredCount;
     private @Nullable Failure failure;
@@ -56,6 +58,25 @@ public final class SendStream implements ClusterAccess.ChannelListener {
         return message;
     }
 
+    /** Blocks the client's thread until all messages are answered, as a flush does. */
+    public void startFlush() {
+        if (flush == null && getUnansweredCount() > 0) {
+            ClientClock clock = sender.client.router().getSendContext().clock;
+            channel.markAwaited();
+            flush = clock.startWait(
+                    clock.getProducer(), sender.client.router().getLoop().getMonotonicMs());
+            sender.awaitsAcknowledgements = true;
+        }
+    }
+
+    private void checkFlush() {
+        if (flush != null && getUnansweredCount() == 0) {
+            flush.confirm();
+            flush.end();
+            flush = null;
+        }
+    }
+
     public int getUnansweredCount() {
         return messages.size() - answeredCount;
     }
@@ -81,6 +102,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
             message.outcome = SentMessage.Outcome.ACKNOWLEDGED;
             history.publish(listener -> listener.onSendAnswered(message));
         }
+        checkFlush();
     }
 
     @Override
@@ -93,6 +115,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
             message.outcome = inDoubt ? SentMessage.Outcome.IN_DOUBT : SentMessage.Outcome.REFUSED;
             history.publish(listener -> listener.onSendAnswered(message));
         }
+        checkFlush();
     }
 
     @Override

@@ -20,7 +20,7 @@ public final class SenderHistory {
     private final long openStartTime;
     private long openEndTime = Long.MAX_VALUE;
     private @Nullable SenderSession session;
-    private boolean awaitsAcknowledgements;
+    boolean awaitsAcknowledgements;
 
     SenderHistory(History history, SimulatedClient client, @Nullable String name) {
         this.history = history;
@@ -40,7 +40,7 @@ public final class SenderHistory {
                 });
     }
 
-    /** Declares that the application may wait for its acknowledgements, so that its clock stops while they are overdue. */
+    /** Declares that the application may wait for its acknowledgements, so that overdue ones block it. */
     public SenderHistory assumeAcknowledgementWaits() {
         client.router().getSendContext().clock.assumeAcknowledgementWaits();
         awaitsAcknowledgements = true;

@@ -202,7 +202,7 @@ public final class Scenario {
 
     /** The device is blocked meanwhile, as in a flush. */
     public void waitUntilAnswered(SendStream stream) {
-        stream.sender.assumeAcknowledgementWaits();
+        stream.startFlush();
         cluster.waitUntil(stream + " has its answers", () -> stream.getUnansweredCount() == 0);
     }
 

@@ -484,6 +484,7 @@ class WatchdogPathTest {
                 || !(ResponseFrame.CODEC.decode(frame).response() instanceof DataResponse.Appended);
         cluster.getNetwork().addFilter(filter);
         stream.sendMessage(20);
+        stream.startFlush();
         scheduler.runFor(3000);
         cluster.getNetwork().removeFilter(filter);
         scenario.waitUntilAnswered(stream);
