@@ -99,8 +99,8 @@ public final class Briefcase {
         }
     }
 
-    int prefetch() {
-        return value.length;
+    long prefetchState(int depth) {
+        return depth == 0 ? byteCount : value.length + (value.length == 0 ? 0 : value[value.length - 1]);
     }
 
     public void apply(BriefcaseChange change) {

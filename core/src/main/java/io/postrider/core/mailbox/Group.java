@@ -6,7 +6,6 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
-import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.TimerOrigin;
 import java.util.List;
@@ -25,7 +24,6 @@ public final class Group extends GroupExecution {
     public static final int MAX_ATTEMPTS = 3;
     public static final long NEVER = Long.MAX_VALUE;
 
-    public final Mailbox mailbox;
     public final int id;
     public GroupDefinition definition;
     /** The offset of the first event whose handling is not committed. */
@@ -36,8 +34,6 @@ public final class Group extends GroupExecution {
     public @Nullable Briefcase briefcase;
     /** The number of failed attempts at the cursor. */
     public int failureCount;
-    /** Non-null while the group is suspended. */
-    public @Nullable HandlerError error;
     /** The requests that wait for the final briefcase. */
     public List<RequestId> detachRequests = List.of();
     /** Whether a handler's effect has requested the detach too, so that a failure of those requests must not cancel it. */
@@ -47,7 +43,6 @@ public final class Group extends GroupExecution {
 
     private List<Replacement> replacements = List.of();
     private long detachOffset = NEVER;
-    private long stopOffset;
     private @Nullable CommittedTimers timers;
     private List<RunTime> loggedRunTimes = List.of();
 
@@ -55,7 +50,7 @@ public final class Group extends GroupExecution {
     public record Replacement(long offset, GroupDefinition definition, boolean keepsBriefcase) {}
 
     public Group(Mailbox mailbox, int id, GroupDefinition definition, long cursor) {
-        this.mailbox = mailbox;
+        super(mailbox);
         this.id = id;
         this.definition = definition;
         this.cursor = cursor;
@@ -163,9 +158,14 @@ public final class Group extends GroupExecution {
         }
     }
 
+    /** Returns whether all proposed commands have applied. */
+    public boolean isSettled() {
+        return proposedVersion == version;
+    }
+
     /** Returns whether {@link #readProposedBriefcase} is possible. A group that skips messages need not wait for the log. */
     public boolean isLoadable() {
-        return proposedVersion == version || (skipsFailingEvents() && proposedFailureCount < MAX_ATTEMPTS);
+        return isSettled() || (skipsFailingEvents() && proposedFailureCount < MAX_ATTEMPTS);
     }
 
     public boolean skipsFailingEvents() {
@@ -428,12 +428,14 @@ public final class Group extends GroupExecution {
     }
 
     /** Reads a field of each cache line. The result has no meaning. */
-    long prefetchFields() {
-        return executedOffset + stepEndOffset + slot + prefetchReplicatedFields();
+    long prefetchReplicatedFields() {
+        return stopOffset + (runTimes == null ? 0 : 1) + (briefcase == null ? 0 : 1) + cursor + id;
     }
 
-    long prefetchReplicatedFields() {
-        return failureCount + (briefcase == null ? 0L : 1L);
+    /** Reads the objects at {@code depth} that a commit changes. The result has no meaning. */
+    long prefetchCommittedState(int depth) {
+        return (briefcase == null ? 0 : briefcase.prefetchState(depth))
+                + (timers == null ? 0 : timers.prefetchState(depth));
     }
 
     /** A leader has the timers of its runs before they are committed. */

@@ -1,11 +1,8 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.MailboxDescription.UncertainExpiration;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -13,47 +10,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a group that only the leader's scheduler uses. It is not replicated.
- *
- * <p>It is a superclass and not a separate object, which saves a cache miss for each handler task.
+ * The part of a group that only the leader's scheduler uses, and not for each task. It is not replicated.
  */
-public abstract class GroupExecution {
-    public static final int NONE = -1;
+public abstract class GroupExecution extends GroupHotFields {
     private static final int MAX_DESTINATIONS = 64;
     private static final int MAX_UNCERTAIN_EXPIRATIONS = 16;
 
-    /** The index of the lane that runs this group. */
-    public int laneIndex;
-    /** The worker slot with the live briefcase, or {@link #NONE}. */
-    public int slot = NONE;
-    /** The lane whose current batch has a task of this group, or {@link #NONE}. */
-    public int runningLaneIndex = NONE;
-    /** The lane whose queue holds this group, or {@link #NONE}. */
-    public int queuedLaneIndex = NONE;
-    /** The events below this offset have run. */
-    public long executedOffset;
-
-    /** The end of the inbox when the scheduler last read it. Each later event schedules the mailbox again. */
-    long observedNextOffset;
-    /** The cursor once all proposed commits have applied. */
-    public long proposedOffset;
     /** The version once all proposed commits have applied. */
     public long proposedVersion;
-    /** The number of failed attempts once all proposed commands have applied. */
-    public int proposedFailureCount;
-
     /** This group's part of {@link MailboxExecution#proposedEffectBytes}. */
     public long proposedEffectBytes;
-
-    /** The unapplied changes of a group that skips failing messages, by the version that each one changes. */
-    @Nullable
-    NavigableMap<Long, BriefcaseChange> proposedChanges;
-
-    /** Null until the group has a timer. */
-    @Nullable
-    LiveTimers liveTimers;
-
-    Effect.@Nullable SetTimer lastTimerEffect;
 
     /** The {@link SenderMask} of the runs that last had that effect. */
     int lastTimerSenderMask;
@@ -62,55 +28,16 @@ public abstract class GroupExecution {
     long lastTimerOffset;
     int lastTimerMessageCount;
 
-    /** Whether that effect was the last change of {@link #liveTimers}, and nothing has read them since. */
-    boolean isTimerEffectRepeatable;
-
-    /** Whether that effect counted from an event time. */
-    boolean isTimerEffectEventBased;
-
-    /** The due time that it then gave, for which the timer is scheduled. */
-    long lastEventTimerDueMs;
-
-    /** 0, or if a run has repeated that effect: its event time, or without one its time on the shard's clock. */
-    long repeatedTimerEffectMs;
-
-    /** No live timer is due earlier, on the mailbox's clock. */
-    public long minTimerDueMs = Long.MAX_VALUE;
-
-    /** When a message with an event time last ran under this leader, on the shard's clock, or 0. */
-    public long lastStampedRunMs;
-
-    /** The event time of that message. */
-    public long lastRunEventTimeMs;
-
-    /** Runs below this offset are committed without delay. */
-    public long commitTargetOffset;
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
     public long stepStartOffset;
 
-    public long stepEndOffset;
-
-    /** The message that last threw after other runs. That attempt is not in the log. */
-    public long failedOffset = NONE;
     /** The error of the last failed attempt if that was a long run, so that the remaining attempts take seconds. */
     public @Nullable String longRunFailure;
-    /** The largest run count of the next task, or 0 for no limit. */
-    public int runLimit;
-
     /** In a mailbox with several groups, the destinations of its messages' sends under this leader, or null if they are too many. */
     private @Nullable Set<String> destinations = Set.of();
 
-    public boolean awaitsAgeCommit;
-
-    /** Whether its next result does not fit in the heap, so that it must not run yet. */
-    public boolean awaitsHeapSpace;
-    /** Whether the next task must produce {@link #detachPreview}. */
-    public boolean awaitsDetachPreview;
-
     public @Nullable DetachPreview detachPreview;
 
-    /** Whether the group has been detached or has left the shard. Queues may still refer to it. */
-    public boolean removed;
     /** When the timers are next examined. */
     public long timerWakeMs = Long.MAX_VALUE;
 
@@ -119,19 +46,11 @@ public abstract class GroupExecution {
     /** While a move waits for this group, it starts no slow run once it has proposed this offset. */
     public long departureOffset = Long.MAX_VALUE;
 
-    /** The runs under the current leader, and their sampled time. */
-    public long completedRunCount;
-
+    /** The sampled time of the runs under the current leader. */
     public long handlerTimeMs;
 
     /** The last ones under the current leader. */
     public List<UncertainExpiration> uncertainExpirations = List.of();
-
-    /** Whether the next message must call {@link LiveTimers#endPostponements}. */
-    public boolean hasPostponedTimers;
-
-    /** An earlier leader may have run the events below this offset. */
-    public long inheritedOffset;
 
     /** Null unless the group has to repeat runs that set timers. */
     @Nullable
@@ -139,6 +58,10 @@ public abstract class GroupExecution {
 
     /** The runs from this offset were of predicted messages that have been discarded. */
     long mispredictedOffset = Long.MAX_VALUE;
+
+    GroupExecution(Mailbox mailbox) {
+        super(mailbox);
+    }
 
     /** Forgets the scheduler of an earlier term. */
     public void clearExecution() {

@@ -22,8 +22,6 @@ public final class Mailbox extends MailboxLeaderFields {
     /** Increases with each move. */
     public long epoch = 1;
 
-    public List<Subscription> subscriptions = List.of();
-
     /** The first move is in progress and has the id {@link #moveId}. */
     public List<PendingMove> moves = List.of();
 
@@ -378,7 +376,7 @@ public final class Mailbox extends MailboxLeaderFields {
 
     /** Reads a field of each cache line after the hot fields. The result has no meaning. */
     long prefetchColdFields() {
-        return epoch + specHash + (outbox == null ? 0 : 1);
+        return chargedOutboxBytes + epoch + clockJumpMs + specHash + lastGroupId + (outbox == null ? 0 : 1);
     }
 
     /** A reader that has nothing to acknowledge is not idle, and its subscription retains nothing. */

@@ -136,6 +136,14 @@ public final class MessageStore {
         checksum = sum;
     }
 
+    void prefetchHeaders(long[] references, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += getEventTimeMs(references[index]);
+        }
+        checksum = sum;
+    }
+
     /** Returns the event time, or {@link EventRecord#UNSTAMPED}. */
     public long getEventTimeMs(long reference) {
         ByteBuffer buffer = getBuffer(reference);

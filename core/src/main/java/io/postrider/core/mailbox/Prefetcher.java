@@ -22,12 +22,12 @@ public final class Prefetcher {
 
     private final long[] references = new long[2 * BATCH_SIZE];
 
-    /** Loads the positions of the next references, for mailboxes that are already in the cache. */
+    /** Loads the positions of the next references and the senders' names, for mailboxes that are already in the cache. */
     public void prefetchRings(@Nullable Mailbox[] mailboxes, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
             Mailbox mailbox = mailboxes[index];
-            sum += mailbox == null ? 0 : mailbox.getReference(mailbox.getPredictedOffset());
+            sum += mailbox == null ? 0 : mailbox.prefetchForAcceptance();
         }
         checksum += sum;
     }
@@ -60,7 +60,7 @@ public final class Prefetcher {
         mailboxes[fromIndex].store.prefetchRecords(references, 0, referenceCount);
     }
 
-    /** Loads the replicated fields of the groups, their briefcases and the references of the oldest events. */
+    /** Loads the replicated fields of the groups, their briefcases and timers, and the references of the oldest events. */
     public void prefetchBriefcases(@Nullable Mailbox[] mailboxes, int count) {
         prefetchColdFields(mailboxes, count);
         prefetchGroupArrays(mailboxes, 0, count);
@@ -74,17 +74,26 @@ public final class Prefetcher {
                 sum += group.prefetchReplicatedFields();
             }
         }
-        for (int index = 0; index < count; index++) {
-            for (Group group : getGroups(mailboxes[index])) {
-                sum += group.briefcase == null ? 0 : group.briefcase.getByteCount();
-            }
-        }
-        for (int index = 0; index < count; index++) {
-            for (Group group : getGroups(mailboxes[index])) {
-                sum += group.briefcase == null ? 0 : group.briefcase.prefetch();
+        for (int depth = 0; depth < 2; depth++) {
+            for (int index = 0; index < count; index++) {
+                for (Group group : getGroups(mailboxes[index])) {
+                    sum += group.prefetchCommittedState(depth);
+                }
             }
         }
         checksum += sum;
+    }
+
+    /** Loads the last message of each mailbox, whose event time a commit reads. It must follow {@link #prefetchBriefcases}. */
+    public void prefetchLastMessages(MessageStore store, @Nullable Mailbox[] mailboxes, int count) {
+        int referenceCount = 0;
+        for (int index = 0; index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            if (mailbox != null && mailbox.clockChannelId != 0 && mailbox.messageEndOffset > mailbox.getFirstOffset()) {
+                references[referenceCount++] = mailbox.getReference(mailbox.messageEndOffset - 1);
+            }
+        }
+        store.prefetchHeaders(references, referenceCount);
     }
 
     /** Loads the outboxes of mailboxes that are already in the cache. */

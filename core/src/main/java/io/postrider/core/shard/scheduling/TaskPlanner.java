@@ -62,16 +62,14 @@ final class TaskPlanner {
 
     /** Returns null if the group has nothing to do, or must wait for a command that will schedule it again. */
     WorkBatch.@Nullable Task planTask(Group group) {
-        boolean settled = group.proposedVersion == group.version;
         if (!group.hasWork()
                 || group.awaitsHeapSpace
-                || group.isAtReleasedEvent()
                 || (lane.index != LanePolicy.SHARED_LANE && group.proposedOffset >= group.departureOffset)
                 || group.runningLaneIndex != Group.NONE
-                || (group.slot == Group.NONE && !group.isLoadable())) {
+                || (group.slot == Group.NONE && (!group.isLoadable() || group.isAtReleasedEvent()))) {
             return null;
         }
-        if (group.awaitsDetachPreview && settled && !group.hasUncommittedRuns()) {
+        if (group.awaitsDetachPreview && group.isSettled() && !group.hasUncommittedRuns()) {
             WorkBatch.Task preview = addEventTask(group, new Event(Handler.DETACH, loop.getWallClockMs(), 0, ""));
             preview.isPreview = true;
             return preview;
@@ -117,7 +115,7 @@ final class TaskPlanner {
         if (group.hasUncommittedRuns()) {
             return addTask(group, Handler.MESSAGE, 0, paused || atStop || isCommitDue(group, group.executedOffset));
         }
-        return atStop && settled && !paused ? addLifecycleTask(group) : null;
+        return atStop && group.isSettled() && !paused ? addLifecycleTask(group) : null;
     }
 
     /** An attach waits for the detach of the group with its name, so pausing that group could deadlock. */
