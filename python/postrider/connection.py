@@ -15,7 +15,7 @@ from typing import Any
 from urllib.parse import urlencode, urlsplit
 
 from .errors import PostriderError, parse_error
-from .nodes import NodeClock, NodeRotation
+from .nodes import NodeRotation
 
 ATTEMPT_TIMEOUT_MS = 2000
 # How long a node may stay silent after a request's own timeout before the next node is tried.
@@ -57,7 +57,6 @@ class ConnectionPool:
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._response_time = 0.0
         self._silence_seconds = _SILENCE_SECONDS
-        self._node_clock = NodeClock("", "", 0, 0.0)
         self._closed = threading.Event()
         if discover_nodes:
             arguments = (weakref.ref(self), self._closed)
@@ -71,13 +70,6 @@ class ConnectionPool:
         pool._closed = threading.Event()
         pool._silence_seconds = silence_seconds
         return pool
-
-    def estimate_node_time(self, local_time: float) -> dict[str, Any]:
-        """Returns the query parameters that date a request of `local_time` for the current node."""
-        if self._node_clock.url != self._nodes.url:
-            self.call_once("GET", "/v1/nodes", {})
-        clock = self._node_clock
-        return {"clockId": clock.id, "clockMs": clock.extrapolate_ms(local_time)}
 
     def call_once(
         self,
@@ -126,8 +118,6 @@ class ConnectionPool:
         self._response_time = time.monotonic()
         if error is None:
             self._nodes.record_response(response.getheader("Postrider-Nodes", "") if self._discovers_nodes else "")
-            if clock_header := response.getheader("Postrider-Clock"):
-                self._node_clock = self._node_clock.add_reading(url, clock_header, time.monotonic())
         if time.monotonic() - start_time < _FAST_NODE_SILENCE_SECONDS / 2:
             self._fast_url_index = url_index
         self._release_connection(url_index, connection, failed=error is not None and error.retryable)

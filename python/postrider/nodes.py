@@ -3,29 +3,9 @@
 import ipaddress
 import random
 from collections.abc import Sequence
-from typing import NamedTuple
 from urllib.parse import urlsplit
 
 _DEFAULT_PORT = 7400
-_MAX_CLOCK_DRIFT = 0.001
-
-
-class NodeClock(NamedTuple):
-    """A reading of a node's clock. It was taken before `received_time`, so extrapolations are never too late."""
-
-    url: str
-    id: str
-    clock_ms: int
-    received_time: float
-
-    def extrapolate_ms(self, local_time: float) -> int:
-        return self.clock_ms + int((local_time - self.received_time) * 1000 * (1 - _MAX_CLOCK_DRIFT))
-
-    def add_reading(self, url: str, header: str, received_time: float) -> "NodeClock":
-        """Ignores a response that has waited longer than an earlier one, as in a pause of this process."""
-        clock_id, clock_ms = header.split()
-        is_older = (url, clock_id) == (self.url, self.id) and int(clock_ms) < self.extrapolate_ms(received_time)
-        return self if is_older else NodeClock(url, clock_id, int(clock_ms), received_time)
 
 
 class NodeRotation:

@@ -1,4 +1,4 @@
-"""Tells the owners of mailboxes what a sender has buffered, so that their timers wait for it."""
+"""Tells the owners of mailboxes up to which time a sender's messages are saved, so that their timers can expire."""
 
 import threading
 from collections.abc import Callable
@@ -15,14 +15,14 @@ _SILENCE_SECONDS = 0.75
 _MAX_RETRY_SECONDS = 0.25
 
 
-class SequenceReporter:
+class PromiseReporter:
     """Polls for queries on a connection of its own, which no stalled send can block."""
 
-    def __init__(self, pool: ConnectionPool, get_sequences: Callable[[list[str]], list[int]]) -> None:
+    def __init__(self, pool: ConnectionPool, create_promises: Callable[[list[str]], dict[str, Any]]) -> None:
         self.client_id = ""
         self._pool = pool.create_copy(_SILENCE_SECONDS)
         self._query: dict[str, Any] = {}
-        self._get_sequences = get_sequences
+        self._create_promises = create_promises
         self._started = threading.Event()
         self._closed = threading.Event()
         # The first channel may open during the flush at exit, when some interpreters start no thread.
@@ -51,7 +51,7 @@ class SequenceReporter:
         failure_count = 0
         while not self._closed.is_set():
             try:
-                result = self._pool.call_once("POST", "/v1/clients/queries", self._query, dumps({"answers": answers}))
+                result = self._pool.call_once("POST", "/v1/clients/promises", self._query, dumps({"answers": answers}))
             except PostriderError as error:
                 if not error.retryable:
                     break
@@ -60,7 +60,6 @@ class SequenceReporter:
             else:
                 failure_count = 0
                 answers = [
-                    {"id": query["id"], "sequences": self._get_sequences(query["channelIds"])}
-                    for query in result["queries"]
+                    {"id": query["id"]} | self._create_promises(query["channelIds"]) for query in result["queries"]
                 ]
         self._pool.close()

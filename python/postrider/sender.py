@@ -8,16 +8,16 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any, NamedTuple, NoReturn
 
-from .channel import BATCH_BYTES, CONTENT_ERROR_CODES, OPEN_SEQUENCE, Channel, Runs, SendQueue
+from .channel import BATCH_BYTES, CONTENT_ERROR_CODES, Channel, Runs, SendQueue
+from .clock import MIN_BLOCK_SECONDS, get_producer, read_clock_ms
 from .connection import ConnectionPool, compute_retry_delay
 from .errors import PostriderError, parse_error
-from .reporter import SequenceReporter
+from .reporter import PromiseReporter
 from .shutdown import register_close, unregister_close
-from .stalls import StallTimes
 from .values import encode_value
 
 _MAX_BUFFER_BYTES = 4 << 20
-_MIN_STALL_SECONDS = 0.1
+_REPLY_WAIT_MS = 500
 _CLOSE_BATCH_SIZE = 1000
 _CLOSE_ATTEMPT_COUNT = 3
 
@@ -47,11 +47,10 @@ class Sender:
         self._openings: dict[str, _Opening] = {}
         self._needs_close: bool = result["needsClose"]
         self._process_id = os.getpid()
-        self._reporter = SequenceReporter(pool, self._get_sent_sequences)
+        self._reporter = PromiseReporter(pool, self._create_promises)
         self._queues = [SendQueue(threading.Condition(self._lock)) for _ in range(2)]
         self._is_closing = False
         self._is_closed = False
-        self._stalls = StallTimes()
         for queue in self._queues:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
         register_close(self.close)
@@ -138,9 +137,9 @@ class Sender:
                 )
                 self._check_open()
             self._schedule_channel(channel)
-            channel.add_body(text, self._stalls.stalled_seconds, self._stalls.blocked_seconds)
-            channel.covered_deferred_seconds = self._stalls.deferral.total_seconds
-            self._stalls.record_send()
+            producer = get_producer()
+            channel.add_body(text, producer)
+            producer.expect_reply(lambda: self._is_handled(channel))
             # A signal handler of this thread may have called flush or close in between, which releases the lock.
             if channel.bodies and (self._is_closed or self._channels.get(mailbox) is not channel):
                 message = f"the channel to {mailbox!r} was closed during the send"
@@ -226,14 +225,11 @@ class Sender:
                 )
                 return PostriderError("TIMEOUT", message, retryable=True, outcome="unknown")
             wait_time = time.monotonic()
-            self._await_progress(min(remaining_seconds, _MIN_STALL_SECONDS))
+            self._await_progress(min(remaining_seconds, MIN_BLOCK_SECONDS))
             # A late wake-up follows a pause of this process, which is a silence.
             now = time.monotonic()
-            if start_time + _MIN_STALL_SECONDS <= now < wait_time + 2 * _MIN_STALL_SECONDS:
-                silence_end_time = channel.find_silence_end_time(now) if channel.is_deferred() else None
-                channel.own_stall_seconds += self._stalls.record_wait(start_time, wait_time, now, silence_end_time)
-                if channel.is_deferred():
-                    channel.covered_deferred_seconds = self._stalls.deferral.total_seconds
+            if now < wait_time + 2 * MIN_BLOCK_SECONDS:
+                get_producer().blocked_seconds += max(0, now - max(wait_time, start_time + MIN_BLOCK_SECONDS))
         return None
 
     def _await_progress(self, timeout_seconds: float) -> None:
@@ -290,26 +286,30 @@ class Sender:
         return pool.call_once("POST", "/v1/channels", query, json.dumps(items))
 
     def _send_runs(self, pool: ConnectionPool, runs: Runs) -> Any:
-        request_time = time.monotonic()
-        query = pool.estimate_node_time(request_time) | {"clientId": self._reporter.client_id}
+        query: dict[str, Any] = {"clientId": self._reporter.client_id}
         query["timeoutMs"] = max(channel.get_attempt_timeout_ms() for channel in runs)
-        body = f"[{','.join(channel.format_item(bodies, request_time) for channel, bodies in runs.items())}]"
+        body = f"[{','.join(channel.format_item(bodies) for channel, bodies in runs.items())}]"
+        query["clockMs"] = read_clock_ms()
         return pool.call_once("POST", "/v1/messages", query, body, self._notify_waiters)
 
-    def _get_sent_sequences(self, channel_ids: list[str]) -> list[int]:
+    def _create_promises(self, channel_ids: list[str]) -> dict[str, Any]:
         with self._lock:
+            now_ms = read_clock_ms()
             channels = list(map(self._channels_by_id.get, channel_ids))
             # A query can overtake the response that names a new channel.
             is_opening = None in channels and any(channel.is_opening() for channel in self._channels.values())
-            unknown_sequence = OPEN_SEQUENCE if is_opening else 0
-            return [
-                channel.report_sequence(
-                    self._stalls.blocked_seconds, self._stalls.deferral, self._stalls.long_stall_time
-                )
-                if channel
-                else unknown_sequence
-                for channel in channels
-            ]
+            unknown = {"promiseMs": 0 if is_opening else now_ms, "blockedMs": 0}
+            promises = [channel.create_promise(now_ms) if channel else unknown for channel in channels]
+            return {"clockMs": now_ms, "promises": promises}
+
+    def _is_handled(self, channel: Channel) -> bool:
+        if channel.has_failed() or self._is_closed:
+            return True
+        try:
+            query = {"channel": channel.handle, "waitMs": _REPLY_WAIT_MS}
+            return not channel.bodies and self._pool.call_once("GET", "/v1/channels/outputs", query)["isComplete"]
+        except PostriderError as error:
+            return not error.retryable
 
     def _post_items(self, pool: ConnectionPool, runs: Runs, post: Callable[[ConnectionPool, Runs], Any]) -> None:
         if not runs or self._is_closed:

@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
+from .clock import MIN_BLOCK_SECONDS, Producer, get_producer
 from .connection import ATTEMPT_TIMEOUT_MS, ConnectionPool
 from .errors import PostriderError
 from .values import decode_value
@@ -66,9 +67,14 @@ class Subscription:
     def poll(self, timeout_seconds: float = 1) -> list[Message]:
         """Returns the messages after those already returned, or an empty list after `timeout_seconds`."""
         deadline = time.monotonic() + timeout_seconds
+        producer = get_producer()
         while True:
-            wait_ms = int(max(0, min(_MAX_WAIT_MS, 1000 * (deadline - time.monotonic()))))
-            messages, next_offset = self._read_messages(wait_ms)
+            messages: list[Message] = []
+            try:
+                producer.start_poll()
+                messages, next_offset = self._read_replies(producer, deadline)
+            finally:
+                producer.end_poll(bool(messages))
             if messages or time.monotonic() >= deadline:
                 # A KeyboardInterrupt in any step between these two would skip the messages.
                 self._next_offset = next_offset
@@ -82,6 +88,16 @@ class Subscription:
     def delete(self) -> None:
         """Deletes the subscription, so that the mailbox no longer retains messages for it."""
         self._pool.change_subscription("DELETE", self._key)
+
+    def _read_replies(self, producer: Producer, deadline: float) -> tuple[list[Message], int]:
+        """The thread may be blocked until its last message is handled and a later read is empty."""
+        is_handled = producer.is_handled is not None and producer.awaits_reply() and producer.is_handled()
+        max_wait_ms = 0 if is_handled else 1000 * MIN_BLOCK_SECONDS if producer.is_handled else _MAX_WAIT_MS
+        wait_ms = int(max(0, min(max_wait_ms, 1000 * (deadline - time.monotonic()))))
+        messages, next_offset = self._read_messages(wait_ms)
+        if is_handled and not messages:
+            producer.expect_reply(None)
+        return messages, next_offset
 
     def _read_messages(self, wait_ms: int) -> tuple[list[Message], int]:
         """Returns the next messages and the offset after them."""

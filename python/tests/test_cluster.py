@@ -131,7 +131,16 @@ class ClusterTest(ClientTestCase):
             link.forwarding.set()
         self.assertEqual([alarm.body for alarm in read_messages(alarms, 2)], ["delayed", "last"])
 
-    def test_message_that_waits_for_a_timer_does_not_hold_its_request(self) -> None:
+    def test_wait_for_a_reply_behind_a_backlog_is_no_silence(self) -> None:
+        replies = self.client.open_subscription("python/replies", "reader")
+        with self.client.open_sender("requester") as sender:
+            for work_ms in [100] * 30 + [0]:
+                sender.send("python/replying", work_ms)
+            self.assertEqual([reply.body for reply in read_messages(replies, 1)], ["reply"])
+            sender.send("python/replying", 0)
+            self.assertEqual([reply.body for reply in read_messages(replies, 2)], ["reply", "alarm"])
+
+    def test_acknowledgement_does_not_wait_for_a_timer(self) -> None:
         link = Proxy(self.client.get_node_url())
         self.addCleanup(link.close)
         with (
@@ -146,8 +155,8 @@ class ClusterTest(ClientTestCase):
             link.forwarding.clear()
             time.sleep(1.5)
             sender.send("python/deferred", "second")
-            with self.assertRaisesRegex(postrider.PostriderError, "overdue timer"):
-                sender.flush()
+            sender.flush()
+            self.assertEqual(sender.get_last_sequence("python/deferred"), 2)
             link.forwarding.set()
 
     def test_failure_is_reported_once(self) -> None:

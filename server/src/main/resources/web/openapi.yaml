@@ -87,10 +87,21 @@ paths:
                   - type: array
                     items: { oneOf: [$ref: "#/components/schemas/Saved", $ref: "#/components/schemas/Error"] }
         default: { $ref: "#/components/responses/Error" }
-  /v1/clients/queries:
+  /v1/channels/outputs:
+    get:
+      operationId: awaitOutputs
+      summary: Wait until the mailbox has handled its messages and delivered their sends, such as a reply
+      parameters:
+        - { name: channel, in: query, required: true, schema: { type: string } }
+        - { name: waitMs, in: query, required: true, schema: { type: integer, minimum: 1 } }
+        - $ref: "#/components/parameters/timeoutMs"
+      responses:
+        "200": { description: "An object with isComplete, which is false after waitMs." }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/clients/promises:
     post:
-      operationId: pollQueries
-      summary: Answer the previous queries, and wait up to 1 s for the next
+      operationId: givePromises
+      summary: For a client that stamps its messages, answer the previous queries and wait up to 1 s for the next
       parameters: [$ref: "#/components/parameters/clientId", $ref: "#/components/parameters/timeoutMs"]
       requestBody:
         content:
@@ -102,13 +113,19 @@ paths:
                   type: array
                   items:
                     type: object
-                    required: [id, sequences]
+                    required: [id, clockMs, promises]
                     properties:
                       id: { type: integer }
-                      sequences:
+                      clockMs: { type: integer }
+                      promises:
                         type: array
-                        description: For each channel of the query, the sequence of the last message sent or buffered, or -2 if that is acknowledged.
-                        items: { type: integer, minimum: -2 }
+                        description: One for each channel of the query.
+                        items:
+                          type: object
+                          required: [promiseMs]
+                          properties:
+                            promiseMs: { type: integer, description: "The first unacknowledged stamp, or else clockMs." }
+                            blockedMs: { type: integer, description: The blocked time since the last acknowledged message. }
       responses:
         "200":
           description: The unanswered queries.
@@ -349,16 +366,13 @@ components:
         location: { type: string, description: The latest that a response had. }
         firstSequence: { type: integer, minimum: 1 }
         bodies: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Value" } }
-        clientId: { type: string, description: The client that answers queries for this channel. }
-        clockId: { type: string, description: The first word of this node's header Postrider-Clock. }
-        clockMs: { type: integer, description: "The header's number, plus the milliseconds since it was received." }
-        silences:
+        clientId: { type: string, description: The client that gives promises. It needs clockMs and stampsMs. }
+        clockMs: { type: integer, description: The client's monotonic clock at the request. }
+        stampsMs: { type: array, items: { type: integer }, description: The send time of each body on that clock. }
+        blockedMs:
           type: array
-          description: The messages that follow a pause of the channel. They are ignored without this node's clock.
-          items:
-            type: object
-            required: [sequence, durationMs, ageMs]
-            properties: { sequence: { type: integer }, durationMs: { type: integer }, ageMs: { type: integer } }
+          items: { type: integer }
+          description: For each body, how long the client has waited for the cluster since the previous one.
     Saved:
       type: object
       required: [lastSequence]

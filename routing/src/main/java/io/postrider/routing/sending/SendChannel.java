@@ -84,6 +84,12 @@ public final class SendChannel extends MailboxTracker
     /** Whether the mailbox may not know {@link #client} yet. */
     private boolean needsRegistration;
 
+    /** The clock of {@link #client}, if that is another process and stamps its messages. */
+    private @Nullable RemoteClock remoteClock;
+
+    /** When a gateway got the request whose messages the channel sends. */
+    private long arrivalMs;
+
     private long lastSendMs = Long.MIN_VALUE / 2;
     /** The time between the last two messages, or 0. */
     private int sendIntervalMs;
@@ -235,18 +241,31 @@ public final class SendChannel extends MailboxTracker
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
         } else {
-            context.getShardSender(queuedShardId).addReadyBytes(buffer.getByteCount() - previousBytes);
+            getStream(queuedShardId).addReadyBytes(buffer.getByteCount() - previousBytes);
         }
         updateDelay();
     }
 
-    private long stampMessage(Producer producer) {
-        long sendMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
-        long blockedMs = clock.recordSend(producer, sendMs);
+    /** Buffers a message of the client that {@link #registerClient} has named, before {@link #startSending}. */
+    public void addStampedMessage(long stampMs, long blockedMs, byte[] body) {
+        recordBlock(blockedMs);
+        buffer.addStampedMessage((int) stampMs, body, 0, body.length);
+    }
+
+    private void recordBlock(long blockedMs) {
         if (blockedMs > 0) {
             blocks = blocks == null ? new ArrayDeque<>(1) : blocks;
             blocks.add(new PendingBlock(getLastSentSequence() + 1, blockedMs));
         }
+    }
+
+    private ShardSender getStream(int shardId) {
+        return remoteClock == null ? context.getShardSender(shardId) : remoteClock.getStream(shardId);
+    }
+
+    private long stampMessage(Producer producer) {
+        long sendMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
+        recordBlock(clock.recordSend(producer, sendMs));
         Consumer<Producer> sendListener = context.clock.sendListener;
         if (sendListener != null) {
             producer.unprobedChannel = this;
@@ -325,13 +344,22 @@ public final class SendChannel extends MailboxTracker
         }
     }
 
-    /** Makes the mailbox's timers wait for {@code remoteClient}, or for this process if that is null. */
-    public void registerClient(@Nullable ClientId remoteClient) {
+    /** Makes the mailbox's timers wait for {@code remoteClient}, whose messages have stamps from {@code clientClock}. */
+    public void registerClient(ClientId remoteClient, RemoteClock clientClock) {
         client = remoteClient;
+        remoteClock = clientClock;
         needsRegistration = true;
-        if (remoteClient == null) {
-            context.reporter.addChannel(this);
-        }
+    }
+
+    /** Makes the mailbox's timers wait for the messages that this gateway has just received. */
+    public void registerGateway() {
+        arrivalMs = context.clock.readTime(context.loop.getMonotonicMs());
+        needsRegistration = true;
+        context.reporter.addRequest(this);
+    }
+
+    long getArrivalMs() {
+        return arrivalMs;
     }
 
     ChannelKey getKey() {
@@ -392,7 +420,7 @@ public final class SendChannel extends MailboxTracker
     /** Sends the buffered messages without waiting for more. */
     public void skipPacing() {
         if (queuedShardId != NOT_QUEUED) {
-            context.getShardSender(queuedShardId).skipPacing();
+            getStream(queuedShardId).skipPacing();
         }
     }
 
@@ -588,7 +616,7 @@ public final class SendChannel extends MailboxTracker
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
         } else if (getReadyBytes() > previousReadyBytes) {
-            context.getShardSender(queuedShardId).addReadyBytes(getReadyBytes() - previousReadyBytes);
+            getStream(queuedShardId).addReadyBytes(getReadyBytes() - previousReadyBytes);
         }
         updateDelay();
         listener.onAcknowledged(acknowledgedSequence);
@@ -791,7 +819,7 @@ public final class SendChannel extends MailboxTracker
 
     private ShardSender joinQueue() {
         queuedShardId = getShardId();
-        ShardSender sender = context.getShardSender(queuedShardId);
+        ShardSender sender = getStream(queuedShardId);
         sender.enqueueChannel(this, isStamping ? context.clock.expandStamp(buffer.getFirstUnsentStamp()) : 0);
         return sender;
     }

@@ -88,7 +88,7 @@ public final class SendContext {
     ShardSender getShardSender(int shardId) {
         ShardSender sender = shardSenders.get(shardId);
         if (sender == null) {
-            sender = new ShardSender(this, shardId);
+            sender = new ShardSender(this, shardId, null);
             shardSenders.put(shardId, sender);
         }
         return sender;

@@ -31,6 +31,9 @@ public final class SequenceReporter {
     private final Map<ChannelKey, SendChannel> channels = new HashMap<>();
     private final Set<SendChannel> openingChannels = new HashSet<>();
 
+    /** In a gateway, the unanswered requests of each channel, oldest first. */
+    private final Map<ChannelKey, List<SendChannel>> requests = new HashMap<>();
+
     private final Witnesses witnesses;
     private final List<QueryPoll> polls = new ArrayList<>();
     private @Nullable ClientId id;
@@ -111,7 +114,13 @@ public final class SequenceReporter {
         channels.put(channel.getKey(), channel);
     }
 
+    void addRequest(SendChannel channel) {
+        channels.put(channel.getKey(), channel);
+        requests.computeIfAbsent(channel.getKey(), _ -> new ArrayList<>(1)).add(channel);
+    }
+
     void removeChannel(SendChannel channel) {
+        requests.computeIfPresent(channel.getKey(), (_, open) -> open.remove(channel) && open.isEmpty() ? null : open);
         openingChannels.remove(channel);
         channels.remove(channel.getKey(), channel);
     }
@@ -129,8 +138,13 @@ public final class SequenceReporter {
         long releasedPromiseMs = delayedChannels.limitToOpeningChannels(presentMs);
         ChannelPromise releasedPromise = new ChannelPromise(releasedPromiseMs, 0, releasedPromiseMs == presentMs);
         List<ChannelPromise> promises = query.channels().stream()
-                .map(channels::get)
-                .map(channel -> channel == null ? releasedPromise : channel.createPromise(query.shardId(), presentMs))
+                .map(key -> {
+                    if (requests.containsKey(key)) {
+                        return new ChannelPromise(requests.get(key).getFirst().getArrivalMs(), 0, false);
+                    }
+                    SendChannel channel = channels.get(key);
+                    return channel == null ? releasedPromise : channel.createPromise(query.shardId(), presentMs);
+                })
                 .toList();
         clock.recordPromise(presentMs);
         return new DataRequest.SequenceAnswer(

@@ -37,6 +37,7 @@ final class ShardSender {
 
     private final SendContext context;
     private final int shardId;
+    private final @Nullable RemoteClock remoteClock;
     private final LeaderClock leaderClock = new LeaderClock();
 
     private ArrayDeque<SendChannel> readyChannels = new ArrayDeque<>();
@@ -70,7 +71,8 @@ final class ShardSender {
     private @Nullable Cancellable timer;
     private long timerDeadlineNs;
 
-    ShardSender(SendContext context, int shardId) {
+    ShardSender(SendContext context, int shardId, @Nullable RemoteClock remoteClock) {
+        this.remoteClock = remoteClock;
         this.context = context;
         this.shardId = shardId;
     }
@@ -229,9 +231,9 @@ final class ShardSender {
                         isUrgent || isRemainder,
                         connectingShardIds,
                         batch.listRegistrations(),
-                        leaderClock.estimateTime(nowMs),
+                        remoteClock == null ? leaderClock.estimateTime(nowMs) : null,
                         batch.silences,
-                        context.isStamping() ? createClientTime(context.clock.readTime(nowMs), batch.blocks) : null),
+                        createBatchTime(nowMs, batch.blocks)),
                 response -> {
                     if (response instanceof DataResponse.Appended appended) {
                         connectingShardIds = appended.destinationShardIds();
@@ -252,9 +254,16 @@ final class ShardSender {
                 }));
     }
 
+    private @Nullable ClientTime createBatchTime(long nowMs, List<ClientTime.Block> blocks) {
+        if (remoteClock != null) {
+            return remoteClock.createTime(blocks);
+        }
+        return context.isStamping() ? createClientTime(context.clock.readTime(nowMs), blocks) : null;
+    }
+
     /** The messages that the loop has yet to get must follow a queued or unacknowledged one, or {@code presentMs}. */
     ClientTime createClientTime(long presentMs, List<ClientTime.Block> blocks) {
-        long streamPromiseMs = Math.min(presentMs, minReadyStampMs);
+        long streamPromiseMs = context.isStamping() ? Math.min(presentMs, minReadyStampMs) : 0;
         for (AppendBatch batch : bytesByBatch.keySet()) {
             streamPromiseMs = Math.min(streamPromiseMs, batch.minStampMs);
         }

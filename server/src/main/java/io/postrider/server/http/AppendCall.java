@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Claims the sequences of a run of HTTP items and sends their bodies. It ends its call when the last is saved or the channel is refused. */
 final class AppendCall implements ClusterAccess.ChannelListener {
-    private static final int MAX_DEFERRED_ATTEMPTS = 5;
-
     private final Gateway gateway;
     private final LocationHandles locations;
     private final Router router;
@@ -50,8 +48,6 @@ final class AppendCall implements ClusterAccess.ChannelListener {
             long lastSequence,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ignoredCount,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) String location) {}
-
-    record Silence(int durationMs, long endMs) {}
 
     private AppendCall(Gateway gateway, LocationHandles locations, Call<Void> call, AppendRun run) {
         this.gateway = gateway;
@@ -83,18 +79,24 @@ final class AppendCall implements ClusterAccess.ChannelListener {
                 handle.mailbox(), handle.mailboxId(), location.isEmpty() ? handle.location() : location);
         SendChannel channel = SendChannel.resumePaused(
                 router.getSendContext(), handle.mailbox(), handle.mailboxId(), handle.channelId(), firstSequence, this);
-        channel.registerClient(run.key().client());
+        AppendRun.Client client = run.key().client();
+        if (client == null) {
+            channel.registerGateway();
+        } else {
+            channel.registerClient(client.id(), client.clock());
+        }
         ByteWriter hashes = new ByteWriter();
         BitSet itemEnds = new BitSet();
         long sequence = firstSequence;
         for (AppendRun.Item item : run.items()) {
-            for (byte[] body : item.bodies()) {
-                Silence silence =
-                        item.silences().isEmpty() ? null : item.silences().get(sequence);
-                if (silence != null) {
-                    channel.markSilence(silence.durationMs(), silence.endMs());
+            MessageTimes times = item.times();
+            for (int index = 0; index < item.bodies().size(); index++) {
+                byte[] body = item.bodies().get(index);
+                if (times == null) {
+                    channel.send(body);
+                } else {
+                    channel.addStampedMessage(times.stampsMs()[index], times.blockedMs()[index], body);
                 }
-                channel.send(body);
                 hashes.writeInt(MessageHash.computeHash(sequence++, body, 0, body.length));
             }
             itemEnds.set((int) (item.getLastSequence() - firstSequence));
@@ -214,16 +216,6 @@ final class AppendCall implements ClusterAccess.ChannelListener {
     @Override
     public void onStalled(Failure reason) {
         call.fail(new PostriderException(reason, true));
-    }
-
-    /** Waiting here would hold back the client's next request, whose messages the timer may be waiting for. */
-    @Override
-    public void onDeferred(int attemptCount) {
-        if (attemptCount >= MAX_DEFERRED_ATTEMPTS) {
-            String message =
-                    "mailbox '" + handle.mailbox() + "' has an overdue timer that precedes the reported silence's end";
-            call.fail(new HttpError(503, "TIMER_DUE", message, true, true));
-        }
     }
 
     @Override

@@ -3,8 +3,8 @@ package io.postrider.server.http;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.runtime.Principal;
+import io.postrider.routing.sending.RemoteClock;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,18 +13,21 @@ record AppendRun(Key key, List<Item> items) {
     record Key(
             ChannelHandle handle,
             Principal principal,
-            @Nullable ClientId client,
+            @Nullable Client client,
             long timeoutMs) {
         CallOptions getCallOptions() {
             return CallOptions.DEFAULT.withTimeoutMs(timeoutMs);
         }
     }
 
-    /** {@code silences} are keyed by the sequence that ended them. */
+    /** A client that stamps its messages. */
+    record Client(ClientId id, RemoteClock clock) {}
+
+    /** {@code times} is null unless the key has a client. */
     record Item(
             long firstSequence,
             List<byte[]> bodies,
-            Map<Long, AppendCall.Silence> silences,
+            @Nullable MessageTimes times,
             String location,
             CompletableFuture<AppendCall.Saved> result) {
         long getLastSequence() {

@@ -1,17 +1,17 @@
 package io.postrider.server.http;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
-import java.util.ArrayList;
+import io.postrider.routing.sending.RemoteClock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Lets an HTTP client answer the queries that precede the expiration of timers. */
+/** Passes the promises of an HTTP client that stamps its messages to the owners that ask for them. */
 final class ClientEndpoints {
     private final Gateway gateway;
     private final ClientHandles clients;
@@ -43,8 +43,8 @@ final class ClientEndpoints {
 
     CompletableFuture<Queries> pollQueries(Parameters parameters) {
         ClientId client = clients.parseClientId(parameters);
-        List<DataRequest.SequenceAnswer> answers = parameters.getItems("answers", "id", "sequences").stream()
-                .map(ClientEndpoints::parseAnswer)
+        List<DataRequest.SequenceAnswer> answers = parameters.getItems("answers", "id", "clockMs", "promises").stream()
+                .map(answer -> parseAnswer(client, answer))
                 .toList();
         return callShard("pollQueries", parameters, client, new DataRequest.PollQueries(client.key(), answers));
     }
@@ -54,21 +54,18 @@ final class ClientEndpoints {
         return callShard("closeClient", parameters, client, new DataRequest.CloseClient(client.key()));
     }
 
-    private static DataRequest.SequenceAnswer parseAnswer(Parameters answer) {
-        JsonNode array = answer.body().path("sequences");
-        if (!array.isArray()) {
-            throw Parameters.createInvalidArgument("sequences must be an array");
-        }
-        List<Long> sequences = new ArrayList<>();
-        for (JsonNode sequence : array) {
-            if (!sequence.isIntegralNumber()
-                    || !sequence.canConvertToLong()
-                    || (sequence.longValue() < 0 && sequence.longValue() != DataRequest.SequenceAnswer.ACKNOWLEDGED)) {
-                throw Parameters.createInvalidArgument("sequences must be integers from 0, or -2");
-            }
-            sequences.add(sequence.longValue());
-        }
-        return new DataRequest.SequenceAnswer(answer.getInteger("id", 0, Parameters.MAX_INTEGER), sequences);
+    private static DataRequest.SequenceAnswer parseAnswer(ClientId client, Parameters answer) {
+        long id = answer.getInteger("id", 0, Parameters.MAX_INTEGER);
+        long clockMs = answer.getInteger("clockMs", 0, Parameters.MAX_INTEGER);
+        List<ChannelPromise> promises = answer.getItems("promises", "promiseMs", "blockedMs").stream()
+                .map(promise -> {
+                    long promiseMs = promise.getInteger("promiseMs", 0, clockMs);
+                    return new ChannelPromise(
+                            promiseMs, promise.getInteger("blockedMs", 0, promiseMs, 0), promiseMs == clockMs);
+                })
+                .toList();
+        return new DataRequest.SequenceAnswer(
+                id, List.of(), promises, RemoteClock.createTime(client.key(), clockMs, List.of()));
     }
 
     private CompletableFuture<Queries> callShard(

@@ -24,12 +24,10 @@ final class Gateway extends ClusterClient {
     private final Router router;
     private final RequestValidator validator;
     private final NodeSample nodes;
-    private final GatewayClock clock;
 
     Gateway(Router router, NodeLimits limits) {
         super(router);
         router.getSendContext().reporter.isGateway = true;
-        clock = new GatewayClock(router.getLoop());
         this.router = router;
         validator = new RequestValidator(limits, false);
         nodes = new NodeSample(router);
@@ -38,10 +36,6 @@ final class Gateway extends ClusterClient {
     /** The router may be used only inside {@link #runCall}. */
     Router getRouter() {
         return router;
-    }
-
-    GatewayClock getClock() {
-        return clock;
     }
 
     NodeSample getNodes() {

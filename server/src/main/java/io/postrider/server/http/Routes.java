@@ -32,7 +32,6 @@ final class Routes {
     private final Map<String, Map<String, Route>> routesByPath = new HashMap<>();
     private final Authenticator authenticator;
     private final NodeSample nodes;
-    private final GatewayClock clock;
 
     /** Reads its parameters and starts its calls. The supplier then waits for them, on a virtual thread. */
     private interface Endpoint {
@@ -47,7 +46,6 @@ final class Routes {
     Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, IntSupplier maxRequestBytes) {
         authenticator = new Authenticator(cluster, monitor);
         nodes = gateway.getNodes();
-        clock = gateway.getClock();
         addCall("GET", "/v1/nodes", Access.DEVICE, List.of(), _ -> nodes.listNodes()::join);
         TokenSigner signer = new TokenSigner(cluster);
         SendingEndpoints sending = new SendingEndpoints(gateway, signer, maxRequestBytes);
@@ -64,12 +62,18 @@ final class Routes {
                 "/v1/channels",
                 List.of("channel", "location"),
                 items -> startEach(items, sending::closeChannel));
+        addCall(
+                "GET",
+                "/v1/channels/outputs",
+                Access.DEVICE,
+                List.of("channel", "waitMs"),
+                parameters -> sending.awaitOutputs(parameters)::join);
         addBulkCall("POST", "/v1/messages", SendingEndpoints.SEND_NAMES, sending::sendMessages);
 
         ClientEndpoints clients = new ClientEndpoints(gateway, new ClientHandles(signer));
         addCall(
                 "POST",
-                "/v1/clients/queries",
+                "/v1/clients/promises",
                 Access.DEVICE,
                 List.of("clientId", "answers"),
                 parameters -> clients.pollQueries(parameters)::join);
@@ -187,11 +191,7 @@ final class Routes {
         return parameters -> {
             Supplier<?> result = endpoint.start(parameters);
             return () -> Reply.ofJson(200, result.get())
-                    .withHeaders(Map.of(
-                            "postrider-nodes",
-                            String.join(",", nodes.getAddresses()),
-                            "postrider-clock",
-                            clock.formatTime()));
+                    .withHeaders(Map.of("postrider-nodes", String.join(",", nodes.getAddresses())));
         };
     }
 

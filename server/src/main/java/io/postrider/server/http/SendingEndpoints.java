@@ -16,26 +16,31 @@ import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.Values;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.RemoteClock;
 import io.postrider.transport.TokenSigner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens senders and channels, and appends messages. */
 final class SendingEndpoints {
     static final List<String> OPEN_NAMES =
             List.of("sender", "mailbox", "site", "generation", "clientId", "replacedChannelId", "channel", "location");
     static final List<String> SEND_NAMES =
-            List.of("channel", "firstSequence", "bodies", "location", "clientId", "clockId", "clockMs", "silences");
+            List.of("channel", "firstSequence", "bodies", "location", "clientId", "clockMs", "stampsMs", "blockedMs");
 
     private final Gateway gateway;
     private final ClientHandles clients;
@@ -45,6 +50,10 @@ final class SendingEndpoints {
 
     /** The highest generation that each directory shard has given to this node. Only the gateway's loop uses it. */
     private final long[] allocatedGenerations = new long[ShardIds.FIRST_DATA_SHARD];
+
+    private record RequestTime(ClientId client, long clockMs) {}
+
+    record Outputs(boolean isComplete) {}
 
     record OpenedSender(long generation, int maxRequestBytes, boolean needsClose) {}
 
@@ -168,19 +177,23 @@ final class SendingEndpoints {
     List<CompletableFuture<?>> sendMessages(List<Parameters> items) {
         List<AppendRun> runs = new ArrayList<>();
         Map<AppendRun.Key, AppendRun> latestRuns = new HashMap<>();
+        Map<RequestTime, AppendRun.Client> stampingClients = new HashMap<>();
         List<CompletableFuture<?>> results = Routes.startEach(items, parameters -> {
             ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
             Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
+            long firstSequence = parameters.getInteger("firstSequence", 1, Parameters.MAX_INTEGER);
+            List<byte[]> bodies = encodeBodies(parameters.body().path("bodies"));
+            RequestTime time = parseRequestTime(parameters);
             AppendRun.Item item = new AppendRun.Item(
-                    parameters.getInteger("firstSequence", 1, Parameters.MAX_INTEGER),
-                    encodeBodies(parameters.body().path("bodies")),
-                    parseSilences(parameters),
+                    firstSequence,
+                    bodies,
+                    time == null ? null : MessageTimes.parseItem(parameters, bodies.size(), time.clockMs()),
                     parameters.getText("location", ""),
                     new CompletableFuture<>());
             AppendRun.Key key = new AppendRun.Key(
                     handle,
                     parameters.principal(),
-                    clients.parseOptionalClientId(parameters),
+                    time == null ? null : stampingClients.computeIfAbsent(time, this::createClient),
                     parameters.getCallOptions().timeoutMs());
             AppendRun run = latestRuns.get(key);
             if (run == null || run.items().getLast().getLastSequence() + 1 != item.firstSequence()) {
@@ -193,6 +206,30 @@ final class SendingEndpoints {
         });
         runs.forEach(run -> AppendCall.startRun(gateway, locations, run, appends.addRun(run)));
         return results;
+    }
+
+    /** Waits until the accepted messages of the channel's mailbox are handled, and their sends delivered. */
+    CompletableFuture<Outputs> awaitOutputs(Parameters parameters) {
+        ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
+        Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
+        long waitMs =
+                parameters.getInteger("waitMs", 1, parameters.getCallOptions().timeoutMs());
+        return gateway.runCall("awaitOutputs", parameters.getCallOptions(), call -> {
+            Cancellable timeout = gateway.getRouter()
+                    .getLoop()
+                    .schedule(waitMs, TimeUnit.MILLISECONDS, () -> call.complete(new Outputs(false)));
+            Cancellable wait = gateway.getRouter()
+                    .execute(
+                            handle.mailbox(),
+                            handle.mailboxId(),
+                            RequestId.NONE,
+                            new Operation.AwaitOutputs(),
+                            (_, _) -> call.complete(new Outputs(true)));
+            call.setStep(() -> {
+                timeout.cancel();
+                wait.cancel();
+            });
+        });
     }
 
     CompletableFuture<Object> closeChannel(Parameters parameters) {
@@ -223,19 +260,19 @@ final class SendingEndpoints {
                 principal);
     }
 
-    /** Returns the silences by the sequence that ended them, or none if their times are unknown. */
-    private Map<Long, AppendCall.Silence> parseSilences(Parameters parameters) {
-        Map<Long, AppendCall.Silence> silences = new HashMap<>();
-        for (Parameters item : parameters.getItems("silences", "sequence", "durationMs", "ageMs")) {
-            long sequence = item.getInteger("sequence", 1, Parameters.MAX_INTEGER);
-            int durationMs =
-                    (int) Math.min(item.getInteger("durationMs", 0, Parameters.MAX_INTEGER), Integer.MAX_VALUE);
-            long ageMs = item.getInteger("ageMs", 0, Parameters.MAX_INTEGER);
-            gateway.getClock()
-                    .parseRequestTimeMs(parameters)
-                    .ifPresent(timeMs -> silences.put(sequence, new AppendCall.Silence(durationMs, timeMs - ageMs)));
-        }
-        return silences;
+    /** Returns null if the item has no stamps. */
+    private @Nullable RequestTime parseRequestTime(Parameters parameters) {
+        return Stream.of("clientId", "clockMs", "stampsMs", "blockedMs").anyMatch(parameters::contains)
+                ? new RequestTime(
+                        clients.parseClientId(parameters), parameters.getInteger("clockMs", 0, Parameters.MAX_INTEGER))
+                : null;
+    }
+
+    private AppendRun.Client createClient(RequestTime time) {
+        return new AppendRun.Client(
+                time.client(),
+                new RemoteClock(
+                        gateway.getRouter().getSendContext(), time.client().key(), time.clockMs()));
     }
 
     private void allocateGeneration(Call<?> call, String sender, LongConsumer callback) {

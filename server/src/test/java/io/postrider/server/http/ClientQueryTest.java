@@ -28,14 +28,15 @@ class ClientQueryTest {
         cluster.client.createMailbox(mailbox).join();
         Result opened = callAsDevice("POST /v1/channels?sender=rig&mailbox=" + mailbox, "");
         clientId = opened.readField("/clientId").asText();
-        message = "{\"firstSequence\": 1, \"bodies\": [1], \"channel\": " + opened.readField("/channel") + "}";
+        message = "{\"firstSequence\": 1, \"bodies\": [1], \"clockMs\": 9, \"stampsMs\": [9], \"channel\": "
+                + opened.readField("/channel") + "}";
     }
 
     @Test
     void onlyAnIdOfThisClusterAndTokenIsAccepted() throws Exception {
         String signature = clientId.substring(clientId.lastIndexOf('.'));
         for (String requestLine : List.of(
-                "POST /v1/clients/queries?",
+                "POST /v1/clients/promises?",
                 "DELETE /v1/clients?",
                 "POST /v1/messages?",
                 "POST /v1/channels?sender=other&mailbox=" + mailbox + "&")) {
@@ -50,27 +51,33 @@ class ClientQueryTest {
         }
     }
 
-    @Test
-    void answerCanSayThatAllMessagesAreAcknowledged() throws Exception {
-        String body = "{\"answers\": [{\"id\": 1, \"sequences\": [-2]}]}";
-        assertThat(callAsDevice("POST /v1/clients/queries?clientId=" + clientId, body)
-                        .status())
-                .isEqualTo(200);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "stampsMs": [1, 2]                                       | clockMs is required
+            "clockMs": 9                                             | stampsMs must be an array
+            "clockMs": 9, "stampsMs": [1]                            | each of the 2 bodies
+            "clockMs": 9, "stampsMs": [2, 1]                         | before the preceding 2
+            "clockMs": 9, "stampsMs": [1, 10]                        | stampsMs[1] is '10'
+            "clockMs": 9, "stampsMs": [1, 2.5]                       | stampsMs[1] is '2.5'
+            "clockMs": 9, "stampsMs": [1, 2], "blockedMs": [0, -1]   | blockedMs[1] is '-1'
+            """)
+    void invalidStampsAreRefusedByName(String members, String expectedText) throws Exception {
+        String body = message.replaceFirst("\\[1].*\\[9]", "[1, 2], " + members);
+        assertRefused(callAsDevice("POST /v1/messages?clientId=" + clientId, body), expectedText);
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             {}                                                | answers must be an array
-            [7]                                               | expected an object with any of id, sequences
-            [{"id": 1}]                                       | sequences must be an array
-            [{"id": 1, "sequences": {"a": 1}}]                | sequences must be an array
-            [{"id": 1, "sequences": [-1]}]                    | integers from 0
-            [{"id": 1, "sequences": [1.5]}]                   | integers from 0
-            [{"id": 1, "sequences": ["1"]}]                   | integers from 0
-            [{"id": 1, "sequences": [99999999999999999999]}]  | integers from 0
-            [{"sequences": [1]}]                              | id is required
-            [{"id": -1, "sequences": [1]}]                    | id is
-            [{"id": [], "sequences": [1]}]                    | id is
+            [7]                                               | expected an object with any of id, clockMs, promises
+            [{"id": 1}]                                       | clockMs is required
+            [{"id": 1, "clockMs": 9, "promises": {"a": 1}}]   | promises must be an array
+            [{"id": 1, "clockMs": 9, "promises": [{"promiseMs": 10}]}]                | integer from 0 to 9
+            [{"id": 1, "clockMs": 9, "promises": [{"promiseMs": 1.5}]}]               | integer from 0 to 9
+            [{"id": 1, "clockMs": 9, "promises": [{"promiseMs": 9, "blockedMs": -1}]}] | blockedMs is
+            [{"clockMs": 9}]                                  | id is required
+            [{"id": -1}]                                      | id is
+            [{"id": []}]                                      | id is
             """)
     void malformedAnswerIsRefusedByName(String answers, String expectedText) throws Exception {
         assertRefused(pollQueries(answers), expectedText);
@@ -78,7 +85,7 @@ class ClientQueryTest {
 
     @Test
     @Timeout(120)
-    void answerWithAnotherNumberOfSequencesLeavesItsQueryOpen() throws Exception {
+    void answerWithAnotherNumberOfPromisesLeavesItsQueryOpen() throws Exception {
         String source = "{ onMessage(message, ctx) { ctx.setTimer('silence', 1000); }, onTimer() {} }";
         cluster.client
                 .attachGroup(Selector.of(mailbox), PostriderClient.defineGroup("watchdog", source))
@@ -89,14 +96,16 @@ class ClientQueryTest {
         do {
             queries = pollQueries("[]").readField("/queries");
         } while (queries.isEmpty());
-        String answer = "[{\"id\": " + queries.at("/0/id") + ", \"sequences\": ";
+        String answer = "[{\"id\": " + queries.at("/0/id") + ", \"clockMs\": 9, \"promises\": ";
+        String promise = "{\"promiseMs\": 9}";
 
-        assertRefused(pollQueries(answer + "[]}]"), "has 0 sequences; expected 1");
-        assertRefused(pollQueries(answer + "[1, 1]}]"), "has 2 sequences; expected 1");
+        assertRefused(pollQueries(answer + "[]}]"), "has 0 promises; expected 1");
+        assertRefused(pollQueries(answer + "[" + promise + ", " + promise + "]}]"), "has 2 promises; expected 1");
 
-        assertThat(pollQueries("[{\"id\": 0, \"sequences\": [1]}]").readField("/queries"))
+        assertThat(pollQueries("[{\"id\": 0, \"clockMs\": 9}]").readField("/queries"))
                 .isEqualTo(queries);
-        assertThat(pollQueries(answer + "[1]}]").readField("/queries")).isEmpty();
+        assertThat(pollQueries(answer + "[" + promise + "]}]").readField("/queries"))
+                .isNotEqualTo(queries);
     }
 
     @Test
@@ -120,7 +129,7 @@ class ClientQueryTest {
     }
 
     private Result pollQueries(String answers) throws Exception {
-        return callAsDevice("POST /v1/clients/queries?clientId=" + clientId, "{\"answers\": " + answers + "}");
+        return callAsDevice("POST /v1/clients/promises?clientId=" + clientId, "{\"answers\": " + answers + "}");
     }
 
     private Result callAsDevice(String requestLine, String body) throws Exception {

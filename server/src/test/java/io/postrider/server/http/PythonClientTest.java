@@ -36,13 +36,23 @@ class PythonClientTest {
         cluster.client
                 .attachGroup(Selector.of("python/watched"), PostriderClient.defineGroup("watchdog", watchdog))
                 .join();
+        createMailboxes("python/replying", "python/replies");
+        String replying = """
+                { onMessage({ body }, ctx) {
+                    for (let index = 0, endMs = Date.now() + body; Date.now() < endMs; index++);
+                    ctx.setTimer('silence', 2000, { from: 'event' });
+                    if (body === 0) ctx.send('python/replies', 'reply');
+                  },
+                  onTimer(name, ctx) { ctx.send('python/replies', 'alarm'); } }""";
+        cluster.client
+                .attachGroup(Selector.of("python/replying"), PostriderClient.defineGroup("replying", replying))
+                .join();
         createMailboxes("python/deferred");
         String timeout = "{ onMessage(message, ctx) { ctx.setTimer('silence', 1000); } }";
         cluster.client
                 .attachGroup(Selector.of("python/deferred"), PostriderClient.defineGroup("timeout", timeout))
                 .join();
-        assertThat(Programs.runProgram(
-                        createRunner("test_values", "test_channel", "test_stalls", "test_cluster.ClusterTest"), ""))
+        assertThat(Programs.runProgram(createRunner("test_values", "test_channel", "test_cluster.ClusterTest"), ""))
                 .containsPattern("\nOK( \\(skipped=1\\))?\n$");
     }
 

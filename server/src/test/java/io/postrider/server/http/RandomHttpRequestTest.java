@@ -25,7 +25,8 @@ class RandomHttpRequestTest {
             "POST /v1/channels",
             "POST /v1/messages",
             "POST /v1/messages",
-            "POST /v1/clients/queries",
+            "POST /v1/clients/promises",
+            "GET /v1/channels/outputs",
             "DELETE /v1/clients",
             "POST /v1/subscriptions",
             "DELETE /v1/subscriptions",
@@ -63,8 +64,8 @@ class RandomHttpRequestTest {
         ObjectNode valid = (ObjectNode) Reply.MAPPER.readTree("""
                 {"sender": "second", "site": "a", "name": "reader", "group": "a", "glob": "random/*", "limit": 1, "offset": 0,
                  "fromOffset": 0, "waitMs": 0, "firstSequence": 1, "bodies": [{"a": [1]}], "generation": null, "mailboxId": null,
-                 "silences": [{"sequence": 1, "durationMs": 1, "ageMs": 1}], "clockId": "", "clockMs": 0,
-                 "answers": [{"id": 1, "sequences": [1]}]}""");
+                 "stampsMs": [1], "blockedMs": [0], "clockMs": 1,
+                 "answers": [{"id": 1, "clockMs": 1, "promises": [{"promiseMs": 1, "blockedMs": 0}]}]}""");
         valid.put("mailbox", mailbox).set("channel", opened.readField("/channel"));
         valid.set("clientId", opened.readField("/clientId"));
 

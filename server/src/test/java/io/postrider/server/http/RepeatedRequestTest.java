@@ -64,7 +64,7 @@ class RepeatedRequestTest {
                 "?delayMs=5", item + "}",
                 "", item + ", \"delayMs\": 5}",
                 "?timeoutMs=900", "[" + item + "}, " + item + ", \"delayMs\": 5}]",
-                "?timeoutMs=901", item + ", \"silences\": [{\"delayMs\": 5}]}");
+                "?timeoutMs=901", item + ", \"delayMs\": [5]}");
         for (Map.Entry<String, String> entry : bodiesByQuery.entrySet()) {
             Result refusal = cluster.sendRequest(
                     0, cluster.file.deriveToken(Role.DEVICE), "POST /v1/messages" + entry.getKey(), entry.getValue());

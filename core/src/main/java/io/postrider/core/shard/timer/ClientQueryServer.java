@@ -111,14 +111,23 @@ public final class ClientQueryServer {
                 if (answerCount != channelCount) {
                     responder.accept(new Failure(
                             ErrorCode.INVALID_ARGUMENT,
-                            "the answer to query " + answer.queryId() + " has " + answerCount + " sequences; expected "
+                            "the answer to query " + answer.queryId() + " has " + answerCount + " promises; expected "
                                     + channelCount));
                     return;
                 }
                 client.queries.remove(answer.queryId());
+                // An HTTP client has only promises.
+                List<Long> sequences =
+                        query.content().asksForPromises() || answer.promises().isEmpty()
+                                ? answer.sequences()
+                                : answer.promises().stream()
+                                        .map(promise -> promise.isPresent()
+                                                ? DataRequest.SequenceAnswer.ACKNOWLEDGED
+                                                : DataRequest.SequenceAnswer.OPEN)
+                                        .toList();
                 query.responder()
                         .accept(new DataResponse.ClientSequences(
-                                answer.sequences(), false, 0, answer.promises(), answer.time()));
+                                sequences, false, 0, answer.promises(), answer.time()));
             }
         }
         client.answerPoll();

@@ -1,0 +1,46 @@
+package io.postrider.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** For each body of an item, its send time on the client's clock, and the time for which the cluster blocked the client before it. */
+@SuppressWarnings("ArrayRecordComponent") // An item has thousands of bodies.
+record MessageTimes(long[] stampsMs, long[] blockedMs) {
+    /** A stamp has 32 bits, and counts back from its batch's time. */
+    private static final long MAX_AGE_MS = 1L << 30;
+
+    static MessageTimes parseItem(Parameters item, int bodyCount, long clockMs) {
+        long[] stampsMs = parseArray(item, "stampsMs", bodyCount, Math.max(0, clockMs - MAX_AGE_MS), clockMs);
+        for (int index = 1; index < bodyCount; index++) {
+            if (stampsMs[index] < stampsMs[index - 1]) {
+                throw Parameters.createInvalidArgument("stampsMs[" + index + "] is " + stampsMs[index]
+                        + ", which is before the preceding " + stampsMs[index - 1]);
+            }
+        }
+        return new MessageTimes(
+                stampsMs,
+                item.contains("blockedMs")
+                        ? parseArray(item, "blockedMs", bodyCount, 0, MAX_AGE_MS)
+                        : new long[bodyCount]);
+    }
+
+    private static long[] parseArray(Parameters item, String name, int count, long minimum, long maximum) {
+        JsonNode array = item.body().path(name);
+        if (!array.isArray() || array.size() != count) {
+            throw Parameters.createInvalidArgument(
+                    name + " must be an array with one element for each of the " + count + " bodies");
+        }
+        long[] values = new long[count];
+        for (int index = 0; index < count; index++) {
+            JsonNode element = array.get(index);
+            values[index] = element.longValue();
+            if (!element.isIntegralNumber()
+                    || !element.canConvertToLong()
+                    || values[index] < minimum
+                    || values[index] > maximum) {
+                throw Parameters.createInvalidArgument("%s[%s] is '%.40s'; it must be an integer from %s to %s"
+                        .formatted(name, index, element.asText(), minimum, maximum));
+            }
+        }
+        return values;
+    }
+}
