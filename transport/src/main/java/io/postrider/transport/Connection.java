@@ -4,9 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
@@ -18,14 +17,14 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One TCP connection. Subclasses run the two sides of the handshake, after which the connection is symmetric. */
 @SuppressWarnings("FutureReturnValueIgnored") // The channel's close future reports every failure.
-abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
-        implements FrameDecoder.Listener, FrameAdmission.Input {
+abstract class Connection extends ChannelInboundHandlerAdapter implements FrameDecoder.Listener, FrameAdmission.Input {
     static final int HANDSHAKE_TYPE = 0xff;
     static final int FRAGMENT_TYPE = 0xfe;
     static final long HANDSHAKE_TIMEOUT_SECONDS = 20;
@@ -41,7 +40,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     private static final int FRAGMENT_WINDOW_BYTES = 1 << 20;
 
     final TransportLoop loop;
-    private final SendQueue queue = new SendQueue();
+    private final SendQueue queue;
     private final LargeFrameQueue largeFrames = new LargeFrameQueue();
     private final List<Runnable> largeReleaseTasks = new ArrayList<>();
     private final FrameAdmission admission;
@@ -83,9 +82,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     private final SilenceDetector silence;
     private final SlowTransferDetector transfers;
     private final LossDetector loss;
-    private final TlsRecordSizer recordSizer = new TlsRecordSizer();
     private @Nullable Channel channel;
-    private @Nullable SslHandler tlsHandler;
+    private @Nullable SocketWriter writer;
+    private @Nullable TlsSession tls;
     private @Nullable RemotePeer authenticatedPeer;
     private int idleSweepCount;
     private boolean flushRequested;
@@ -95,6 +94,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
     Connection(TransportLoop loop) {
         this.loop = loop;
+        queue = new SendQueue(loop.buffers);
         admission = new FrameAdmission(loop, this);
         fragmentAdmission = new FrameAdmission(loop, this);
         handshakeTimeout = loop.schedule(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS, this::close);
@@ -116,25 +116,45 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
         }
     }
 
-    final void attachChannel(Channel newChannel, @Nullable SslContext tls) {
+    void onTlsEstablished() {}
+
+    void onTlsFailure(SSLException exception) {
+        LOGGER.debug("TLS with {} failed", Objects.requireNonNull(channel).remoteAddress(), exception);
+        close();
+    }
+
+    /** {@code preamble} leaves in one packet with the first handshake message. */
+    final void attachChannel(Channel newChannel, @Nullable Preamble preamble, @Nullable SslContext tlsContext) {
         channel = newChannel;
+        writer = new SocketWriter(newChannel);
         newChannel.closeFuture().addListener(_ -> close());
-        if (tls != null) {
-            tlsHandler = tls.newHandler(newChannel.alloc());
-            tlsHandler.setHandshakeTimeoutMillis(0);
-            newChannel.pipeline().addLast(tlsHandler);
-        }
         newChannel.pipeline().addLast(this);
         if (closed) {
             newChannel.close();
+            return;
+        }
+        ReceiveAllocator.shareBuffer(newChannel, loop);
+        if (preamble != null) {
+            writer.deferBytes(preamble.encode().nioBuffer());
+        }
+        if (tlsContext != null) {
+            tls = new TlsSession(
+                    tlsContext.newEngine(newChannel.alloc()), loop.buffers, writer, this::onTlsEstablished);
+            try {
+                tls.startHandshake();
+                writer.flushBacklog();
+            } catch (SSLException exception) {
+                onTlsFailure(exception);
+            }
         }
     }
 
     /** Bypasses the queue, which holds frames back until the other end is authenticated. */
     final void sendHandshake(Handshake message) {
-        SendQueue immediate = new SendQueue();
+        SendQueue immediate = new SendQueue(loop.buffers);
         immediate.addFrame(HANDSHAKE_TYPE, Handshake.CODEC.encode(message));
-        immediate.flushTo(Objects.requireNonNull(channel));
+        flushQueue(immediate, loop.getNanoTime());
+        immediate.discardFrames();
     }
 
     final void completeHandshake(RemotePeer peer) {
@@ -154,7 +174,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     final boolean isWritable() {
-        return queue.getQueuedBytes() <= HIGH_WATER_BYTES && largeFrames.isEmpty();
+        return getQueuedBytes() <= HIGH_WATER_BYTES && largeFrames.isEmpty();
     }
 
     final boolean hasSlowTransfer() {
@@ -164,7 +184,7 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     final void sendFrame(int typeCode, Slice... parts) {
         int length = SendQueue.sumLengths(parts);
         boolean large = length >= LargeFrameQueue.MIN_FRAME_BYTES;
-        if (closed || (large ? largeFrames.getRetainedBytes() : queue.getQueuedBytes()) > MAX_QUEUED_BYTES) {
+        if (closed || (large ? largeFrames.getRetainedBytes() : getQueuedBytes()) > MAX_QUEUED_BYTES) {
             loop.getTransport().getStatistics().droppedFrames().increment();
             // The flush lets the silence detector see the attempt.
             requestFlush();
@@ -189,28 +209,32 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
         flushRequested = false;
         if (channel != null && !closed) {
             idleSweepCount = 0;
-            loss.recordWrite(loop.getNanoTime());
-            boolean hasFragments = queueFragments();
-            if (tlsHandler != null) {
-                tlsHandler.setWrapDataSize(recordSizer.chooseRecordBytes(queue.getBufferedBytes(), loop.getNanoTime()));
+            long nowNs = loop.getNanoTime();
+            loss.recordWrite(nowNs);
+            if (!writingFragments && !largeFrames.isEmpty()) {
+                queueFragments();
             }
-            loop.getTransport().getStatistics().sentBytes().add(queue.flushTo(channel));
-            if (hasFragments) {
-                // The empty write completes after the fragments. The task lets the loop read before it writes more.
-                channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
-                        .addListener(_ -> loop.execute(() -> {
-                            writingFragments = false;
-                            requestFlush();
-                        }));
-            }
+            loop.getTransport().getStatistics().sentBytes().add(queue.getBufferedBytes());
+            flushQueue(queue, nowNs);
         }
     }
 
-    /** Queues the next window of fragments once the previous one is written, and returns whether it did. */
-    private boolean queueFragments() {
-        if (writingFragments || largeFrames.isEmpty()) {
-            return false;
+    private void flushQueue(SendQueue frames, long nowNs) {
+        try {
+            if (!closed) {
+                frames.flushTo(Objects.requireNonNull(writer), tls, nowNs);
+            }
+        } catch (SSLException exception) {
+            onTlsFailure(exception);
         }
+    }
+
+    private long getQueuedBytes() {
+        return queue.getBufferedBytes() + (writer == null ? 0 : writer.getBacklogBytes());
+    }
+
+    /** Queues one window of fragments, and requests the next flush once it is written. */
+    private void queueFragments() {
         for (int byteCount = 0; byteCount < FRAGMENT_WINDOW_BYTES && !largeFrames.isEmpty(); ) {
             Slice fragment = largeFrames.takeFragment();
             queue.addFrame(FRAGMENT_TYPE, fragment);
@@ -220,7 +244,11 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
             releaseLargeResponses();
         }
         writingFragments = true;
-        return true;
+        // The task lets the loop read before it writes more.
+        queue.addReleaseTask(() -> loop.execute(() -> {
+            writingFragments = false;
+            requestFlush();
+        }));
     }
 
     final void discardInput() {
@@ -248,6 +276,9 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
             fragmentAdmission.endFrame();
             releaseLargeResponses();
             loop.removeConnection(this);
+            if (tls != null) {
+                tls.releaseEngine();
+            }
             if (channel != null) {
                 channel.close();
             }
@@ -359,19 +390,14 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
     }
 
     @Override
-    protected final void channelRead0(ChannelHandlerContext context, ByteBuf input) {
-        if (discardingInput) {
-            return;
-        }
-        recordRead();
-        admission.recordInput(input.readableBytes());
-        fragmentAdmission.recordInput(input.readableBytes());
-        loop.getTransport().getStatistics().receivedBytes().add(input.readableBytes());
+    public final void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
         try {
-            decoder.decodeFrames(input);
-            if (decoder.hasPartialFrame()) {
-                transfers.recordPartialFrame();
+            while (input.isReadable() && !discardingInput) {
+                decodePlaintext(tls == null ? input : tls.decryptBytes(input));
             }
+        } catch (SSLException exception) {
+            onTlsFailure(exception);
         } catch (MalformedDataException exception) {
             if (!discardingInput) {
                 LOGGER.warn(
@@ -383,6 +409,27 @@ abstract class Connection extends SimpleChannelInboundHandler<ByteBuf>
         } catch (RuntimeException | Error failure) {
             close();
             loop.getTransport().reportFailure(failure);
+        } finally {
+            input.release();
+            Objects.requireNonNull(writer).flushBacklog();
+        }
+    }
+
+    /** Ends the event here, because no later handler needs it. */
+    @Override
+    public final void channelReadComplete(ChannelHandlerContext context) {}
+
+    private void decodePlaintext(ByteBuf input) {
+        int byteCount = input.readableBytes();
+        if (byteCount > 0 && !discardingInput) {
+            recordRead();
+            admission.recordInput(byteCount);
+            fragmentAdmission.recordInput(byteCount);
+            loop.getTransport().getStatistics().receivedBytes().add(byteCount);
+            decoder.decodeFrames(input);
+            if (decoder.hasPartialFrame()) {
+                transfers.recordPartialFrame();
+            }
         }
     }
 

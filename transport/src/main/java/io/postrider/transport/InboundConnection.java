@@ -34,7 +34,20 @@ final class InboundConnection extends Connection {
 
     void startHandshake(Channel channel) {
         attachChannel(
-                channel, preamble.tls() ? loop.getTransport().getTlsContexts().getServerContext() : null);
+                channel,
+                null,
+                preamble.tls() ? loop.getTransport().getTlsContexts().getServerContext() : null);
+        if (!preamble.tls()) {
+            checkPreamble();
+        }
+    }
+
+    @Override
+    void onTlsEstablished() {
+        checkPreamble();
+    }
+
+    private void checkPreamble() {
         if (preamble.version() != Preamble.VERSION) {
             rejectHandshake(
                     "wire format version " + preamble.version() + " is unknown; the node has version "

@@ -10,6 +10,9 @@ import java.util.function.LongSupplier;
  */
 final class LossDetector {
     private static final long SAMPLE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** On a connection that rarely writes, a sample would otherwise add a system call to each write. */
+    private static final int MIN_WRITES_PER_SAMPLE = 8;
+
     private static final double TOLERATED_RETRANSMISSIONS_PER_WRITE = 0.02;
     private static final double LOSSY_SCORE = 2;
     private static final double MAX_SCORE = 10;
@@ -18,6 +21,7 @@ final class LossDetector {
     private final Consumer<Boolean> lossListener;
     private long sampledAtNs;
     private long retransmissionCount;
+    private long unsampledWriteCount;
 
     /** A leaky bucket that retransmissions fill and writes drain. */
     private double score;
@@ -32,10 +36,11 @@ final class LossDetector {
 
     void recordWrite(long nowNs) {
         score -= TOLERATED_RETRANSMISSIONS_PER_WRITE;
-        if (nowNs - sampledAtNs < SAMPLE_INTERVAL_NS) {
+        if (++unsampledWriteCount < MIN_WRITES_PER_SAMPLE || nowNs - sampledAtNs < SAMPLE_INTERVAL_NS) {
             return;
         }
         sampledAtNs = nowNs;
+        unsampledWriteCount = 0;
         long previousCount = retransmissionCount;
         retransmissionCount = retransmissionCounter.getAsLong();
         score = Math.clamp(score + (retransmissionCount - previousCount), 0, MAX_SCORE);

@@ -1,25 +1,25 @@
 package io.postrider.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes the frames of one connection into pooled direct buffers and counts the bytes that the socket has not taken. */
+/** Encodes the frames of one connection into direct buffers, where they await the next flush. */
 final class SendQueue {
-    private static final int MIN_BUFFER_BYTES = 16 << 10;
-    private static final int MAX_BUFFER_BYTES = 256 << 10;
-
-    private final List<ByteBuf> buffers = new ArrayList<>();
+    private final LoopBuffers buffers;
+    private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
     private final byte[] header = new byte[FrameDecoder.HEADER_BYTES];
-    private final List<Runnable> releaseTasks = new ArrayList<>();
+    private final ArrayList<Runnable> releaseTasks = new ArrayList<>();
     private long bufferedBytes;
-    private long writingBytes;
 
-    long getQueuedBytes() {
-        return bufferedBytes + writingBytes;
+    SendQueue(LoopBuffers buffers) {
+        this.buffers = buffers;
     }
 
     /** Returns the size of the next flush. */
@@ -55,46 +55,50 @@ final class SendQueue {
         releaseTasks.add(task);
     }
 
-    /** Passes all frames to {@code channel} as one gathering write and returns their size. */
-    @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-    long flushTo(Channel channel) {
-        long byteCount = bufferedBytes;
-        if (byteCount > 0) {
-            bufferedBytes = 0;
-            writingBytes += byteCount;
-            ByteBuf last = buffers.removeLast();
-            for (ByteBuf buffer : buffers) {
-                channel.write(buffer);
-            }
-            buffers.clear();
-            List<Runnable> tasks = List.copyOf(releaseTasks);
-            releaseTasks.clear();
-            channel.writeAndFlush(last).addListener(_ -> {
-                writingBytes -= byteCount;
-                tasks.forEach(Runnable::run);
-            });
+    /** Passes all frames to {@code writer}, through {@code tls} if there is one. */
+    void flushTo(SocketWriter writer, @Nullable TlsSession tls, long nowNs) throws SSLException {
+        if (bufferedBytes == 0) {
+            return;
         }
-        return byteCount;
+        int recordBytes = tls == null ? 0 : tls.chooseRecordBytes(bufferedBytes, nowNs);
+        ByteBuffer output = buffers.output.clear();
+        while (!chunks.isEmpty()) {
+            ByteBuf chunk = chunks.getFirst();
+            int byteCount = chunk.writerIndex();
+            if (output.remaining() < TlsSession.getMaxEncryptedBytes(byteCount)) {
+                writer.writeBytes(output.flip(), List.of());
+                output.clear();
+            }
+            if (tls == null) {
+                output.put(chunk.internalNioBuffer(0, byteCount));
+            } else {
+                tls.encryptBytes(chunk.internalNioBuffer(0, byteCount), recordBytes, output);
+            }
+            bufferedBytes -= byteCount;
+            buffers.releaseChunk(chunks.removeFirst());
+        }
+        List<Runnable> tasks = releaseTasks.isEmpty() ? List.of() : List.copyOf(releaseTasks);
+        releaseTasks.clear();
+        writer.writeBytes(output.flip(), tasks);
     }
 
     void discardFrames() {
         releaseTasks.forEach(Runnable::run);
         releaseTasks.clear();
-        buffers.forEach(ByteBuf::release);
-        buffers.clear();
+        chunks.forEach(ByteBuf::release);
+        chunks.clear();
         bufferedBytes = 0;
     }
 
     private void copyBytes(byte[] source, int offset, int length, int followingBytes) {
         bufferedBytes += length;
         for (int copied = 0; copied < length; ) {
-            if (buffers.isEmpty() || !buffers.getLast().isWritable()) {
-                int capacity = Math.clamp((long) length - copied + followingBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-                buffers.add(Sockets.ALLOCATOR.directBuffer(capacity, capacity));
+            if (chunks.isEmpty() || !chunks.getLast().isWritable()) {
+                chunks.addLast(buffers.acquireChunk((long) length - copied + followingBytes));
             }
-            ByteBuf buffer = buffers.getLast();
-            int byteCount = Math.min(length - copied, buffer.writableBytes());
-            buffer.writeBytes(source, offset + copied, byteCount);
+            ByteBuf chunk = chunks.getLast();
+            int byteCount = Math.min(length - copied, chunk.writableBytes());
+            chunk.writeBytes(source, offset + copied, byteCount);
             copied += byteCount;
         }
     }

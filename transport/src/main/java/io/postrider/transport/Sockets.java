@@ -2,7 +2,6 @@ package io.postrider.transport;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelException;
@@ -126,9 +125,6 @@ final class Sockets {
 
     static void configureChannel(Channel channel) {
         ChannelConfig config = channel.config();
-        config.setAllocator(ALLOCATOR);
-        config.setRecvByteBufAllocator(
-                new AdaptiveRecvByteBufAllocator(32 << 10, 32 << 10, 256 << 10).maxMessagesPerRead(8));
         config.setOption(ChannelOption.TCP_NODELAY, true);
         if (Epoll.isAvailable()) {
             config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, USER_TIMEOUT_MS);

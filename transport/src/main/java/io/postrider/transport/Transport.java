@@ -131,7 +131,7 @@ public final class Transport implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.config().setAllocator(Sockets.ALLOCATOR);
+                        ReceiveAllocator.installAllocator(channel);
                         channel.pipeline().addLast(new ProtocolDetector(Transport.this, self, http, handshakes));
                         if (!limit.addChannel(channel)) {
                             statistics.rejectedConnections().increment();

@@ -41,6 +41,8 @@ public final class TransportLoop implements EventLoop, Network {
     /** A saturated loop runs one background task in this many iterations. */
     private static final int BACKGROUND_ITERATION_INTERVAL = 4;
 
+    final LoopBuffers buffers = new LoopBuffers();
+
     private final Transport transport;
     private final int index;
     private final Executor executor;
@@ -98,7 +100,7 @@ public final class TransportLoop implements EventLoop, Network {
     @Override
     public void execute(Runnable task) {
         try {
-            executor.execute(() -> runTask(task));
+            executor.execute(new GuardedTask(task));
         } catch (RejectedExecutionException _) {
             // The transport is closed.
         }
@@ -111,8 +113,7 @@ public final class TransportLoop implements EventLoop, Network {
 
     @Override
     public Cancellable schedule(long delay, TimeUnit unit, Runnable task) {
-        Future<?> future = executor.schedule(() -> runTask(task), delay, unit);
-        return () -> future.cancel(false);
+        return new Timer(executor.schedule(new GuardedTask(task), delay, unit));
     }
 
     @Override
@@ -159,6 +160,7 @@ public final class TransportLoop implements EventLoop, Network {
     void start() {
         // A connection that is still dialling has no channel whose closing would release its frames.
         executor.addShutdownHook(() -> connections.forEach(Connection::close));
+        executor.terminationFuture().addListener(_ -> buffers.releaseBuffers());
         executor.scheduleWithFixedDelay(() -> runTask(this::sweepConnections), 1, 1, TimeUnit.MINUTES);
     }
 
@@ -240,6 +242,27 @@ public final class TransportLoop implements EventLoop, Network {
             task.run();
         } catch (RuntimeException | Error failure) {
             transport.reportFailure(failure);
+        }
+    }
+
+    /** This and {@link Timer} are not lambdas, because C1 allocates those through a call into the JVM. */
+    private final class GuardedTask implements Runnable {
+        private final Runnable task;
+
+        GuardedTask(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            runTask(task);
+        }
+    }
+
+    private record Timer(Future<?> future) implements Cancellable {
+        @Override
+        public void cancel() {
+            future.cancel(false);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 public class CoalescedTask {
     private final Executor scheduler;
     private final Runnable task;
+    private final Runnable runner = this::runTask;
     private boolean requested;
 
     /** {@code scheduler} decides when the task runs after a request. */
@@ -26,7 +27,7 @@ public class CoalescedTask {
     public final void request() {
         if (!requested) {
             requested = true;
-            scheduler.execute(this::runTask);
+            scheduler.execute(runner);
         }
     }
 
