@@ -124,8 +124,8 @@ paths:
                           type: object
                           required: [promiseMs]
                           properties:
-                            promiseMs: { type: integer, description: "The first unacknowledged stamp, or else clockMs." }
-                            blockedMs: { type: integer, description: The blocked time since the last acknowledged message. }
+                            promiseMs: { type: integer, description: The first unacknowledged stamp or clockMs. }
+                            blockedMs: { type: integer, description: The blocked time before that. }
       responses:
         "200":
           description: The unanswered queries.
