@@ -11,7 +11,8 @@ export function defineTracer(name, version) {
       ctx.briefcase.runCount++;
       ctx.briefcase.chain = (ctx.briefcase.chain * 48271 + nonce) % 2147483647;
       const origin = { mailbox: ctx.mailbox, group: ctx.params.group, version: this.version, node: ctx.location.node };
-      ctx.send(ctx.params.relay, { ...origin, ...ctx.briefcase, nowMs: ctx.nowMs, nonce, kind, ...details });
+      const times = { nowMs: ctx.nowMs, runAtMs: Date.now() };
+      ctx.send(ctx.params.relay, { ...origin, ...ctx.briefcase, ...times, nonce, kind, ...details });
     },
     onAttach(ctx) {
       this.traceRun(ctx, 'attach');

@@ -216,6 +216,11 @@ def check_timers(history):
             yield f"the timer of {mailbox} stopped after tick-{tick_count}"
 
 
+def get_run_time_ms(run):
+    """In a history from before event times, nowMs is the time of the run."""
+    return run.get("runAtMs", run["nowMs"])
+
+
 def check_repeating_timers(history):
     for call in (call for call in history.calls["read"] if call["isFinal"] and call["group"] == "main"):
         runs = [run for run in history.get_runs(call["mailbox"], "main", "timer") if run["timer"] == "periodic"]
@@ -225,6 +230,10 @@ def check_repeating_timers(history):
         for first, third in zip(runs, runs[2:]):
             if abs(third["nowMs"] - first["nowMs"]) < TIMER_PERIOD_MS:
                 yield f"three expirations within one period: {first} to {third}"
+        # nowMs is the due time, which an early expiration would have too.
+        for run in [] if history.calls["clockSkew"] else runs:
+            if run["nowMs"] - get_run_time_ms(run) > TIMER_PERIOD_MS:
+                yield f"an expiration ran over one period before its due time: {run}"
 
 
 def check_failovers(history):
@@ -243,10 +252,10 @@ def check_failovers(history):
                     unannounced = []
         for index in (index for index, run in enumerate(runs) if run["kind"] == "failover"):
             failover, first = runs[index], index
-            while first > 1 and abs(failover["nowMs"] - runs[first - 1]["nowMs"]) <= 50:
+            while first > 1 and abs(get_run_time_ms(failover) - get_run_time_ms(runs[first - 1])) <= 50:
                 first -= 1
-            # After two periods without an event, the timers were overdue when the new owner began.
-            if failover["nowMs"] - runs[first - 1]["nowMs"] > 2 * TIMER_PERIOD_MS:
+            # After two periods without a run, the timers were overdue when the new owner began.
+            if get_run_time_ms(failover) - get_run_time_ms(runs[first - 1]) > 2 * TIMER_PERIOD_MS:
                 history.coverage["failovers with overdue timers"] += 1
                 if runs[first]["kind"] == "timer" and runs[first]["node"] == failover["node"]:
                     yield f"the overdue timer {runs[first]} ran before {failover}"

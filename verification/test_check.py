@@ -159,6 +159,11 @@ class CheckTest(unittest.TestCase):
         self.trace[100:] = [run for run in self.trace[100:] if run.get("timer") != "periodic"]
         self.assert_violation(load_checks.check_repeating_timers, "stopped")
 
+    def test_rejects_an_early_expiration(self):
+        periodic = next(run for run in reversed(self.trace) if run.get("timer") == "periodic")
+        self.trace.append({**periodic, "runAtMs": periodic["nowMs"] - 5000})
+        self.assert_violation(load_checks.check_repeating_timers, "before its due time")
+
     def test_rejects_an_unannounced_change_of_node(self):
         for mailbox in SETTINGS["sources"]:
             runs = self.restore_later(self.history.traces[mailbox, "main"])
@@ -166,7 +171,7 @@ class CheckTest(unittest.TestCase):
         self.assert_violation(load_checks.check_failovers, "without onArrival or onFailover")
 
     def test_rejects_an_overdue_timer_before_the_failover_run(self):
-        timer = {**self.trace[-1], "kind": "timer", "node": "other", "nowMs": self.trace[-1]["nowMs"] + 1500}
+        timer = {**self.trace[-1], "kind": "timer", "node": "other", "runAtMs": self.trace[-1]["nowMs"] + 1500}
         self.trace += [timer, {**timer, "kind": "failover"}]
         self.assert_violation(load_checks.check_failovers, "overdue timer")
 

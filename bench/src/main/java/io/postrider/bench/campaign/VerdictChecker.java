@@ -16,8 +16,8 @@ final class VerdictChecker {
     /** A fault may delay a timer without delaying any sampled message. */
     private static final int MIN_TIMER_TOLERANCE_MS = 10_000;
 
-    private static final List<String> TIMING_KEYS =
-            List.of("tickCount", "startedAtMs", "lastTickMs", "maxTickGapMs", "durationMs");
+    private static final List<String> TIMING_KEYS = List.of(
+            "tickCount", "startedAtMs", "acceptedAtMs", "lastDueMs", "lastTickMs", "maxTickGapMs", "durationMs");
 
     private final CampaignPlan plan;
     private final long timerToleranceMs;
@@ -95,7 +95,7 @@ final class VerdictChecker {
         long lastTickMs = readNumber(briefcase, "lastTickMs");
         long minLastTickMs = readNumber(briefcase, "durationMs") - maxGapMs;
         long minCount = lastTickMs / maxGapMs;
-        long maxCount = Math.round((double) lastTickMs / periodMs);
+        long maxCount = Math.round((double) readNumber(briefcase, "lastDueMs") / periodMs);
         long count = readNumber(briefcase, "tickCount");
         if (readNumber(briefcase, "maxTickGapMs") > maxGapMs) {
             return Optional.of("maxTickGapMs <= %d for a period of %d ms".formatted(maxGapMs, periodMs));

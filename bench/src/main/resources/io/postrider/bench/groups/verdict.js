@@ -3,7 +3,7 @@
   createBriefcase(params) {
     const briefcase = { verdict: 'pass', messageCount: 0, alarmCount: 0, violationCount: 0 };
     if (params.watchdogMs === 0) return briefcase;
-    return { ...briefcase, done: false, silenceCount: 0, tickCount: 0, startedAtMs: 0, lastTickMs: 0, maxTickGapMs: 0, durationMs: 0 };
+    return { ...briefcase, done: false, silenceCount: 0, tickCount: 0, startedAtMs: 0, acceptedAtMs: 0, lastDueMs: 0, lastTickMs: 0, maxTickGapMs: 0, durationMs: 0 };
   },
   onMessage(message, ctx) {
     const body = message.body;
@@ -15,16 +15,17 @@
       briefcase.violationCount++;
       briefcase.verdict = 'fail';
     }
-    if (params.watchdogMs !== 0 && !briefcase.done) this.updateTimers(body, ctx);
+    if (params.watchdogMs !== 0 && !briefcase.done) this.updateTimers(message, ctx);
     if (body.output !== 0) {
       const { device, sequence, sentAt, output } = body;
       ctx.send(params.outputPrefix + (output >> 3), { device, sequence, sentAt, output: output & 7 });
     }
   },
-  updateTimers(body, ctx) {
+  updateTimers({ body, acceptedAtMs }, ctx) {
     const { briefcase, params } = ctx;
     if (briefcase.messageCount === 1) {
       briefcase.startedAtMs = ctx.nowMs;
+      briefcase.acceptedAtMs = acceptedAtMs;
       const rig = body.device % params.mailboxCount;
       ctx.setTimer('tick', params.watchdogMs + ((rig * 7919) % params.watchdogMs), { repeat: true });
     }
@@ -36,7 +37,7 @@
     }
   },
   stopTimers(ctx) {
-    ctx.briefcase.durationMs = Date.now() - ctx.briefcase.startedAtMs;
+    ctx.briefcase.durationMs = Date.now() - ctx.briefcase.acceptedAtMs;
     ctx.cancelTimer('silence');
     ctx.cancelTimer('tick');
   },
@@ -44,8 +45,9 @@
     const { briefcase, params, mailbox } = ctx;
     if (name === 'tick') {
       briefcase.tickCount++;
-      // ctx.nowMs can be the due time, which would hide a late expiration.
-      const elapsedMs = Date.now() - briefcase.startedAtMs;
+      // Due times show a surplus or early expiration, and the wall clock shows a late one.
+      briefcase.lastDueMs = Math.min(ctx.nowMs, Date.now()) - briefcase.startedAtMs;
+      const elapsedMs = Date.now() - briefcase.acceptedAtMs;
       briefcase.maxTickGapMs = Math.max(briefcase.maxTickGapMs, elapsedMs - briefcase.lastTickMs);
       briefcase.lastTickMs = elapsedMs;
       return;

@@ -47,6 +47,14 @@ class VerdictCheckerTest {
     }
 
     @Test
+    void lateLastExpirationHidesNoSurplusOne() {
+        assertThat(checkRig(0, false, 0, Map.of("tickCount", 13, "lastTickMs", 104_000, "durationMs", 105_000)))
+                .get()
+                .asString()
+                .contains("5..12");
+    }
+
+    @Test
     void detectsOneLateExpirationAmongPunctualOnes() {
         assertThat(checkRig(0, false, 0, Map.of("tickCount", 7, "maxTickGapMs", 48_000)))
                 .get()
@@ -75,7 +83,8 @@ class VerdictCheckerTest {
     private static Optional<String> checkRig(int index, boolean late, int receivedAlarmCount, Map<String, ?> changes) {
         Map<String, Object> briefcase =
                 new HashMap<>(Map.of("verdict", "pass", "messageCount", 5, "alarmCount", 0, "violationCount", 0));
-        briefcase.putAll(Map.of("done", true, "silenceCount", 0, "startedAtMs", 1));
+        briefcase.putAll(
+                Map.of("done", true, "silenceCount", 0, "startedAtMs", 1, "acceptedAtMs", 1, "lastDueMs", 96_000));
         briefcase.putAll(Map.of("tickCount", 12, "lastTickMs", 96_000, "maxTickGapMs", 8000, "durationMs", 100_000));
         briefcase.putAll(changes);
         return new VerdictChecker(PLAN, 0)

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -44,10 +45,12 @@ class BackupRestoreTest {
     private boolean isBlockLevelBackup;
     private long restoredClockOffsetMs;
     private final Subscription reader;
+    private final int backedUpChannelId;
 
     BackupRestoreTest() {
         createMailbox("rig");
         reader = fixture.await(fixture.getOperator().openSubscription("rig", "reader"));
+        backedUpChannelId = openChannel("backed-up");
         fixture.runFor(2000);
         fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
         backups = captureBackups();
@@ -96,10 +99,12 @@ class BackupRestoreTest {
 
     @Test
     void channelIdsDoNotRepeat() {
-        int lostId = openChannel("first");
+        List<Integer> lostIds = openChannels("lost-");
         restoreBackup();
 
-        assertThat(openChannel("second")).isNotEqualTo(lostId);
+        assertThat(openChannels("new-"))
+                .doesNotContainAnyElementsOf(lostIds)
+                .allMatch(id -> id > backedUpChannelId + (1 << 20));
     }
 
     @Test
@@ -296,10 +301,12 @@ class BackupRestoreTest {
     private void checkChannelIdsAcrossBlockLevelRestore() {
         isBlockLevelBackup = true;
         restoreBackup();
-        int lostId = openChannel("first");
+        List<Integer> lostIds = openChannels("lost-");
         restoreBackup();
 
-        assertThat(openChannel("second")).isNotEqualTo(lostId);
+        assertThat(openChannels("new-"))
+                .doesNotContainAnyElementsOf(lostIds)
+                .allMatch(id -> id > backedUpChannelId + (1 << 20));
     }
 
     @Test
@@ -333,6 +340,13 @@ class BackupRestoreTest {
 
     private long allocateGeneration() {
         return ((DirectoryResponse.Generation) callShard(1, new DirectoryRequest.AllocateGeneration())).generation();
+    }
+
+    /** A single id would also differ from the lost one if the two ranges overlapped. */
+    private List<Integer> openChannels(String prefix) {
+        return IntStream.range(0, 100)
+                .mapToObj(index -> openChannel(prefix + index))
+                .toList();
     }
 
     private int openChannel(String sender) {
