@@ -94,6 +94,7 @@ final class StatusBuilder {
             }
         }
         List<ClusterStatus.ReasonGroup> reasons = new ArrayList<>();
+        addReasons(reasons, NodeProblems.describeUnreachableSites(listNodes()));
         for (boolean hasLeader : new boolean[] {false, true}) {
             addReasons(
                     reasons,

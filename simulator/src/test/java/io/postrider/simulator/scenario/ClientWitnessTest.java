@@ -129,6 +129,17 @@ class ClientWitnessTest {
         assertThat(alarms).containsExactly(Uncertainty.OUTAGE);
     }
 
+    @Test
+    void statusNamesAnUnreachableSiteWithinTenSeconds() {
+        scenario.getMachine(3).cutPower();
+        scenario.getMachine(7).cutPower();
+        long startMs = scheduler.getNowMs();
+
+        assertThat(scenario.cluster.await(scenario.operator.getStatus()).reasons())
+                .anyMatch(reason -> reason.startsWith("site 'site-3' is unreachable: none of its 2 machines"));
+        assertThat(scheduler.getNowMs() - startMs).isLessThan(10_000);
+    }
+
     private void startHeartbeats(boolean hasSecondSender) {
         if (hasSecondSender) {
             scenario.openStream("rig");
