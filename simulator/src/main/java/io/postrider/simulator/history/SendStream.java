@@ -3,6 +3,7 @@ package io.postrider.simulator.history;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.sending.ClientClock;
+import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SenderSession;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public final class SendStream implements ClusterAccess.ChannelListener {
     /** The number of messages that the mailbox has accepted. */
     public int acceptedCount;
 
+    /** The simulated thread that sends. By default, a client has only one. */
+    public Producer producer;
+
     private final History history;
     private final SendChannel channel;
     private ClientClock.@Nullable Wait flush;
@@ -36,6 +40,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
         this.mailbox = mailbox;
         expectedMailbox = history.findConfirmedMailbox(mailbox);
         openedAtMs = history.getNowMs();
+        producer = sender.client.router().getSendContext().clock.getProducer();
         channel = session.openChannel(mailbox, this);
     }
 
@@ -54,7 +59,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
 
     private SentMessage sendMessage(SentMessage message) {
         messages.add(message);
-        channel.send(message.body.clone());
+        channel.send(producer, message.body.clone(), 0, message.body.length);
         return message;
     }
 
@@ -63,8 +68,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
         if (flush == null && getUnansweredCount() > 0) {
             ClientClock clock = sender.client.router().getSendContext().clock;
             channel.markAwaited();
-            flush = clock.startWait(
-                    clock.getProducer(), sender.client.router().getLoop().getMonotonicMs());
+            flush = clock.startWait(producer, sender.client.router().getLoop().getMonotonicMs());
             sender.awaitsAcknowledgements = true;
         }
     }

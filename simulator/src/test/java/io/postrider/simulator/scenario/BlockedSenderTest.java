@@ -1,0 +1,191 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.sending.Producer;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.HistoryListener;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two devices of one client, each with a watchdog of 1 s on its own machine. The cluster blocks one of them. */
+class BlockedSenderTest {
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+    private final Scheduler scheduler = scenario.scheduler;
+    private final List<String> alarms = new ArrayList<>();
+    private final SenderHistory client;
+    private final SendStream first;
+    private final SendStream second;
+    private long replySequence;
+    private long runMs;
+
+    BlockedSenderTest() {
+        scenario.createMailbox("first", scenario.getMachine(0), "group");
+        scenario.createMailbox("second", scenario.getMachine(1), "group");
+        scenario.createMailbox("replies", scenario.getMachine(2));
+        scenario.cluster.getHandlers().setBehavior(this::runHandler);
+        scenario.history.addListener(new HistoryListener() {
+            @Override
+            public void onRunCommitted(GroupHistory group, Run run) {
+                if (run.getInvocation().handler() == Handler.TIMER) {
+                    alarms.add(run.getInvocation().mailbox());
+                }
+            }
+        });
+        client = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), null);
+        scenario.cluster.waitUntil("the sender is open", client::isOpen);
+        first = client.getStream("first");
+        second = client.getStream("second");
+        scheduler.runFor(7000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitBlocksEveryDeviceOfItsThread(boolean usesListener) {
+        if (usesListener) {
+            client.assumeAcknowledgementWaits();
+        }
+        sendToBoth();
+        blockShard("first", 4000);
+        first.sendMessage(20);
+        if (!usesListener) {
+            first.startFlush();
+        }
+        scenario.cluster.waitUntil("the message is saved", () -> first.getUnansweredCount() == 0);
+        scheduler.runFor(700);
+        sendToBoth();
+        assertThat(alarms).isEmpty();
+
+        scheduler.runFor(1300);
+        assertThat(alarms).containsExactlyInAnyOrder("first", "second");
+    }
+
+    @Test
+    void waitOfAnotherThreadHidesNoSilence() {
+        second.producer = new Producer();
+        sendToBoth();
+        blockShard("first", 4000);
+        scenario.sendMessages(first, 1);
+        sendToBoth();
+        scheduler.runFor(500);
+
+        assertThat(alarms).containsExactly("second");
+    }
+
+    @Test
+    void messageDuringAWaitShowsThatTheSilenceWasReal() {
+        sendToBoth();
+        blockShard("first", 4000);
+        first.sendMessage(20);
+        first.startFlush();
+        scheduler.runFor(1500);
+        second.sendMessage(20);
+        scheduler.runFor(200);
+
+        assertThat(alarms).containsExactly("second");
+    }
+
+    @Test
+    void waitForOneMailboxDelaysNoTimerOfAnother() {
+        sendToBoth();
+        runMs = 100;
+        scenario.sendMessages(first, 30);
+        scenario.cluster.await(client.client.operations().waitUntilHandled(Selector.of("first")));
+        scenario.sendMessages(first, 1);
+        scheduler.runFor(500);
+
+        assertThat(alarms).containsExactly("second");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"backlog", "first", "replies"})
+    void deviceThatAwaitsADelayedReplyRaisesNoAlarm(String delay) {
+        Subscription replies = openReplies();
+        scenario.sendMessages(first, 1);
+        if (delay.equals("backlog")) {
+            runMs = 100;
+        } else {
+            blockShard(delay, 3000);
+        }
+        replySequence = 31;
+        for (int count = 0; count < 30; count++) {
+            first.sendMessage(20);
+        }
+        long startMs = scheduler.getNowMs();
+        assertThat(scenario.cluster.await(replies.poll(20_000))).hasSize(1);
+        assertThat(scheduler.getNowMs() - startMs).isGreaterThan(2900);
+        runMs = 0;
+        scheduler.runFor(500);
+        scenario.sendMessages(first, 1);
+        scheduler.runFor(500);
+
+        assertThat(alarms).isEmpty();
+    }
+
+    @Test
+    void pollHidesNoSilence() {
+        Subscription replies = openReplies();
+        scenario.sendMessages(first, 1);
+        assertThat(scenario.cluster.await(replies.poll(1100))).isEmpty();
+
+        assertThat(alarms).containsExactly("first");
+    }
+
+    @Test
+    void pollWithoutADeliveryHidesNoSilenceInsideABacklog() {
+        Subscription replies = openReplies();
+        runMs = 100;
+        scenario.sendMessages(first, 30);
+        assertThat(scenario.cluster.await(replies.poll(1100))).isEmpty();
+        scenario.sendMessages(first, 1);
+        scenario.cluster.waitUntil("an alarm", () -> !alarms.isEmpty());
+        scheduler.runFor(2000);
+
+        assertThat(alarms).containsExactly("first", "first");
+    }
+
+    private Subscription openReplies() {
+        return scenario.cluster.await(client.client.operations().openSubscription("replies", "reader"));
+    }
+
+    private void sendToBoth() {
+        scenario.sendMessages(first, 1);
+        scenario.sendMessages(second, 1);
+    }
+
+    private void blockShard(String mailbox, long durationMs) {
+        int shardId = scenario.history.findMailbox(mailbox).shardId;
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) ->
+                type != FrameType.REQUEST || RequestFrame.CODEC.decode(frame).shardId() != shardId;
+        scenario.cluster.getNetwork().addFilter(filter);
+        scheduler.scheduleMs(durationMs, () -> scenario.cluster.getNetwork().removeFilter(filter));
+    }
+
+    private void runHandler(Run run) {
+        ReceivedMessage message = run.getInvocation().message();
+        if (message != null) {
+            run.setDurationMs(runMs);
+            run.emitEffect(new Effect.SetTimer("silence", 1000, false));
+            if (message.sequence() == replySequence) {
+                scenario.history.emitMessage(run, "replies", 0);
+            }
+        }
+    }
+}
