@@ -65,6 +65,12 @@ final class RelocationPlan {
             if (layout.siteCount() > 1) {
                 planRelocations(plan.movesPerMinute() - hopsPerMinute);
             }
+        } else if (!plan.lab().relocation()
+                && plan.lab().watchdogMs() > 0
+                && layout.siteCount() > 1
+                && layout.locations().size() > 1) {
+            // A fault between sites must separate some watchdogs from their devices.
+            planRemoteMailboxes();
         }
     }
 
@@ -109,13 +115,19 @@ final class RelocationPlan {
         return hopsPerMinute;
     }
 
-    private void planRelocations(double movesPerMinute) {
+    /** Returns their number. */
+    private int planRemoteMailboxes() {
         int remoteCount = (firstHoppingIndex - plan.lab().hotCount()) / MAILBOXES_PER_REMOTE_MAILBOX;
         while (remoteIndexes.size() < remoteCount) {
             int index = random.nextInt(plan.lab().hotCount(), firstHoppingIndex);
             remoteIndexes.add(index);
             initialSites.put(index, pickOtherSite(layout.getSiteIndex(index)));
         }
+        return remoteCount;
+    }
+
+    private void planRelocations(double movesPerMinute) {
+        int remoteCount = planRemoteMailboxes();
         ZipfTraffic traffic = plan.createTraffic();
         WeightedSampler ranks = traffic.createRankSampler();
         double intervalMicros = 60e6 / movesPerMinute;

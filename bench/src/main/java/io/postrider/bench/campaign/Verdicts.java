@@ -16,7 +16,7 @@ public record Verdicts(
         long lateDeviceAlarmCount,
         long tickCount,
         double lastVerdictMs) {
-    Verdicts mergeWith(Verdicts other) {
+    public Verdicts mergeWith(Verdicts other) {
         return new Verdicts(
                 rigCount + other.rigCount,
                 failedRigCount + other.failedRigCount,

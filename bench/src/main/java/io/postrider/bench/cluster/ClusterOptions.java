@@ -63,6 +63,10 @@ public final class ClusterOptions {
         serverJvmOptions.addAll(options);
     }
 
+    public int getMachineCount() {
+        return machineCount;
+    }
+
     public int countNodes() {
         return machineCount * nodesPerMachine;
     }

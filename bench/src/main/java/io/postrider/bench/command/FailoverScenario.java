@@ -3,7 +3,9 @@ package io.postrider.bench.command;
 import io.postrider.bench.analysis.FailoverObserver;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
+import io.postrider.bench.campaign.LabSettings;
 import io.postrider.bench.campaign.PhaseRecord;
+import io.postrider.bench.campaign.Verdicts;
 import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.cluster.OwnedCluster;
 import io.postrider.bench.faults.MachineFaults;
@@ -11,6 +13,7 @@ import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.load.RunClock;
+import io.postrider.bench.load.ZipfTraffic;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
@@ -46,6 +49,13 @@ final class FailoverScenario extends Scenario {
             description = "Any of ${COMPLETION-CANDIDATES} (default: kill,freeze).")
     List<MachineFaults.Kind> kinds = List.of(MachineFaults.Kind.KILL, MachineFaults.Kind.FREEZE);
 
+    @Option(
+            names = "--watchdog-seconds",
+            paramLabel = "N",
+            converter = PositiveInteger.OrZero.class,
+            description = "Silence after which a rig raises an alarm; 0 for no timers (default: ${DEFAULT-VALUE}).")
+    int watchdogSeconds = LabOptions.DEFAULT_WATCHDOG_SECONDS;
+
     private @Nullable MachineFaults faults;
 
     @Override
@@ -62,11 +72,29 @@ final class FailoverScenario extends Scenario {
     @Override
     void prepareOptions() {
         requireOwnCluster("failover");
+        checkUsage(watchdogSeconds <= 3600, "--watchdog-seconds is " + watchdogSeconds + "; the limit is 3600");
+        int machineCount = clusterOptions.getMachineCount();
+        checkUsage(
+                !hasSiteFault()
+                        || (machineCount >= 3 * MachineFaults.SITE_COUNT
+                                && machineCount % MachineFaults.SITE_COUNT == 0),
+                "--machines is " + machineCount + "; region-cut and two-machines need a multiple of 3 from 9");
+    }
+
+    private boolean hasSiteFault() {
+        return kinds.stream().anyMatch(MachineFaults.Kind::affectsSite);
+    }
+
+    private int getFaultSeconds(MachineFaults.Kind kind) {
+        return getDurationSeconds(kind.affectsSite() ? 30 : 15);
     }
 
     @Override
     void configureCluster(LocalClusterOptions settings) {
         Objects.requireNonNull(faults).configureLinks(kinds, settings);
+        if (hasSiteFault()) {
+            settings.setSiteCount(MachineFaults.SITE_COUNT);
+        }
     }
 
     @Override
@@ -77,16 +105,43 @@ final class FailoverScenario extends Scenario {
                 Objects.requireNonNullElse(warmUpSeconds, DEFAULT_WARM_UP_SECONDS),
                 LoadPhase.OPEN_ENDED,
                 CampaignPlan.OUTPUT_INTERVAL);
-        CampaignPlan plan =
-                CampaignPlan.withMoves(createCampaignLayout(cluster, getMailboxCount()), seed, getMovesPerMinute());
         LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(phase.rate()));
-        int machineIndex = new SplittableRandom(seed).nextInt(machineCount);
-        try (Campaign campaign = Campaign.createCampaign(context, plan, List.of())) {
-            for (MachineFaults.Kind kind : kinds) {
-                measureFault(cluster, campaign, phase, kind, machineIndex++ % machineCount, report.addRow("faults"));
-            }
-            campaign.checkVerdicts().addFigures(report);
+        if (kinds.contains(MachineFaults.Kind.REGION_CUT)) {
+            context = context.withSenderFiles(Objects.requireNonNull(faults)
+                    .writeSenderFiles(cluster.findOwnedCluster().orElseThrow(), context.clusterFile()));
         }
+        int machineIndex = new SplittableRandom(seed).nextInt(machineCount);
+        Verdicts total = new Verdicts(0, 0, 0, 0, 0, 0);
+        for (MachineFaults.Kind kind : kinds) {
+            // A phase ends each rig's watchdog, so each fault needs new rigs.
+            CampaignPlan plan = createPlan(cluster, phase, kind);
+            try (Campaign campaign = Campaign.createCampaign(context, plan, List.of())) {
+                measureFault(cluster, campaign, phase, kind, machineIndex++ % machineCount, report.addRow("faults"));
+                total = total.mergeWith(campaign.checkVerdicts());
+            }
+            cluster.getClient()
+                    .deleteMailbox(Selector.of(plan.layout().prefix() + "*"), true)
+                    .join();
+        }
+        total.addFigures(report);
+        // Time in which the cluster blocks a generator is no silence, so its delay explains no alarm here.
+        if (total.lateDeviceAlarmCount() > 0) {
+            gate.addViolation(total.lateDeviceAlarmCount() + " devices that the generator delayed raised an alarm");
+        }
+    }
+
+    /** Devices fall silent before and during the fault. An attachment to a site without a quorum would time out. */
+    private CampaignPlan createPlan(BenchCluster cluster, LoadPhase phase, MachineFaults.Kind kind) {
+        int runSeconds = phase.getWarmUpSeconds() + (int) (BASELINE_MICROS / RunClock.SECOND) + getFaultSeconds(kind);
+        return new CampaignPlan(
+                createCampaignLayout(cluster, getMailboxCount()),
+                seed,
+                2,
+                0,
+                getMovesPerMinute(),
+                kind.affectsSite() ? CampaignPlan.Attachment.NONE : CampaignPlan.Attachment.SAME_CODE,
+                ZipfTraffic.MAX_SHARE,
+                new LabSettings(true, watchdogSeconds * 1000, false, runSeconds, 0, 0, 0));
     }
 
     private void measureFault(
@@ -105,7 +160,7 @@ final class FailoverScenario extends Scenario {
         FailoverObserver observer = new FailoverObserver();
         PhaseRecord record = campaign.runPhase(phase, observer, running -> {
             long faultMicros = running.getWindowStartMicros() + BASELINE_MICROS;
-            long endMicros = faultMicros + getDurationSeconds(15) * RunClock.SECOND;
+            long endMicros = faultMicros + getFaultSeconds(kind) * RunClock.SECOND;
             long initialElectionCount = countElections(owned.getProcesses());
             observer.scheduleFault(faultMicros);
             observer.scheduleFaultEnd(endMicros);

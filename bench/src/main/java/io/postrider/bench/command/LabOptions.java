@@ -12,7 +12,7 @@ final class LabOptions {
     /** The main job of 2,000,000 messages per second has three hot mailboxes. */
     private static final int RATE_PER_HOT_MAILBOX = 700_000;
 
-    private static final int DEFAULT_WATCHDOG_SECONDS = 8;
+    static final int DEFAULT_WATCHDOG_SECONDS = 8;
 
     @Option(
             names = "--baseline",

@@ -5,17 +5,27 @@ import io.postrider.bench.load.RunClock;
 import io.postrider.server.local.Directories;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
+import io.postrider.server.local.LocalNode;
+import io.postrider.transport.Addresses;
+import io.postrider.transport.ClusterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The faults whose cost in latency {@code bench failover} measures. Each lasts for a given time and loses no data. */
 public final class MachineFaults implements AutoCloseable {
+
+    /** The sites of a cluster for the faults that affect one. Machine {@code i} is at site {@code i % SITE_COUNT}. */
+    public static final int SITE_COUNT = 3;
 
     private final PartitionProxy proxy = new PartitionProxy();
     private final Path markerDirectory;
@@ -35,7 +45,15 @@ public final class MachineFaults implements AutoCloseable {
         /** No traffic with the next machine. */
         LOST_LINK,
         SLOW_NETWORK,
-        LOW_BANDWIDTH;
+        LOW_BANDWIDTH,
+        /** No traffic between the machines and senders of its site and all others. */
+        REGION_CUT,
+        /** It is killed together with another machine of its site, which takes that site's quorum. */
+        TWO_MACHINES;
+
+        public boolean affectsSite() {
+            return this == REGION_CUT || this == TWO_MACHINES;
+        }
 
         @Override
         public String toString() {
@@ -55,17 +73,36 @@ public final class MachineFaults implements AutoCloseable {
     /** Routes the nodes' traffic through the proxy only if one of {@code kinds} needs it, because that costs CPU time. */
     public void configureLinks(List<Kind> kinds, LocalClusterOptions settings) {
         if (!Collections.disjoint(
-                kinds, List.of(Kind.ISOLATION, Kind.LOST_LINK, Kind.SLOW_NETWORK, Kind.LOW_BANDWIDTH))) {
+                kinds,
+                List.of(Kind.ISOLATION, Kind.LOST_LINK, Kind.SLOW_NETWORK, Kind.LOW_BANDWIDTH, Kind.REGION_CUT))) {
             settings.setLinkRouter((source, destination) -> proxy.openRoute(
                     new PartitionProxy.Direction(source.machineIndex(), destination.machineIndex()),
                     destination.port()));
         }
     }
 
+    /** Returns a copy of {@code clusterFile} for each site, whose clients reach the nodes as that site's first machine does. */
+    public List<Path> writeSenderFiles(OwnedCluster cluster, Path clusterFile) {
+        List<Path> files = new ArrayList<>();
+        for (int siteIndex = 0; siteIndex < SITE_COUNT; siteIndex++) {
+            Map<String, String> routes = new TreeMap<>();
+            for (LocalNode node : cluster.getProcesses().listNodes()) {
+                int port = proxy.openRoute(new PartitionProxy.Direction(siteIndex, node.machineIndex()), node.port());
+                routes.put(
+                        node.getAddress(),
+                        Addresses.formatAddress(InetAddress.getLoopbackAddress().getHostAddress(), port));
+            }
+            files.add(cluster.getDirectory().resolve("senders-" + siteIndex + ".json"));
+            ClusterFile.read(clusterFile).withRoutes(routes).write(files.getLast());
+        }
+        return files;
+    }
+
     /** Starts the fault, ends it at {@code endMicros}, and then returns. */
     public void injectFault(OwnedCluster cluster, Kind kind, int machineIndex, long endMicros) {
         LocalCluster processes = cluster.getProcesses();
         int nextIndex = (machineIndex + 1) % cluster.getMachineCount();
+        int neighborIndex = (machineIndex + SITE_COUNT) % cluster.getMachineCount();
         switch (kind) {
             case NONE -> {}
             case KILL -> processes.killMachine(machineIndex);
@@ -79,6 +116,10 @@ public final class MachineFaults implements AutoCloseable {
                         direction.crossesBoundaryOf(machineIndex) && direction.crossesBoundaryOf(nextIndex));
             case SLOW_NETWORK -> proxy.setDelayed(direction -> direction.crossesBoundaryOf(machineIndex));
             case LOW_BANDWIDTH -> proxy.setThrottled(direction -> direction.crossesBoundaryOf(machineIndex));
+            case REGION_CUT ->
+                proxy.setBlocked(direction -> isSameSite(direction.sourceMachine(), machineIndex)
+                        != isSameSite(direction.destinationMachine(), machineIndex));
+            case TWO_MACHINES -> List.of(machineIndex, neighborIndex).forEach(processes::killMachine);
         }
         RunClock.sleepUntil(endMicros);
         proxy.setBlocked(_ -> false);
@@ -87,6 +128,11 @@ public final class MachineFaults implements AutoCloseable {
         listMarkerFiles(processes, machineIndex).filter(Files::exists).forEach(Directories::deleteTree);
         processes.resumeMachine(machineIndex);
         processes.restartMachine(machineIndex);
+        processes.restartMachine(neighborIndex);
+    }
+
+    private static boolean isSameSite(int machineIndex, int otherIndex) {
+        return machineIndex % SITE_COUNT == otherIndex % SITE_COUNT;
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.value.ValueReader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -152,7 +153,9 @@ public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseabl
     private List<List<C>> createChannels(SiteRange sites, Workload<C> workload) {
         List<List<C>> channelsByThread = new ArrayList<>();
         for (int threadIndex = 0; threadIndex < context.threadCount(); threadIndex++) {
-            pools.add(new SenderPool(context.clusterFile(), layout, context.seed() - threadIndex - 1));
+            Path clusterFile = context.senderFiles()
+                    .get(threadIndex % context.senderFiles().size());
+            pools.add(new SenderPool(clusterFile, layout, context.seed() - threadIndex - 1));
             channelsByThread.add(new ArrayList<>());
         }
         for (int mailboxIndex = 0; mailboxIndex < layout.mailboxCount(); mailboxIndex++) {
