@@ -56,6 +56,9 @@ final class LeaderTracker {
     private static final int CONNECTION_INTERVAL_MS = 1000;
     private static final int WATCH_TIMEOUT_MS = 120_000;
 
+    /** For this long after an announcement, a search begins at the announced successor. */
+    private static final int SUCCESSOR_EXPIRY_MS = 3000;
+
     private final int shardId;
     private final EventLoop loop;
     private final RpcCaller caller;
@@ -65,6 +68,8 @@ final class LeaderTracker {
     private @Nullable NodeInfo leader;
     private @Nullable NodeInfo relay;
     private @Nullable Search search;
+    private @Nullable NodeInfo successor;
+    private long announcedAtNs;
     private Cancellable watch = Cancellable.NONE;
     private long watchedLeaderId;
     private boolean confirmed;
@@ -171,6 +176,26 @@ final class LeaderTracker {
         }
     }
 
+    /** Connects to the voter {@code nodeId}, to which the leader is about to transfer. A ping would make it suspect the leader. */
+    void expectSuccessor(long nodeId) {
+        NodeInfo expected = findSuccessor();
+        if (expected == null || expected.id() != nodeId) {
+            successor = getVoters().stream()
+                    .filter(voter -> voter.id() == nodeId)
+                    .findFirst()
+                    .orElse(null);
+            if (successor != null) {
+                caller.callNode(
+                        successor, shardId, new ClusterRequest.CheckEligibility(), CONNECTION_INTERVAL_MS, _ -> {});
+            }
+        }
+        announcedAtNs = loop.getNanoTime();
+    }
+
+    private @Nullable NodeInfo findSuccessor() {
+        return getElapsedMs(announcedAtNs) < SUCCESSOR_EXPIRY_MS ? successor : null;
+    }
+
     private void pingDirectly(NodeInfo node) {
         directPingAtNs = loop.getNanoTime();
         caller.callNode(node, shardId, new ClusterRequest.Ping(), MAX_ROUND_INTERVAL_MS, response -> {
@@ -186,6 +211,7 @@ final class LeaderTracker {
             relayDelayMs = Math.min(MAX_RELAY_DELAY_MS, 2 * getRelayDelayMs());
             relayChosenAtNs = loop.getNanoTime();
         }
+        successor = path.node().equals(successor) ? null : successor;
         leader = path.node();
         relay = path.relay();
         recordResponse(path.node().id());
@@ -324,9 +350,10 @@ final class LeaderTracker {
 
         void runRound() {
             lastSearchAtNs = loop.getNanoTime();
-            leaderOnly = roundCount++ == 0 && leader != null;
+            NodeInfo expected = leader != null ? leader : findSuccessor();
+            leaderOnly = roundCount++ == 0 && expected != null;
             if (leaderOnly) {
-                pingPath(new Path(Objects.requireNonNull(leader), relay));
+                pingPath(new Path(Objects.requireNonNull(expected), leader != null ? relay : null));
                 timer = loop.schedule(leaderPingTimeoutMs, TimeUnit.MILLISECONDS, this::runRound);
                 return;
             }

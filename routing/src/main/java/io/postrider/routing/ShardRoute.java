@@ -269,7 +269,9 @@ final class ShardRoute implements LeaderTracker.Listener {
         private void onResponse(Response response, long nodeId) {
             boolean isFromReceiver = receiver != null && receiver.getNodeId() == nodeId;
 
-            if (DataResponse.Page.isPartialPage(response)) {
+            if (response instanceof Response.Successor(long successorId)) {
+                tracker.expectSuccessor(successorId);
+            } else if (DataResponse.Page.isPartialPage(response)) {
                 hasPartialResponse = true;
                 longHoldMs = 0;
                 restartTimeout();

@@ -31,8 +31,12 @@ public record ShardLoad(
         return coreCount == 1;
     }
 
-    /** Returns how much longer work takes because of the host. The few percent of an idle machine are too coarse to show that. */
     public double estimateSlowdown() {
+        return estimateSlowdown(cpuPercent, stealPercent);
+    }
+
+    /** Returns how much longer work takes because of the host. The few percent of an idle machine are too coarse to show that. */
+    public static double estimateSlowdown(int cpuPercent, int stealPercent) {
         return 1 + (double) stealPercent / Math.max(MIN_MEASURED_PERCENT, cpuPercent - stealPercent);
     }
 

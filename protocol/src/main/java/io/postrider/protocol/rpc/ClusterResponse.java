@@ -90,9 +90,16 @@ public sealed interface ClusterResponse extends Response {
      *
      * @param leaderCostPercent what the leadership added to its machine's load before it left for that load, or 0
      * @param isClaimed whether it leads regardless of that load
+     * @param slowdownPercent the duration of work on its machine, which is 100 unless the host takes CPU time
      */
     @Tag(111)
-    record Health(int sustainedDelayMs, int highDelayMs, long peerRoundTripMs, int leaderCostPercent, boolean isClaimed)
+    record Health(
+            int sustainedDelayMs,
+            int highDelayMs,
+            long peerRoundTripMs,
+            int leaderCostPercent,
+            boolean isClaimed,
+            int slowdownPercent)
             implements ClusterResponse {}
 
     @Tag(120)

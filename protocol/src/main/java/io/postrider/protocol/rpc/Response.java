@@ -10,6 +10,7 @@ public sealed interface Response
         permits Response.Done,
                 Response.NotLeader,
                 Response.Leading,
+                Response.Successor,
                 Response.MissingCode,
                 Failure,
                 DataResponse,
@@ -36,4 +37,8 @@ public sealed interface Response
     /** A leader's answer to a ping. */
     @Tag(3)
     record Leading(ShardLoad load) implements Response {}
+
+    /** Precedes the response to a batch of messages while the leader prepares a transfer to the voter {@code nodeId}. */
+    @Tag(4)
+    record Successor(long nodeId) implements Response {}
 }

@@ -3,6 +3,7 @@ package io.postrider.server.process;
 import io.postrider.server.node.config.MachineLoad;
 import io.postrider.transport.IdleTimeReader;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -12,6 +13,9 @@ final class CpuLoad {
 
     /** Below this load nothing depends on who causes it, and finding out is expensive. */
     private static final int MIN_ATTRIBUTED_PERCENT = 40;
+
+    /** After this many saturated samples, the means forget the earlier ones. */
+    private static final int RESTART_SAMPLE_COUNT = 2;
 
     private static final long NOT_SAMPLED = -1;
 
@@ -26,6 +30,7 @@ final class CpuLoad {
     private long stealNs;
     private long idleNs;
     private long ownTimeNs = NOT_SAMPLED;
+    private long saturatedCount;
     private volatile MachineLoad load = MachineLoad.IDLE;
 
     /** {@code ownTimeSource} gives the CPU time of the node and its workers. */
@@ -38,7 +43,10 @@ final class CpuLoad {
         stealNs = reader.readStealNs();
     }
 
-    /** Returns the mean load of the last seconds. It is 0 without {@code /proc}. */
+    /**
+     * Returns the mean load of the last seconds, or 0 without {@code /proc}. Saturation shows in {@code busyPercent} one sample
+     * before its cause does, so nodes that share cores see each other busy before one of them gives work away.
+     */
     MachineLoad getLoad() {
         return load;
     }
@@ -61,8 +69,12 @@ final class CpuLoad {
         // The own time falls when a worker ends.
         boolean isAttributed = previousOwnTimeNs != NOT_SAMPLED && ownTimeNs >= previousOwnTimeNs;
         double foreignSample = isAttributed ? busySample - (ownTimeNs - previousOwnTimeNs) * percentPerNs : 0;
+        saturatedCount = busySample >= MachineLoad.SATURATED_PERCENT ? saturatedCount + 1 : 0;
+        if (saturatedCount == RESTART_SAMPLE_COUNT) {
+            List.of(busyPercent, foreignPercent, stealPercent).forEach(MovingMean::restartMean);
+        }
         load = new MachineLoad(
-                busyPercent.addSample(busySample, windowNs),
+                Math.max(busyPercent.addSample(busySample, windowNs), saturatedCount > 0 ? (int) busySample : 0),
                 foreignPercent.addSample(foreignSample, windowNs),
                 stealPercent.addSample((stealNs - previousStealNs) * percentPerNs, windowNs),
                 0,
@@ -72,6 +84,10 @@ final class CpuLoad {
     private static final class MovingMean {
         private double mean;
         private long averagedNs;
+
+        void restartMean() {
+            averagedNs = 0;
+        }
 
         /** Returns the new mean. */
         int addSample(double percent, long windowNs) {

@@ -190,10 +190,12 @@ final class NodeProcess implements NodeMonitor {
         Optional<MarkingTrigger> markingTrigger =
                 MachineShare.isHeapPreTouched() ? Optional.empty() : MarkingTrigger.create(System.nanoTime());
         while (true) {
-            Thread.sleep(Duration.ofSeconds(2));
+            for (int count = 0; count < 2; count++) {
+                Thread.sleep(Duration.ofSeconds(1));
+                cpuLoad.takeSample();
+            }
             heapExpansion.updateFreeRatio();
             markingTrigger.ifPresent(trigger -> trigger.requestCycleIfDue(System.nanoTime()));
-            cpuLoad.takeSample();
             String reason = runtime.getWaitReason();
             heapUsage.updateFile(reason.isEmpty());
             if (!reason.equals(loggedReason)) {

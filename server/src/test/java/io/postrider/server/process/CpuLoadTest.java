@@ -29,12 +29,9 @@ class CpuLoadTest {
         load.takeSample();
         assertThat(load.getLoad().busyPercent()).isEqualTo(75);
         nowMs = 1500;
+        writeIdleTicks(1030, 1100, 1040, 1065);
         load.takeSample();
-        assertThat(load.getLoad().busyPercent()).isEqualTo(83);
-        for (nowMs = 2000; nowMs < 40_000; nowMs += 2000) {
-            load.takeSample();
-        }
-        assertThat(load.getLoad().busyPercent()).isEqualTo(100);
+        assertThat(load.getLoad().busyPercent()).isEqualTo(70);
     }
 
     @Test
@@ -43,12 +40,26 @@ class CpuLoadTest {
         Files.writeString(directory.resolve("self/status"), "Cpus_allowed_list:\t0-1\n");
         writeIdleTicks(1000, 1000);
         CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
-        // The samples are 0, 70, 50, 0 and 90.
+        // The samples are 0, 70, 50, 0 and 90. The mean restarts at the second, because the machine is saturated.
         assertThat(sampleLoad(load, 5000)).isEqualTo(new MachineLoad(100, 0));
-        assertThat(sampleLoad(load, 6200)).isEqualTo(new MachineLoad(100, 35));
-        assertThat(sampleLoad(load, 8200)).isEqualTo(new MachineLoad(100, 40));
-        assertThat(sampleLoad(load, 7000)).isEqualTo(new MachineLoad(100, 30));
-        assertThat(sampleLoad(load, 7400)).isEqualTo(new MachineLoad(100, 42));
+        assertThat(sampleLoad(load, 6200)).isEqualTo(new MachineLoad(100, 70));
+        assertThat(sampleLoad(load, 8200)).isEqualTo(new MachineLoad(100, 60));
+        assertThat(sampleLoad(load, 7000)).isEqualTo(new MachineLoad(100, 40));
+        assertThat(sampleLoad(load, 7400)).isEqualTo(new MachineLoad(100, 53));
+    }
+
+    @Test
+    void reportsSaturationAtOnceAndItsCauseOneSampleLater() throws IOException {
+        Files.createDirectory(directory.resolve("self"));
+        Files.writeString(directory.resolve("self/status"), "Cpus_allowed_list:\t0\n");
+        writeIdleTicks(1000);
+        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
+        for (int count = 1; count <= 10; count++) {
+            writeIdleTicks(1000 + 180 * count);
+            assertThat(sampleLoad(load, 0)).isEqualTo(new MachineLoad(10, 0));
+        }
+        assertThat(sampleLoad(load, 600)).isEqualTo(new MachineLoad(100, 0));
+        assertThat(sampleLoad(load, 1200)).isEqualTo(new MachineLoad(100, 70));
     }
 
     @ParameterizedTest

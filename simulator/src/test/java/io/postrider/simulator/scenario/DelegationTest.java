@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.server.node.config.MachineLoad;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,16 +52,16 @@ class DelegationTest {
                 .isTrue();
         scenario.scheduler.runFor(90_000);
         assertThat(locateMailbox()).isEqualTo(neighbor.getName());
-        // The leadership took 30 points, with which this would be above 65%.
-        applyLoad(owner, new MachineLoad(40, 30));
+        // The leadership took 45 points, with which this would be above 55%.
+        applyLoad(owner, new MachineLoad(15, 10));
         scenario.scheduler.runFor(60_000);
         assertThat(locateMailbox()).isEqualTo(neighbor.getName());
-        applyLoad(owner, new MachineLoad(35, 25));
+        applyLoad(owner, new MachineLoad(10, 5));
         assertThat(locateMailbox()).isEqualTo(owner.getName());
     }
 
     @ParameterizedTest
-    @CsvSource({"70, 60, 20", "90, 40, 10", "90, 60, 70"})
+    @CsvSource({"55, 50, 10", "70, 40, 25", "90, 35, 0", "90, 60, 70"})
     void ownerKeepsLeadingIfADelegateWouldGainLittle(int busyPercent, int foreignPercent, int neighborPercent) {
         applyLoad(neighbor, new MachineLoad(neighborPercent, 0));
         applyLoad(owner, new MachineLoad(busyPercent, foreignPercent));
@@ -68,7 +71,74 @@ class DelegationTest {
     @Test
     void overloadedDelegateReturnsTheLeadership() {
         delegateLeadership();
-        applyLoad(neighbor, new MachineLoad(100, 0));
+        applyLoad(owner, new MachineLoad(45, 35));
+        applyLoad(neighbor, new MachineLoad(100, 70));
+        assertThat(locateMailbox()).isEqualTo(owner.getName());
+    }
+
+    @Test
+    void ownerLeavesBeforeSaturationIfTheNeighborIsIdle() {
+        applyLoad(neighbor, new MachineLoad(10, 0));
+        applyLoad(owner, new MachineLoad(70, 45));
+        assertThat(locateMailbox()).isEqualTo(neighbor.getName());
+    }
+
+    @Test
+    void neighborThatItsHostSlowsGetsNoLeadership() {
+        applyLoad(neighbor, new MachineLoad(30, 0, 20, 1, false));
+        applyLoad(owner, FULL_LOAD);
+        assertThat(locateMailbox()).isEqualTo(owner.getName());
+    }
+
+    @Test
+    void ownerThatItsHostSlowsDoesNotReturnAfterAFailover() {
+        applyLoad(owner, new MachineLoad(30, 0, 20, 1, false));
+        applyLoad(neighbor, new MachineLoad(40, 15));
+        SimulatedMachine third = addLabMachine();
+        third.setLoad(new MachineLoad(40, 15));
+        scenario.scheduler.runFor(20_000);
+        owner.cutPower();
+        scenario.scheduler.runFor(1000);
+        owner.start();
+        scenario.scheduler.runFor(30_000);
+        assertThat(locateMailbox()).isIn(neighbor.getName(), third.getName());
+        applyLoad(owner, new MachineLoad(30, 0));
+        assertThat(locateMailbox()).isEqualTo(owner.getName());
+    }
+
+    @Test
+    void senderConnectsToTheSuccessorBeforeItLeads() {
+        int shardId = scenario.history.findMailbox("rig").shardId;
+        long successorId = neighbor.getNodes().getFirst().getInfo().id();
+        scenario.startTraffic(scenario.openStream("rig"), 1000);
+        scenario.scheduler.runFor(5000);
+        List<Long> calledIds = new ArrayList<>();
+        scenario.cluster.getNetwork().addFilter((source, destination, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && source.getNodeId() == 0
+                    && RequestFrame.CODEC.decode(frame).shardId() == shardId) {
+                calledIds.add(destination.getNodeId());
+            }
+            return true;
+        });
+        long term = scenario.cluster.findLeader(shardId).getLeaderTerm();
+        owner.setLoad(FULL_LOAD);
+        scenario.cluster.waitUntil(
+                "the transfer starts",
+                () -> scenario.cluster.findLeader(shardId) == null
+                        || scenario.cluster.findLeader(shardId).getLeaderTerm() != term);
+        assertThat(calledIds).contains(successorId);
+
+        scenario.scheduler.runFor(1000);
+        assertThat(calledIds)
+                .containsOnly(successorId, owner.getNodes().getFirst().getInfo().id());
+    }
+
+    @Test
+    void shardWithoutTrafficReturnsToItsBusyOwner() {
+        delegateLeadership();
+        scenario.stopTraffic();
+        scenario.scheduler.runFor(60_000);
         assertThat(locateMailbox()).isEqualTo(owner.getName());
     }
 

@@ -1,5 +1,7 @@
 package io.postrider.server.node.config;
 
+import io.postrider.protocol.cluster.ShardLoad;
+
 /**
  * The recent CPU load of a node's machine, in percent.
  *
@@ -11,10 +13,18 @@ package io.postrider.server.node.config;
  */
 public record MachineLoad(
         int busyPercent, int foreignPercent, int stealPercent, int coreCount, boolean hasLocalClients) {
+    /** From this load, a machine delays its messages by hundreds of milliseconds. */
+    public static final int SATURATED_PERCENT = 85;
+
     public static final MachineLoad IDLE = new MachineLoad(0, 0);
 
     public MachineLoad(int busyPercent, int foreignPercent) {
         this(busyPercent, foreignPercent, 0, 0, false);
+    }
+
+    /** Returns the duration of work, which is 100 unless the host takes CPU time. */
+    public int estimateSlowdownPercent() {
+        return (int) (100 * ShardLoad.estimateSlowdown(busyPercent, stealPercent));
     }
 
     public MachineLoad withMachine(int newCoreCount, boolean hasClients) {

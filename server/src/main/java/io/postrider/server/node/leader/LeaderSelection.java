@@ -12,6 +12,7 @@ import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.leader.Ranking.Criterion;
 import io.postrider.server.node.leader.Ranking.LeaderHealth;
 import io.postrider.server.node.leader.Ranking.Verdict;
@@ -47,7 +48,7 @@ public final class LeaderSelection {
     private record Voter(NodeInfo node, Locality locality, Follower follower) {
         /** Assumes the best of what only the voter itself knows. */
         VoterHealth estimateBestCase() {
-            return new VoterHealth(locality, true, follower.delay(), UNKNOWN_DELAY_MS, follower.cpuPercent(), 0);
+            return new VoterHealth(locality, true, follower.delay(), UNKNOWN_DELAY_MS, follower.cpuPercent(), 0, 100);
         }
 
         VoterHealth estimateHealth(Health answer) {
@@ -58,7 +59,8 @@ public final class LeaderSelection {
                     new Delay(Math.max(seen.sustainedMs(), answer.sustainedDelayMs()), seen.highMs()),
                     UNKNOWN_DELAY_MS,
                     follower.cpuPercent(),
-                    answer.isClaimed() ? 0 : answer.leaderCostPercent());
+                    answer.isClaimed() ? 0 : answer.leaderCostPercent(),
+                    answer.isClaimed() ? 100 : answer.slowdownPercent());
         }
     }
 
@@ -152,7 +154,7 @@ public final class LeaderSelection {
 
     /** A leader that harms its shard accepts a successor anywhere, and its own view of the voters' delays means nothing. */
     private static VoterHealth describeSuccessor(long commitDelayMs) {
-        return new VoterHealth(Locality.ELSEWHERE, true, new Delay(0, 0), commitDelayMs, 0, 0);
+        return new VoterHealth(Locality.ELSEWHERE, true, new Delay(0, 0), commitDelayMs, 0, 0, 100);
     }
 
     private static long estimateCommitDelayMs(Map<Voter, Health> answers) {
@@ -196,7 +198,9 @@ public final class LeaderSelection {
                     // A node that left only for its load has not failed, and a caller waits for it.
                     boolean isRecalled = voterHealth.isClaimed() && voterHealth.leaderCostPercent() > 0;
                     health.recordLeaderCost(verdict.criterion() == Criterion.LOAD ? leader.estimateCostPercent() : 0);
-                    transfer.advanceTransfer(voter.node(), plan, leader.delay(), !isRecalled);
+                    boolean isSaturated = verdict.criterion() == Criterion.LOAD
+                            && leader.load().busyPercent() >= MachineLoad.SATURATED_PERCENT;
+                    transfer.advanceTransfer(voter.node(), plan, leader, !isRecalled && !isSaturated);
                     return true;
                 }
                 isDelegate |= voter.locality() == Locality.PREFERRED && verdict.criterion() == Criterion.LOAD;

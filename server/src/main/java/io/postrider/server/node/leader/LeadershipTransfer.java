@@ -8,9 +8,9 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.ShardPlan;
-import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.routing.access.Router;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.serving.HostedShard;
 import io.postrider.server.node.support.Stopwatch;
@@ -35,6 +35,9 @@ final class LeadershipTransfer {
     /** Below this rate, the successor repeats the uncommitted runs within milliseconds. */
     private static final int MIN_HANDOVER_MESSAGES_PER_SECOND = 200;
 
+    /** Callers learn of the successor this long before a hold ends. */
+    private static final int ANNOUNCEMENT_MS = 2000;
+
     private final LoopContext loop;
     private final Replica replica;
     private final HostedShard shard;
@@ -43,6 +46,7 @@ final class LeadershipTransfer {
     private final Stopwatch targetAge;
     private final long initialMessageCount;
     private @Nullable Cancellable pendingOffer;
+    private MachineLoad leaderLoad = MachineLoad.IDLE;
     private long targetId;
     private long warmUpMs;
     private long holdMs;
@@ -64,10 +68,11 @@ final class LeadershipTransfer {
             pendingOffer = null;
         }
         targetId = 0;
+        shard.announceSuccessor(0);
     }
 
-    /** Call it repeatedly for as long as {@code target} is the best voter. {@code delay} is that of this leader's commits. */
-    void advanceTransfer(NodeInfo target, ShardPlan plan, Delay delay, boolean awaitsHold) {
+    /** Call it repeatedly for as long as {@code target} is the best voter. */
+    void advanceTransfer(NodeInfo target, ShardPlan plan, Ranking.LeaderHealth leader, boolean awaitsHold) {
         boolean isFirstOffer = targetId != target.id();
         if (isFirstOffer) {
             cancelTransfer();
@@ -80,11 +85,16 @@ final class LeadershipTransfer {
         if (!awaitsHold) {
             holdMs = 0;
         }
+        leaderLoad = leader.load();
+        if (targetAge.getElapsedMs() >= holdMs - ANNOUNCEMENT_MS) {
+            shard.announceSuccessor(target.id());
+        }
         // The first offer makes the node compile the handlers during the warm-up.
         if (pendingOffer == null && (isFirstOffer || isDue())) {
             offerLeadership(
                     target,
-                    new ClusterRequest.OfferLeadership(plan.version(), delay.sustainedMs()),
+                    new ClusterRequest.OfferLeadership(
+                            plan.version(), leader.delay().sustainedMs()),
                     isFirstOffer && Math.max(warmUpMs, holdMs) <= ShardService.HANDOVER_MS);
         }
     }
@@ -131,7 +141,9 @@ final class LeadershipTransfer {
         scheduleNextOffer();
         if (replica.transferLeadership(target.id())) {
             transferCount++;
-            LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
+            LOGGER.info(
+                    "Shard {}: transferring leadership to {}; this machine is {}% busy, with {} points from outside the node",
+                    replica.getShardId(), target.getName(), leaderLoad.busyPercent(), leaderLoad.foreignPercent());
         }
     }
 

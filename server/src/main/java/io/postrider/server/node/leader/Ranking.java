@@ -16,13 +16,16 @@ final class Ranking {
     /** A pause of this length counts against a voter after a shard's repeated failures. */
     private static final int MIN_PAUSE_MS = 100;
 
-    /** Above this load, batches grow. Leaving earlier would take the headroom that hot mailboxes need. */
-    private static final int BUSY_PERCENT = 75;
+    /** Above this load, a busy mailbox would saturate the machine. */
+    private static final int BUSY_PERCENT = 60;
 
     /** If the node causes most of the load, a successor would only be overloaded instead, so it moves mailboxes. */
-    private static final int MIN_FOREIGN_PERCENT = 45;
+    private static final int MIN_FOREIGN_PERCENT = 40;
 
-    private static final int LOAD_MARGIN_PERCENT = 10;
+    private static final int LOAD_MARGIN_PERCENT = 5;
+
+    /** Smaller differences between the slowdowns of two machines are noise. */
+    private static final int SLOWDOWN_MARGIN_PERCENT = 25;
 
     /** In the order of precedence. */
     enum Criterion {
@@ -49,6 +52,7 @@ final class Ranking {
      * @param delay of its commits
      * @param toleratedDelayMs the delay that is no reason to leave, because another leader would have it too
      * @param load idle if it is no reason to leave
+     * @param isActive whether the shard has traffic
      * @param hasRecentFailures whether the shard has repeatedly lost its leader
      */
     record LeaderHealth(
@@ -57,10 +61,11 @@ final class Ranking {
             Delay delay,
             long toleratedDelayMs,
             MachineLoad load,
+            boolean isActive,
             boolean hasRecentFailures) {
-        /** The node's time includes its followers, but not what the leader causes in the kernel, which is about as much. */
+        /** The packets and flushes of a leader cost the kernel and virtual devices half as much again as the node's own time. */
         int estimateCostPercent() {
-            return load.busyPercent() - load.foreignPercent();
+            return (load.busyPercent() - load.foreignPercent()) * 3 / 2;
         }
     }
 
@@ -68,9 +73,16 @@ final class Ranking {
      * @param delay how late it stores entries
      * @param commitDelayMs the delay that commits would have without the leader
      * @param costPercent what the leadership added to {@code cpuPercent} before it left for that load, or 0
+     * @param slowdownPercent see {@link MachineLoad#estimateSlowdownPercent}
      */
     record VoterHealth(
-            Locality locality, boolean isEligible, Delay delay, long commitDelayMs, int cpuPercent, int costPercent) {}
+            Locality locality,
+            boolean isEligible,
+            Delay delay,
+            long commitDelayMs,
+            int cpuPercent,
+            int costPercent,
+            int slowdownPercent) {}
 
     private Ranking() {}
 
@@ -104,17 +116,22 @@ final class Ranking {
     }
 
     private static boolean isLeaderBusy(LeaderHealth leader, VoterHealth voter) {
-        int costPercent = Math.max(leader.estimateCostPercent(), voter.costPercent());
         return leader.load().busyPercent() >= BUSY_PERCENT
                 && leader.load().foreignPercent() >= MIN_FOREIGN_PERCENT
-                && voter.cpuPercent() + costPercent + LOAD_MARGIN_PERCENT
+                && predictPercent(voter, Math.max(leader.estimateCostPercent(), voter.costPercent()))
                         <= leader.load().busyPercent();
     }
 
-    /** Without a known cost the voter gets a try, because a machine is also busy while its node starts. */
+    /** A voter gets a try unless it has left for its load or its host slows it, because a machine is also busy while its node starts. */
     private static boolean isVoterBusy(LeaderHealth leader, VoterHealth voter) {
-        return voter.costPercent() > 0
-                && voter.cpuPercent() + voter.costPercent() + LOAD_MARGIN_PERCENT
-                        > Math.max(BUSY_PERCENT, leader.load().busyPercent());
+        boolean isSuspect = voter.costPercent() > 0
+                || voter.slowdownPercent() > leader.load().estimateSlowdownPercent() + SLOWDOWN_MARGIN_PERCENT;
+        int costPercent = voter.costPercent() > 0 ? voter.costPercent() : leader.estimateCostPercent();
+        return isSuspect && leader.isActive() && predictPercent(voter, costPercent) > BUSY_PERCENT;
+    }
+
+    /** Returns the load of the voter's machine with the leadership, including the margin. */
+    private static int predictPercent(VoterHealth voter, int costPercent) {
+        return voter.cpuPercent() + costPercent * voter.slowdownPercent() / 100 + LOAD_MARGIN_PERCENT;
     }
 }

@@ -97,6 +97,7 @@ public final class ReplicaHealth {
                 isActive && !isClaimed && !node.isSecondary()
                         ? loop.getConfig().load().get()
                         : MachineLoad.IDLE,
+                isActive,
                 hysteresis.getHoldMs(false) > 0);
     }
 
@@ -162,7 +163,12 @@ public final class ReplicaHealth {
     private Response describeHealth(long peerRoundTripMs) {
         Delay delay = getLocalDelay();
         return new ClusterResponse.Health(
-                delay.sustainedMs(), delay.highMs(), peerRoundTripMs, leaderCostPercent, isClaimed);
+                delay.sustainedMs(),
+                delay.highMs(),
+                peerRoundTripMs,
+                leaderCostPercent,
+                isClaimed,
+                loop.getConfig().load().get().estimateSlowdownPercent());
     }
 
     private Delay getLocalDelay() {

@@ -38,6 +38,7 @@ public final class HostedShard implements StateMachine {
     private final RecentResponses recentResponses = new RecentResponses();
     private Set<Consumer<Response>> openResponders = new LinkedHashSet<>();
     private boolean isLeader;
+    private long successorId;
 
     public HostedShard(Replica replica, ShardService service, AddressBook addresses, Runnable leadershipListener) {
         this.replica = replica;
@@ -90,6 +91,9 @@ public final class HostedShard implements StateMachine {
         }
         service.onRequest(request, principal, response -> {
             if (termResponders == openResponders) {
+                if (successorId != 0 && request instanceof DataRequest.Append) {
+                    responder.accept(new Response.Successor(successorId));
+                }
                 if (!DataResponse.Page.isPartialPage(response)) {
                     termResponders.remove(responder);
                 }
@@ -111,6 +115,11 @@ public final class HostedShard implements StateMachine {
                 ErrorCode.DISK_FULL,
                 "shard " + replica.getShardId() + " cannot write its log, because a disk is full",
                 isPending);
+    }
+
+    /** Makes the senders connect to the voter {@code nodeId}, which is about to lead. 0 ends the announcement. */
+    public void announceSuccessor(long nodeId) {
+        successorId = nodeId;
     }
 
     public void logClock() {
