@@ -215,6 +215,8 @@ final class ShardSender {
         lastMessageCount = messageCount;
         bytesByBatch.put(batch, writer.getSize());
         bytesInFlight += writer.getSize();
+        // In slow start, each round trip delivers as much as all earlier ones together.
+        fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + writer.getSize());
         if (isStream() && minRoundTripNs > 0) {
             context.batchClock.recordStreamBatch(minRoundTripNs, fillTimeNs);
         }
@@ -247,8 +249,6 @@ final class ShardSender {
                     }
                     minRoundTripNs =
                             BatchClock.updateRoundTripNs(minRoundTripNs, context.loop.getNanoTime() - sentAtNs);
-                    // TCP's window grows by the acknowledged bytes too.
-                    fullBatchBytes = Math.min(FULL_BATCH_BYTES, fullBatchBytes + bytesByBatch.getOrDefault(batch, 0));
                     releaseBatch(batch);
                     batch.deliverResponse(context, response);
                 }));
