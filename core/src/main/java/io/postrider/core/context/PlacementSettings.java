@@ -6,6 +6,7 @@ package io.postrider.core.context;
  * @param messageCostNs the CPU time of a message on its leader's machine, without the handlers
  * @param minObservedMs how long a leader measures its mailboxes before it sheds some
  * @param minActiveRate the messages per second from which a shard is worth merging, and cheap to add to
+ * @param warmMessageCount the messages after which a leader's code is compiled
  * @param overloadMs how long a machine is too busy before its leader moves mailboxes away
  * @param roundIntervalMs the least time between two rounds of such moves, in which the machines' mean loads adjust
  * @param mergeIntervalMs how often an active shard looks for a fuller one that has room for its mailboxes
@@ -14,8 +15,9 @@ public record PlacementSettings(
         int messageCostNs,
         int minObservedMs,
         int minActiveRate,
+        int warmMessageCount,
         int overloadMs,
         int roundIntervalMs,
         int mergeIntervalMs) {
-    public static final PlacementSettings DEFAULT = new PlacementSettings(3000, 2000, 10, 3000, 10_000, 30_000);
+    public static final PlacementSettings DEFAULT = new PlacementSettings(3000, 2000, 10, 20_000, 3000, 10_000, 30_000);
 }

@@ -41,6 +41,11 @@ public interface ShardService extends StateMachine {
         return 0;
     }
 
+    /** Returns whether this replica has led enough traffic for its code to be compiled. */
+    default boolean isWarm() {
+        return false;
+    }
+
     /** Returns whether the leader's mailboxes have traffic. */
     default boolean isActive() {
         return false;

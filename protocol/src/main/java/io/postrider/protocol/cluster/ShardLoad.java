@@ -8,6 +8,7 @@ package io.postrider.protocol.cluster;
  * @param coreCount the cores over which {@code cpuPercent} is measured
  * @param loopCount the event loops of the leader's node, which share those cores
  * @param isActive whether the shard has traffic, and so already causes its fixed cost
+ * @param isWarm whether this replica has led enough traffic for its code to be compiled
  * @param hasLocalClients whether a client on the leader's machine is connected to its node
  */
 public record ShardLoad(
@@ -18,12 +19,13 @@ public record ShardLoad(
         int loopCount,
         int mailboxCount,
         boolean isActive,
+        boolean isWarm,
         boolean hasLocalClients) {
     private static final int MIN_MEASURED_PERCENT = 10;
 
     /** Stands for a shard whose leader has not reported. */
     public static ShardLoad createUnknown(int shardId) {
-        return new ShardLoad(shardId, 0, 0, 0, 1, 0, false, false);
+        return new ShardLoad(shardId, 0, 0, 0, 1, 0, false, false, false);
     }
 
     /** Only on one core is the fixed cost of an active shard a large part of the machine. */

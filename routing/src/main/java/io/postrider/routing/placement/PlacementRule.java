@@ -10,7 +10,7 @@ import java.util.function.ToDoubleFunction;
  *
  * <p>An active shard costs CPU time whatever its traffic. The one-core machines of a site therefore form packs, whose
  * mailboxes go to the fullest shard that stays within {@link #MAX_BUSY_PERCENT}. A mailbox that costs more than an active
- * shard goes to the machine that is least busy with it.
+ * shard goes to the machine that is least busy with it, among the warm ones if one of those has room.
  */
 public final class PlacementRule {
     /** Above this load of a leader's machine, the tail latency rises steeply. */
@@ -63,11 +63,28 @@ public final class PlacementRule {
 
     /** Returns {@code proposed}, which was chosen without knowing {@code costPercent}, unless the cost requires another candidate. */
     public static ShardUsage reviseChoice(ShardUsage proposed, List<ShardUsage> candidates, double costPercent) {
-        ShardUsage leastBusy = findLeastBusy(candidates, costPercent);
-        double limitPercent = costPercent >= ACTIVE_SHARD_PERCENT
-                ? leastBusy.predictPercent(costPercent) + MARGIN_PERCENT
-                : computeLimitPercent(candidates, usage -> usage.predictPercent(costPercent));
-        return proposed.predictPercent(costPercent) <= limitPercent ? proposed : leastBusy;
+        if (costPercent < ACTIVE_SHARD_PERCENT) {
+            double limitPercent = computeLimitPercent(candidates, usage -> usage.predictPercent(costPercent));
+            return proposed.predictPercent(costPercent) <= limitPercent
+                    ? proposed
+                    : findLeastBusy(candidates, costPercent);
+        }
+        List<ShardUsage> suitable = preferWarmShards(candidates, costPercent);
+        ShardUsage leastBusy = findLeastBusy(suitable, costPercent);
+        return suitable.contains(proposed)
+                        && proposed.predictPercent(costPercent)
+                                <= leastBusy.predictPercent(costPercent) + MARGIN_PERCENT
+                ? proposed
+                : leastBusy;
+    }
+
+    /** On one core, compiling the leader's code delays the first messages more than the load of a warm machine does. */
+    private static List<ShardUsage> preferWarmShards(List<ShardUsage> candidates, double costPercent) {
+        List<ShardUsage> warm = candidates.stream()
+                .filter(usage -> usage.getLoad().isWarm() || !usage.getLoad().isPacked())
+                .filter(usage -> usage.predictPercent(costPercent) <= MAX_BUSY_PERCENT + MARGIN_PERCENT)
+                .toList();
+        return warm.isEmpty() ? candidates : warm;
     }
 
     public static ShardUsage findFullest(List<ShardUsage> candidates) {

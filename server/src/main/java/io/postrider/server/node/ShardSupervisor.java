@@ -284,6 +284,7 @@ final class ShardSupervisor {
                 loop.getConfig().node().loopCount(),
                 service.getMailboxCount(),
                 service.isActive(),
+                service.isWarm(),
                 machine.hasLocalClients());
     }
 

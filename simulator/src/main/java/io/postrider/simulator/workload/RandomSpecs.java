@@ -82,6 +82,7 @@ public final class RandomSpecs {
                         (int) scheduler.drawLogUniform(1_000_000, 100_000_000),
                         scheduler.drawElement(List.of(1, 200)),
                         scheduler.drawElement(List.of(1, 10)),
+                        50,
                         scheduler.drawElement(List.of(0, 0, 1000)),
                         (int) scheduler.drawLogUniform(100, 5000),
                         (int) scheduler.drawLogUniform(100, 5000));

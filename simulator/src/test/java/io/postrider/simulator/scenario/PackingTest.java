@@ -33,6 +33,7 @@ class PackingTest {
     private final Map<String, Integer> ratesByMailbox = new HashMap<>();
     private final Map<SimulatedMachine, Integer> basePercents = new HashMap<>();
     private Scenario scenario;
+    private int warmMessageCount = PlacementSettings.DEFAULT.warmMessageCount();
     private SimulatedMachine clientMachine;
 
     @AfterEach
@@ -89,6 +90,19 @@ class PackingTest {
         createMailboxes("moved", 5, ORIGIN);
         moveMailboxes("moved-*", LAB);
         assertThat(countByMachine("")).containsExactlyInAnyOrder(2L, 10L, 0L);
+    }
+
+    @Test
+    void costlyMailboxJoinsAWarmShardThatHasRoom() {
+        warmMessageCount = 100;
+        startCluster(1);
+        createMailboxes("rig", 10, getMachineTarget(0));
+        startTraffic("rig", 3);
+        createMailboxes("hot", 1, ORIGIN);
+        startTraffic("hot", 25);
+        scenario.scheduler.runFor(10_000);
+        moveMailboxes("hot-0", LAB);
+        assertThat(countByMachine("hot")).containsExactly(1L, 0L, 0L);
     }
 
     @Test
@@ -206,6 +220,7 @@ class PackingTest {
                                 MESSAGE_COST_NS,
                                 placement.minObservedMs(),
                                 1,
+                                warmMessageCount,
                                 placement.overloadMs(),
                                 placement.roundIntervalMs(),
                                 placement.mergeIntervalMs()))));
