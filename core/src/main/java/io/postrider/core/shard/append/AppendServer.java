@@ -218,8 +218,6 @@ public final class AppendServer {
                 break;
             }
             addQueuedBytes(-batch.runs().length());
-            leadership.counters.stages.startWait(
-                    isFromOutbox ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING, batch.arrivalNs());
             long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
             Map<ChannelKey, Long> deferred =
                     scheduler.timers.gate.findDeferredChannels(batch.request(), batch.getDevice());
@@ -311,6 +309,9 @@ public final class AppendServer {
             }
         }
 
+        leadership.counters.stages.startWait(
+                batch.principal().role() == Role.NODE ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING,
+                batch.arrivalNs());
         leadership.counters.acceptedBytes += runs.length();
         Map<OutgoingMove, Integer> batchMoves = moves.findMoves(runs);
         leadership.entries.proposeMessages(
