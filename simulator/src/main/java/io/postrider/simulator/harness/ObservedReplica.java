@@ -236,6 +236,11 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
+    public boolean isWarm() {
+        return service.isWarm();
+    }
+
+    @Override
     public void balanceLoad(ShardLoad load) {
         service.balanceLoad(load);
     }

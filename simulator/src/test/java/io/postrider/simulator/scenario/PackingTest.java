@@ -97,7 +97,7 @@ class PackingTest {
         warmMessageCount = 100;
         startCluster(1);
         createMailboxes("rig", 10, getMachineTarget(0));
-        startTraffic("rig", 3);
+        startTraffic("rig", 2);
         createMailboxes("hot", 1, ORIGIN);
         startTraffic("hot", 25);
         scenario.scheduler.runFor(10_000);
