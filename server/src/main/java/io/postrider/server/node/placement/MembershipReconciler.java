@@ -344,7 +344,7 @@ public final class MembershipReconciler {
                         .thenComparing(node -> getFitness(plan, status, node))
                         .thenComparing(node -> node == newcomer)
                         .thenComparing(node -> node.isIn(silentNodes))
-                        .thenComparing(node -> isSystemShard ? node.countInSameSite(nodes) : 0)
+                        .thenComparingInt(node -> isSystemShard ? node.countInSameSite(nodes) : 0)
                         .thenComparing(node -> node.id() != config.node().id()))
                 .orElse(null);
     }
