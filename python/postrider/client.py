@@ -7,7 +7,9 @@ from pathlib import Path
 from typing import Any
 
 from .connection import ConnectionPool
-from .nodes import format_url, is_loopback
+from .discovery import NodeDiscovery
+from .node_cache import NodeCache
+from .nodes import NodeRotation, format_url, is_loopback
 from .sender import Sender
 from .subscription import Subscription
 from .values import decode_value
@@ -23,21 +25,28 @@ class Client:
         certificate: str | None = None,
         timeout_seconds: float = 60,
         discover_nodes: bool = False,
+        _cache: NodeCache | None = None,
     ) -> None:
         if not urls:
             raise ValueError("urls is empty")
         for url in urls:
             if not url.startswith("https://") and not (url.startswith("http://") and is_loopback(url)):
                 raise ValueError(f"URL {url!r} must start with https://, or with http:// for a loopback host")
-        self._pool = ConnectionPool(urls, token, certificate, timeout_seconds, discover_nodes)
+        nodes = NodeRotation(urls, [format_url(address) for address in _cache.addresses] if _cache else [])
+        self._pool = ConnectionPool(nodes, token, certificate, timeout_seconds, discover_nodes)
+        self._discovery = NodeDiscovery(self._pool, _cache) if discover_nodes else None
 
     def open_sender(self, name: str, site: str = "") -> Sender:
         """Fences the earlier instance of `name` and continues its numbering. `site` labels the traffic."""
+        if self._discovery:
+            self._discovery.declare_site(site)
         return Sender(self._pool, name, site)
 
     def open_subscription(self, mailbox: str, name: str) -> Subscription:
         """Creates the subscription, or resumes after its last acknowledged message."""
-        return Subscription(self._pool, mailbox, name)
+        subscription = Subscription(self._pool, mailbox, name)
+        self._pool.on_mailbox_used(mailbox)
+        return subscription
 
     def get_briefcase(self, mailbox: str, group: str) -> Any:
         """Returns the committed briefcase. Needs the operator role."""
@@ -50,6 +59,8 @@ class Client:
 
     def close(self) -> None:
         """Closes the idle connections. Close senders first."""
+        if self._discovery:
+            self._discovery.close()
         self._pool.close()
 
     def __enter__(self) -> "Client":
@@ -69,7 +80,8 @@ def connect(cluster_file: str | os.PathLike[str] | None = None, timeout_seconds:
         if cluster["formatVersion"] != 1:
             raise ValueError(f"formatVersion is {json.dumps(cluster['formatVersion'])}; expected the number 1")
         urls = [format_url(seed) for seed in cluster["seeds"]]
-        return Client(urls, cluster["token"], cluster["certificate"], timeout_seconds, discover_nodes=True)
+        cache = NodeCache(cluster.get("clusterId", ""), cluster["seeds"])
+        return Client(urls, cluster["token"], cluster["certificate"], timeout_seconds, True, cache)
     except KeyError as error:
         raise ValueError(f"{path} is invalid: the field {error} is missing") from error
     except (ValueError, TypeError) as error:

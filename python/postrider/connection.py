@@ -8,9 +8,8 @@ import random
 import ssl
 import threading
 import time
-import weakref
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
@@ -26,8 +25,6 @@ _MIN_CHUNK_BYTES = 256 << 10
 _INITIAL_UPLOAD_RATE = 4e6
 # The duration of a smaller request says little about the link.
 _MIN_SAMPLE_BYTES = 16 << 10
-_INITIAL_DISCOVERY_INTERVAL_SECONDS = 5.0
-_DISCOVERY_ATTEMPT_COUNT = 3
 
 
 def compute_retry_delay(failure_count: int) -> float:
@@ -39,10 +36,12 @@ class ConnectionPool:
     """Keep-alive connections to one node at a time. Thread-safe."""
 
     def __init__(
-        self, urls: Sequence[str], token: str, certificate: str | None, timeout_seconds: float, discover_nodes: bool
+        self, nodes: NodeRotation, token: str, certificate: str | None, timeout_seconds: float, discover_nodes: bool
     ) -> None:
         self.timeout_seconds = timeout_seconds
-        self._nodes = NodeRotation(urls)
+        self.known_nodes = nodes.known
+        self.on_mailbox_used: Callable[[str], None] = lambda _: None
+        self._nodes = nodes
         self._discovers_nodes = discover_nodes
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._tls_context = ssl.create_default_context(cadata=certificate)
@@ -57,18 +56,20 @@ class ConnectionPool:
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._response_time = 0.0
         self._silence_seconds = _SILENCE_SECONDS
-        self._closed = threading.Event()
-        if discover_nodes:
-            arguments = (weakref.ref(self), self._closed)
-            threading.Thread(target=_run_discovery, args=arguments, name="postrider-discovery", daemon=True).start()
 
     def create_copy(self, silence_seconds: float = _SILENCE_SECONDS) -> "ConnectionPool":
         """Returns a pool that starts at the same node, and changes nodes independently."""
         pool = copy.copy(self)
         pool._nodes = copy.copy(self._nodes)
         pool._idle_connections = []
-        pool._closed = threading.Event()
         pool._silence_seconds = silence_seconds
+        return pool
+
+    def create_pinned_copy(self, url: str) -> "ConnectionPool":
+        """Returns a pool that calls only `url`, and whose failures do not concern this one."""
+        pool = self.create_copy()
+        pool._nodes = NodeRotation([url])
+        pool._fast_url_index = -1
         return pool
 
     def call_once(
@@ -164,17 +165,10 @@ class ConnectionPool:
         """Returns the bytes per second of the last large request, or 0."""
         return self._upload_rate
 
-    def discover_nodes(self, interval_seconds: float) -> float:
-        """Returns the next interval. Every response lists nodes, so only an idle client makes a request."""
-        if time.monotonic() - self._response_time > interval_seconds / 2:
-            for _ in range(_DISCOVERY_ATTEMPT_COUNT):
-                with suppress(PostriderError):
-                    return self.call_once("GET", "/v1/nodes", {})["pollIntervalMs"] / 1000
-        return interval_seconds
-
     def close(self) -> None:
-        self._closed.set()
-        self.switch_node()
+        with self._lock_connections():
+            self._url_index += 1
+            self._close_idle_connections()
 
     def switch_node(self) -> None:
         """Closes the idle connections, and sends later calls to the next node."""
@@ -182,6 +176,13 @@ class ConnectionPool:
             self._url_index += 1
             self._nodes.select_next()
             self._close_idle_connections()
+
+    def adopt_primary(self) -> None:
+        """Changes to the node that the discovery has selected since the last call, if any."""
+        with self._lock_connections():
+            if self._nodes.adopt_primary():
+                self._url_index += 1
+                self._close_idle_connections()
 
     def _lock_connections(self) -> AbstractContextManager[bool]:
         """A forked process shares the sockets of its parent, and inherits locks that no thread will release."""
@@ -212,6 +213,7 @@ class ConnectionPool:
         return PostriderError("UNAUTHORIZED", message, retryable=not is_final)
 
     def _acquire_connection(self) -> tuple[int, str, http.client.HTTPConnection]:
+        self.adopt_primary()
         with self._lock_connections():
             url = urlsplit(self._nodes.url)
             if self._idle_connections:
@@ -233,10 +235,3 @@ class ConnectionPool:
         connection.close()
         if is_current:
             self.switch_node()
-
-
-def _run_discovery(reference: "weakref.ref[ConnectionPool]", closed: threading.Event) -> None:
-    interval_seconds = _INITIAL_DISCOVERY_INTERVAL_SECONDS
-    while not closed.wait(interval_seconds) and (pool := reference()):
-        interval_seconds = pool.discover_nodes(interval_seconds)
-        del pool  # A client that was never closed must remain collectable.

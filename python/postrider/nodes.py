@@ -3,18 +3,37 @@
 import ipaddress
 import random
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 _DEFAULT_PORT = 7400
+# Of this many successive attempts, one goes to another node than the preferred ones.
+_ATTEMPT_CYCLE_LENGTH = 3
+
+
+@dataclass
+class KnownNodes:
+    """What all pools of a client share."""
+
+    # The nodes of the client's site in its own order, or those that an earlier process has saved.
+    preferred_urls: list[str] = field(default_factory=list[str])
+    discovered_addresses: str = ""
+    # Each pool returns to `primary_url` once per `primary_version`.
+    primary_url: str = ""
+    primary_version: int = 0
+    has_failed_over: bool = False
 
 
 class NodeRotation:
-    """Alternates between the seeds and the discovered nodes, because either group may be unreachable as a whole."""
+    """Alternates between the preferred nodes, the seeds and the discovered nodes: any group may be unreachable."""
 
-    def __init__(self, seed_urls: Sequence[str]) -> None:
+    def __init__(self, seed_urls: Sequence[str], preferred_urls: Sequence[str] = ()) -> None:
         self.seed_urls = random.sample(seed_urls, len(seed_urls))
-        self.url = self.seed_urls[0]
-        self._discovered_addresses = [""]  # Copies share the list.
+        self.url = [*preferred_urls, *self.seed_urls][0]
+        self.known = KnownNodes(list(preferred_urls))
+        self._primary_version = 0
+        self._failure_count = 0
+        self._preferred_index = 0
         self._seed_index = 0
         self._uses_seed = True
         self._has_responded = True
@@ -22,10 +41,29 @@ class NodeRotation:
     def record_response(self, discovered_addresses: str) -> None:
         """`discovered_addresses` is a comma-separated list, or empty."""
         self._has_responded = True
-        self._discovered_addresses[0] = discovered_addresses or self._discovered_addresses[0]
+        self._failure_count = self._preferred_index = 0
+        self.known.discovered_addresses = discovered_addresses or self.known.discovered_addresses
+
+    def adopt_primary(self) -> bool:
+        """Returns whether the URL has changed."""
+        previous_url = self.url
+        if self._primary_version != self.known.primary_version:
+            self._primary_version = self.known.primary_version
+            self.url = self.known.primary_url
+        return self.url != previous_url
 
     def select_next(self) -> None:
-        urls = {format_url(address) for address in self._discovered_addresses[0].split(",") if address} - {self.url}
+        self.known.has_failed_over = True
+        self._failure_count += 1
+        preferred_urls = self.known.preferred_urls
+        if self._failure_count % _ATTEMPT_CYCLE_LENGTH != 0:
+            for _ in preferred_urls:
+                url = preferred_urls[self._preferred_index % len(preferred_urls)]
+                self._preferred_index += 1
+                if url != self.url:
+                    self.url = url
+                    return
+        urls = {format_url(address) for address in self.known.discovered_addresses.split(",") if address} - {self.url}
         if not self._has_responded:
             self._uses_seed = not self._uses_seed
         self._has_responded = False

@@ -346,6 +346,7 @@ class Sender:
         self._channels_by_id[channel.id] = channel
         if not self._reporter.client_id:
             self._reporter.start_polling(pool, result["clientId"])
+            pool.on_mailbox_used(channel.mailbox)
 
     def _notify_waiters(self) -> None:
         with self._lock:

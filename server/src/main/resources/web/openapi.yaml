@@ -35,7 +35,7 @@ paths:
   /v1/channels:
     post:
       operationId: openChannel
-      summary: Open a channel, fencing lower generations of the sender at that mailbox
+      summary: Open a channel, fencing earlier instances of the sender at that mailbox
       parameters: [$ref: "#/components/parameters/timeoutMs"]
       requestBody:
         content:
@@ -219,8 +219,13 @@ paths:
       operationId: listNodes
       summary: Get the addresses of a few active nodes
       description: Each successful response of a device endpoint also has them, in the header Postrider-Nodes.
+      parameters:
+        - { name: site, in: query, schema: { type: string }, description: The site whose nodes siteAddresses lists. }
+        - { name: mailbox, in: query, schema: { type: string }, description: Its site is the default. }
+        - { name: key, in: query, schema: { type: integer }, description: It orders siteAddresses. }
+        - $ref: "#/components/parameters/timeoutMs"
       responses:
-        "200": { description: "An object with addresses, each as HOST:PORT, and pollIntervalMs for an idle client." }
+        "200": { description: "addresses and siteAddresses, each as HOST:PORT, site and pollIntervalMs." }
         default: { $ref: "#/components/responses/Error" }
   /v1/briefcase:
     get:

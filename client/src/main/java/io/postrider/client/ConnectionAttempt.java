@@ -6,22 +6,24 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.topology.TopologySource;
 import io.postrider.transport.Addresses;
 import io.postrider.transport.TransportLoop;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Waits for a client's first topology, and explains why none arrived. It runs on the event loop. */
 final class ConnectionAttempt {
-    /** One seed's address may now belong to another cluster, so the other seeds get this long to accept. */
-    private static final int REJECTION_GRACE_MS = 1000;
-
     private final Call<Void> call;
     private final TransportLoop loop;
     private final List<NodeInfo> seeds;
-    private boolean rejected;
+    private final TopologySource topology;
+    private @Nullable Failure rejection;
+    private boolean hasSeedRejected;
 
-    ConnectionAttempt(Call<Void> call, TransportLoop loop, List<NodeInfo> seeds) {
+    ConnectionAttempt(Call<Void> call, TransportLoop loop, TopologySource topology, List<NodeInfo> seeds) {
+        this.topology = topology;
         this.call = call;
         this.loop = loop;
         this.seeds = seeds;
@@ -33,19 +35,30 @@ final class ConnectionAttempt {
         var _ = client.getTopology().thenRun(() -> call.complete(null));
     }
 
+    /**
+     * An address may now belong to another cluster, so the other nodes get their turn. If only a cached address refuses, the
+     * cluster may still be starting.
+     */
     private void onRejection(String reason) {
-        if (!rejected) {
-            rejected = true;
+        if (!hasSeedRejected) {
             Failure failure = new Failure(ErrorCode.UNAUTHORIZED, reason);
-            loop.schedule(REJECTION_GRACE_MS, TimeUnit.MILLISECONDS, () -> call.finish(failure));
+            rejection = failure;
+            hasSeedRejected = listSeedAddresses().anyMatch(reason::contains);
+            if (hasSeedRejected) {
+                topology.refresh(() -> call.finish(topology.getSnapshot().getVersion() == 0 ? failure : null));
+            }
         }
     }
 
+    private Stream<String> listSeedAddresses() {
+        return seeds.stream().map(seed -> Addresses.formatAddress(seed.host(), seed.port()));
+    }
+
     private PostriderException describeTimeout(Failure timeout) {
-        List<String> addresses = seeds.stream()
-                .limit(8)
-                .map(seed -> Addresses.formatAddress(seed.host(), seed.port()))
-                .toList();
+        if (rejection != null) {
+            return new PostriderException(rejection, false);
+        }
+        List<String> addresses = listSeedAddresses().limit(8).toList();
         return new PostriderException(
                 ErrorCode.UNAVAILABLE, "no node of the cluster responds at " + addresses + ": " + timeout.message());
     }

@@ -13,8 +13,10 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.value.ValueMap;
 import io.postrider.protocol.value.Values;
+import io.postrider.routing.RemoteTopologySource;
 import io.postrider.routing.access.Router;
 import io.postrider.routing.access.TopologyPoller;
+import io.postrider.routing.sending.ClockSettings;
 import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SenderSession;
 import io.postrider.transport.ClusterFile;
@@ -28,12 +30,15 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,16 +49,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PostriderClient extends ClusterClient implements AutoCloseable {
     private static final long CONNECT_TIMEOUT_MS = 15_000;
+    private static final long CACHE_WRITE_TIMEOUT_MS = 1000;
 
     private final Transport transport;
     private final Router router;
     private final SenderServices services;
     private final SingleMessageSender singleMessages;
     private final DeviceTokens tokens;
+    private final NodeCache nodeCache;
     private volatile boolean disconnected;
 
-    private PostriderClient(Transport transport, Router router, ClusterFile cluster) {
+    private PostriderClient(Transport transport, Router router, ClusterFile cluster, NodeCache nodeCache) {
         super(router);
+        this.nodeCache = nodeCache;
         Supplier<Limits> limits = () -> router.getTopology().getSnapshot().getLimits();
         tokens = new DeviceTokens(cluster, router, getRunner(), CallOptions.DEFAULT);
         this.transport = transport;
@@ -87,17 +95,25 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         if (seeds.isEmpty()) {
             throw new PostriderException(ErrorCode.INVALID_ARGUMENT, "the cluster file lists no seed address");
         }
+        NodeCache nodeCache = new NodeCache(NodeCache.getDefaultDirectory(), cluster);
+        Consumer<RemoteTopologySource> configuration = topology -> {
+            topology.declareSite(Objects.requireNonNullElse(System.getenv("POSTRIDER_SITE"), ""));
+            topology.setKnownNodes(nodeCache.listNodes());
+            topology.setKnownNodesListener(nodeCache::saveNodes);
+        };
         Transport transport = Transport.openClient(cluster, 1);
         TransportLoop loop = transport.getLoop(0);
-        Router router = CompletableFuture.supplyAsync(() -> Router.createForClient(loop, loop, seeds), loop::execute)
+        Router router = CompletableFuture.supplyAsync(
+                        () -> Router.createForClient(loop, loop, seeds, ClockSettings.DEFAULT, configuration),
+                        loop::execute)
                 .join();
-        PostriderClient client = new PostriderClient(transport, router, cluster);
+        PostriderClient client = new PostriderClient(transport, router, cluster, nodeCache);
         try {
             awaitResult(client.getRunner()
                     .<Void>runCall(
                             "connect",
                             options,
-                            call -> new ConnectionAttempt(call, loop, seeds)
+                            call -> new ConnectionAttempt(call, loop, router.getTopology(), seeds)
                                     .awaitTopology(client.withOptions(options))));
         } catch (RuntimeException exception) {
             transport.close();
@@ -226,6 +242,10 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                 .runCall("abort", CallOptions.DEFAULT, _ -> getRunner().abortCalls());
         if (!services.isLoopThread().getAsBoolean()) {
             aborted.handle((_, _) -> true).join();
+            nodeCache
+                    .getLastWrite()
+                    .completeOnTimeout(null, CACHE_WRITE_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join();
         }
         transport.close();
     }

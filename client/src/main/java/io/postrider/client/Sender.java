@@ -232,7 +232,8 @@ public final class Sender {
                 .<Failure>runCall(
                         "send",
                         options,
-                        call -> call.complete(Objects.requireNonNullElse(channel.getStallReason(), timeout)))
+                        call -> call.complete(
+                                Objects.requireNonNullElse(channel.getStallReason(), call.explainFailure(timeout))))
                 .exceptionally(_ -> timeout)
                 .join();
         throw new PostriderException(reason.code(), reason.message());

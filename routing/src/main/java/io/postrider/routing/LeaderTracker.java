@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,6 +139,14 @@ final class LeaderTracker {
     @Nullable
     NodeInfo getConfirmedLeader(long maxAgeMs) {
         return confirmed && search == null && getElapsedMs(confirmedAtNs) <= maxAgeMs ? leader : null;
+    }
+
+    /** Returns the sites of the voters that have answered no ping of the current search. */
+    Stream<String> listSilentSites() {
+        Search current = search;
+        return current == null || current.roundCount < 2
+                ? Stream.empty()
+                : getVoters().stream().map(NodeInfo::site).filter(site -> !current.respondingSites.contains(site));
     }
 
     void learnMembership(@Nullable Membership reported) {
@@ -340,6 +349,7 @@ final class LeaderTracker {
     private final class Search implements Cancellable {
         private final long startedAtNs = loop.getNanoTime();
         private final Map<Path, Ping> pings = new LinkedHashMap<>();
+        private final Set<String> respondingSites = new HashSet<>();
         private Cancellable timer = Cancellable.NONE;
         private long nextOutageReportMs = FIRST_OUTAGE_REPORT_MS;
         private long nextRemoteRelayMs = REMOTE_RELAY_DELAY_MS;
@@ -447,6 +457,7 @@ final class LeaderTracker {
             Ping ping = Objects.requireNonNull(pings.remove(path));
             ping.exchange().close();
             if (response instanceof Response.NotLeader notLeader) {
+                respondingSites.add(path.node().site());
                 hasVoterResponded |= path.relay() == null;
                 recordNotLeader(path.node().id(), notLeader);
                 if (search == this

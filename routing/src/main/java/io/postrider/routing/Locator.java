@@ -9,6 +9,7 @@ import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.TopologySource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,20 +21,42 @@ public final class Locator {
     private final int cacheCapacity;
     private final LinkedHashMap<String, MailboxLocation> cache = new LinkedHashMap<>(16, 0.75f, true);
     private final LookupBatcher lookups;
+    private final DirectoryMonitor directory;
+    private final SiteLookup sites;
+    private final TopologySource topology;
 
-    public Locator(EventLoop loop, Batcher.RequestSender directory, int cacheCapacity) {
+    public Locator(
+            EventLoop loop, DirectoryMonitor directory, SiteLookup sites, TopologySource topology, int cacheCapacity) {
         this.loop = loop;
         this.cacheCapacity = cacheCapacity;
-        lookups = new LookupBatcher(directory);
+        this.directory = directory;
+        this.sites = sites;
+        this.topology = topology;
+        lookups = new LookupBatcher((shardId, request, callback) ->
+                directory.callDirectory(shardId, request, callback, () -> searchSites(shardId)));
+    }
+
+    public DirectoryMonitor getDirectory() {
+        return directory;
     }
 
     EventLoop getLoop() {
         return loop;
     }
 
-    /** Asks the directory, bypassing the cache. */
+    /** Asks the directory, or the caller's sites if that is silent. It bypasses the cache. */
     public Cancellable lookUpName(String name, Consumer<DirectoryResponse.NameResult> callback) {
-        return lookups.addItem(ShardIds.getDirectoryShard(name), new Lookup(name, callback));
+        int shardId = ShardIds.getDirectoryShard(name);
+        Lookup lookup = new Lookup(name, callback);
+        lookup.entry = lookups.addItem(shardId, lookup);
+        if (directory.isSilent(shardId)) {
+            lookup.searchSites();
+        }
+        return lookup;
+    }
+
+    private void searchSites(int directoryShardId) {
+        lookups.listItems(directoryShardId).forEach(Lookup::searchSites);
     }
 
     @Nullable
@@ -46,6 +69,7 @@ public final class Locator {
         MailboxLocation known = cache.get(name);
         if (known == null || known.mailboxId() != location.mailboxId() || known.epoch() < location.epoch()) {
             cache.put(name, location);
+            topology.recordShardUse(location.shardId());
             if (cache.size() > cacheCapacity) {
                 cache.pollFirstEntry();
             }
@@ -79,7 +103,54 @@ public final class Locator {
         return result;
     }
 
-    private record Lookup(String name, Consumer<DirectoryResponse.NameResult> callback) {}
+    private final class Lookup implements SiteLookup.Search, Cancellable {
+        private final String name;
+        private final Consumer<DirectoryResponse.NameResult> callback;
+        private Cancellable entry = Cancellable.NONE;
+        private boolean isSearching;
+        private boolean isOpen = true;
+
+        Lookup(String name, Consumer<DirectoryResponse.NameResult> callback) {
+            this.name = name;
+            this.callback = callback;
+        }
+
+        void searchSites() {
+            if (!isSearching) {
+                isSearching = true;
+                sites.addSearch(this);
+            }
+        }
+
+        @Override
+        public String getName() {
+            return name;
+        }
+
+        @Override
+        public boolean isOpen() {
+            return isOpen;
+        }
+
+        @Override
+        public void onFound(MailboxLocation location) {
+            if (isOpen) {
+                cacheLocation(name, location);
+                finishLookup(new DirectoryResponse.NameResult(location, null));
+            }
+        }
+
+        void finishLookup(DirectoryResponse.NameResult result) {
+            cancel();
+            callback.accept(result);
+        }
+
+        @Override
+        public void cancel() {
+            isOpen = false;
+            entry.cancel();
+        }
+    }
 
     private final class LookupBatcher extends Batcher<Integer, Lookup> {
         LookupBatcher(RequestSender directory) {
@@ -94,12 +165,12 @@ public final class Locator {
         @Override
         Request buildRequest(List<Entry> entries) {
             return new DirectoryRequest.LookUp(
-                    entries.stream().map(entry -> entry.item.name()).toList());
+                    entries.stream().map(entry -> entry.item.name).toList());
         }
 
         @Override
         void deliverResult(Lookup item, int index, Response response) {
-            item.callback().accept(recordResult(item.name(), index, response));
+            item.finishLookup(recordResult(item.name, index, response));
         }
     }
 }

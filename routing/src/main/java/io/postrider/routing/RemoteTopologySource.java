@@ -13,22 +13,37 @@ import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.protocol.topology.TopologySource;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the topology from any node: the last one that answered, then the seeds and known nodes in random order. A busy
+ * Fetches the topology from any node: the last one that answered, then those of the local sites in turn with random others. A busy
  * node redirects to mirrors.
  */
 public final class RemoteTopologySource implements TopologySource {
     private static final int HEDGE_DELAY_MS = 300;
     private static final int CALL_TIMEOUT_MS = 5000;
     private static final int MAX_CANDIDATES = 8;
+    private static final int MAX_NODES_PER_SITE = 4;
+    private static final int MAX_KNOWN_NODE_COUNT = 32;
 
     private final EventLoop loop;
     private final RpcCaller caller;
     private final List<NodeInfo> seeds;
+    private final LocalSites sites = new LocalSites();
+    private final long orderKey;
+    private List<NodeInfo> knownNodes = List.of();
+    private @Nullable Consumer<List<NodeInfo>> knownNodesListener;
+    private List<NodeInfo> activeNodes = List.of();
+    private @Nullable NodeInfo nextNode;
+    private int localFetchCount;
+    private int failedFetchCount;
     /** Senders read its limits on their own threads. */
     private volatile TopologySnapshot snapshot = TopologySnapshot.EMPTY;
 
@@ -43,6 +58,46 @@ public final class RemoteTopologySource implements TopologySource {
         this.loop = loop;
         this.caller = caller;
         this.seeds = List.copyOf(seeds);
+        orderKey = loop.getRandom().nextLong();
+    }
+
+    /** Sets the nodes that the first fetch prefers to the seeds, such as those that an earlier process has reported. */
+    public void setKnownNodes(List<NodeInfo> nodes) {
+        knownNodes = List.copyOf(nodes);
+    }
+
+    /** {@code listener} gets the nodes from which a later process should start, the local ones first, whenever they may have changed. */
+    public void setKnownNodesListener(Consumer<List<NodeInfo>> listener) {
+        knownNodesListener = listener;
+    }
+
+    @Override
+    public List<String> listLocalSites() {
+        return sites.listSites();
+    }
+
+    @Override
+    public void refreshLocally() {
+        List<String> localSites = listLocalSites();
+        List<NodeInfo> nodes = activeNodes.stream()
+                .filter(node -> localSites.contains(node.site()))
+                .toList();
+        nextNode = nodes.isEmpty() ? null : nodes.get(Math.floorMod(localFetchCount++, nodes.size()));
+        refresh(() -> {});
+    }
+
+    @Override
+    public void declareSite(String site) {
+        if (sites.declareSite(site)) {
+            reportKnownNodes();
+        }
+    }
+
+    @Override
+    public void recordShardUse(int shardId) {
+        if (sites.recordShardUse(snapshot, shardId)) {
+            reportKnownNodes();
+        }
     }
 
     @Override
@@ -84,28 +139,69 @@ public final class RemoteTopologySource implements TopologySource {
         }
     }
 
+    /** Alternates between the local and the other nodes, because either group may be unreachable as a whole. */
     private List<NodeInfo> listCandidates() {
-        List<NodeInfo> candidates = new ArrayList<>(seeds);
+        List<NodeInfo> others = new ArrayList<>(seeds);
         for (Topology.NodeEntry node : snapshot.getNodes()) {
             if (node.state() != Topology.NodeState.RETIRED) {
-                candidates.add(node.info());
+                others.add(node.info());
             }
         }
         for (NodeInfo node : caller.getRecentNodes()) {
             if (node.id() != 0 && snapshot.getNode(node.id()) == null) {
-                candidates.add(node);
+                others.add(node);
             }
         }
-        Collections.shuffle(candidates, loop.getRandom());
+        Collections.shuffle(others, loop.getRandom());
         // Secondary nodes are called only if the first candidate fails.
-        candidates.stream()
+        others.stream()
                 .filter(node -> !node.isSecondary())
                 .findFirst()
-                .ifPresent(primary -> Collections.swap(candidates, 0, candidates.indexOf(primary)));
-        if (lastResponder != null && candidates.remove(lastResponder)) {
-            candidates.addFirst(lastResponder);
+                .ifPresent(primary -> Collections.swap(others, 0, others.indexOf(primary)));
+        List<NodeInfo> localNodes = snapshot.getVersion() == 0 ? knownNodes : listLocalNodes();
+        Set<NodeInfo> candidates = new LinkedHashSet<>();
+        if (nextNode != null) {
+            candidates.add(nextNode);
+            nextNode = null;
         }
-        return candidates.subList(0, Math.min(candidates.size(), MAX_CANDIDATES));
+        if (lastResponder != null && (others.contains(lastResponder) || knownNodes.contains(lastResponder))) {
+            candidates.add(lastResponder);
+        }
+        // Each failed fetch continues the list, so that every known node gets its turn.
+        int offset = failedFetchCount * MAX_CANDIDATES / 2;
+        for (int index = 0; index < MAX_CANDIDATES; index++) {
+            if (index < localNodes.size()) {
+                candidates.add(localNodes.get((offset + index) % localNodes.size()));
+            }
+            if (index < others.size()) {
+                candidates.add(others.get(index));
+            }
+        }
+        return new ArrayList<>(candidates.stream().limit(MAX_CANDIDATES).toList());
+    }
+
+    /** Returns a few nodes of each local site, the first of each site before the second of any. Each client has its own order. */
+    private List<NodeInfo> listLocalNodes() {
+        List<List<NodeInfo>> nodesBySite = listLocalSites().stream()
+                .map(site -> activeNodes.stream()
+                        .filter(node -> node.site().equals(site))
+                        .toList())
+                .toList();
+        return IntStream.range(0, MAX_NODES_PER_SITE)
+                .boxed()
+                .flatMap(index -> nodesBySite.stream()
+                        .filter(nodes -> index < nodes.size())
+                        .map(nodes -> nodes.get(index)))
+                .toList();
+    }
+
+    private void reportKnownNodes() {
+        if (knownNodesListener != null && snapshot.getVersion() > 0) {
+            knownNodesListener.accept(Stream.concat(listLocalNodes().stream(), activeNodes.stream())
+                    .distinct()
+                    .limit(MAX_KNOWN_NODE_COUNT)
+                    .toList());
+        }
     }
 
     private final class Fetch {
@@ -138,8 +234,14 @@ public final class RemoteTopologySource implements TopologySource {
         private void onResponse(NodeInfo node, Response response) {
             if (response instanceof ClusterResponse.TopologyChanges changes
                     && changes.topology().version() > 0) {
-                snapshot = snapshot.merge(changes.topology());
+                if (changes.topology().version() > snapshot.getVersion()) {
+                    snapshot = snapshot.merge(changes.topology());
+                    activeNodes = snapshot.listActiveNodes(orderKey);
+                }
                 lastResponder = node;
+                failedFetchCount = 0;
+                sites.setResponderSite(changes.site());
+                reportKnownNodes();
                 finishFetch();
                 return;
             }
@@ -150,6 +252,7 @@ public final class RemoteTopologySource implements TopologySource {
                 candidates.add(calls.size(), mirrors.get(loop.getRandom().nextInt(mirrors.size())));
             }
             if (++failureCount == candidates.size()) {
+                failedFetchCount = (failedFetchCount + 1) % MAX_KNOWN_NODE_COUNT;
                 finishFetch();
             } else {
                 callNextCandidate();

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the leaders of shards. It keeps state only for the shards that it has called. */
 public final class ShardCaller {
+    private static final int MAX_NAMED_SITE_COUNT = 8;
+
     private final EventLoop loop;
     private final RpcCaller caller;
     private final TopologySource topology;
@@ -69,6 +71,22 @@ public final class ShardCaller {
     /** Reports, at growing intervals, each shard that has open calls and has had no reachable leader for seconds. */
     public void addOutageListener(IntConsumer listener) {
         outageListener = outageListener.andThen(listener);
+    }
+
+    /** Returns a clause for the message of a timeout that names the sites which keep open calls waiting, or an empty string. */
+    public String describeSilentSites() {
+        List<String> sites = routes.values().stream()
+                .flatMap(route -> route.getTracker().listSilentSites())
+                .distinct()
+                .sorted()
+                .map(site -> "'" + site + "'")
+                .toList();
+        int omittedCount = Math.max(0, sites.size() - MAX_NAMED_SITE_COUNT);
+        return sites.isEmpty()
+                ? ""
+                : "; no response from site" + (sites.size() == 1 ? " " : "s ")
+                        + String.join(", ", sites.subList(0, sites.size() - omittedCount))
+                        + (omittedCount == 0 ? "" : " and " + omittedCount + " more");
     }
 
     public void learnMembership(Membership membership) {

@@ -104,6 +104,13 @@ public final class ModelShards {
             case DataRequest.PollQueries _ -> new DataResponse.SequenceQueries(List.of());
             case DataRequest.Reconcile _, DataRequest.CloseClient _ -> Response.DONE;
             case DirectoryRequest.AllocateGeneration _ -> new DirectoryResponse.Generation(++lastGeneration);
+            case DataRequest.FindNames find ->
+                new DataResponse.FoundNames(find.names().stream()
+                        .filter(name -> directory.containsKey(name)
+                                && directory.get(name).isOnShard(shardId)
+                                && directory.get(name).arrived)
+                        .map(name -> new DirectoryRequest.NamedLocation(name, directory.get(name).location))
+                        .toList());
             case DirectoryRequest.LookUp lookUp -> lookUpNames(lookUp.names());
             case DirectoryRequest.Create create -> {
                 create.mailboxes().stream()

@@ -27,6 +27,12 @@ public final class Addresses {
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
     }
 
+    /** Returns a node with id 0, which stands for whichever node has the address. */
+    public static NodeInfo parseAnyNode(String text) {
+        InetSocketAddress address = parseAddress(text, DEFAULT_PORT);
+        return new NodeInfo(0, address.getHostString(), address.getPort(), 1, "", "", "");
+    }
+
     public static String formatAddress(String host, int port) {
         return NetUtil.toSocketAddressString(host, port);
     }

@@ -5,9 +5,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.FailureDomain;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -71,14 +69,9 @@ public record ClusterFile(
         return directory.resolve(role.name().toLowerCase(Locale.ROOT) + ".json");
     }
 
-    /** Returns the seeds as nodes with id 0, which stands for whichever node has the address. */
+    /** Returns the seeds as nodes with id 0. */
     public List<NodeInfo> listSeedNodes() {
-        List<NodeInfo> nodes = new ArrayList<>();
-        for (String seed : seeds) {
-            InetSocketAddress address = Addresses.parseAddress(seed, Addresses.DEFAULT_PORT);
-            nodes.add(new NodeInfo(0, address.getHostString(), address.getPort(), 1, "", "", ""));
-        }
-        return nodes;
+        return seeds.stream().map(Addresses::parseAnyNode).toList();
     }
 
     /** Returns the token of this file's role or of a lower one. */

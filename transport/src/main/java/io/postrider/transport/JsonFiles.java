@@ -54,21 +54,26 @@ public final class JsonFiles {
         ObjectNode tree = MAPPER.createObjectNode().put(VERSION_FIELD, FORMAT_VERSION);
         tree.setAll(MAPPER.<ObjectNode>valueToTree(value));
         try {
-            Path directory = Files.createDirectories(
-                    Objects.requireNonNull(path.toAbsolutePath().getParent()));
-            // A temporary file is created with mode 600.
-            Path temporary = Files.createTempFile(directory, path.getFileName().toString(), ".tmp");
-            try {
-                Files.writeString(temporary, tree.toPrettyString() + "\n", StandardOpenOption.SYNC);
-                Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-            } finally {
-                Files.deleteIfExists(temporary);
-            }
-            try (FileChannel channel = FileChannel.open(directory)) {
-                channel.force(true);
-            }
+            writeText(path, tree.toPrettyString() + "\n");
         } catch (IOException exception) {
             throw FileErrors.createWriteError(path, exception);
+        }
+    }
+
+    /** Replaces the file atomically and durably. */
+    public static void writeText(Path path, String text) throws IOException {
+        Path directory = Files.createDirectories(
+                Objects.requireNonNull(path.toAbsolutePath().getParent()));
+        // A temporary file is created with mode 600.
+        Path temporary = Files.createTempFile(directory, path.getFileName().toString(), ".tmp");
+        try {
+            Files.writeString(temporary, text, StandardOpenOption.SYNC);
+            Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporary);
+        }
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
         }
     }
 }

@@ -144,6 +144,7 @@ final class ShardLeader implements ShardListener {
             case DataRequest.Append _,
                     DataRequest.Execute _,
                     DataRequest.Fetch _,
+                    DataRequest.FindNames _,
                     DataRequest.PollQueries _,
                     DataRequest.CloseClient _ -> Role.DEVICE;
             case DataRequest.GetReport _ -> Role.OPERATOR;
@@ -164,6 +165,9 @@ final class ShardLeader implements ShardListener {
             case DataRequest.Fetch fetch -> runAsOwner(() -> subscriptions.onFetch(fetch, principal, responder));
             case DataRequest.PollQueries _, DataRequest.CloseClient _, DataRequest.QueryClient _ ->
                 timers.clients.onRequest(request, responder);
+            case DataRequest.FindNames find ->
+                leadership.log.confirmLeadership(
+                        () -> responder.accept(new DataResponse.FoundNames(leadership.state.findNames(find.names()))));
             case DataRequest.GetReport _ -> responder.accept(new DataResponse.Reported(reporter.createReport()));
             case DataRequest.CheckHeapSpace check ->
                 responder.accept(

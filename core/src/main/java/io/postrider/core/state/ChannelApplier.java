@@ -39,12 +39,18 @@ final class ChannelApplier {
                 || channel.isExpired()
                 || new ChannelKey(mailbox.id, channel.id).equals(open.replaced())
                 || (channel.claims != null && channel.claims.blocksSender(channel.getLastSequence()))
-                || channel.sender.identity().generation() < sender.generation()) {
+                || channel.sender.identity().precedesInstance(sender)) {
             // A new channel id fences the earlier generation, whose numbering continues.
             long lastSequence = channel == null ? 0 : channel.getLastSequence();
             SequenceClaims claims = channel == null || channel.claims == null ? SequenceClaims.NONE : channel.claims;
             Channel predecessor = channel;
-            channel = new Channel(mailbox.allocateChannelId(), interner.internSender(sender), lastSequence);
+            SenderIdentity holder = sender;
+            if (predecessor != null && sender.kind() == SenderIdentity.Kind.NAMED) {
+                // An owner of lower rank may have forged its generation.
+                SenderIdentity previous = predecessor.sender.identity();
+                holder = sender.withPredecessor(previous, !Ownership.hasHigherRank(sender, previous));
+            }
+            channel = new Channel(mailbox.allocateChannelId(), interner.internSender(holder), lastSequence);
             if (predecessor != null) {
                 channel.inheritDigest(predecessor);
                 mailbox.removeChannel(predecessor.id);
@@ -116,7 +122,7 @@ final class ChannelApplier {
 
     private static @Nullable Failure checkReopening(SenderIdentity current, SenderIdentity sender) {
         Failure refusal = Ownership.checkInstance(current, sender);
-        return refusal == null && current.generation() > sender.generation()
+        return refusal == null && current.fencesInstance(sender)
                 ? new Failure(ErrorCode.SENDER_FENCED, "sender '" + sender.name() + "' has been opened again")
                 : refusal;
     }

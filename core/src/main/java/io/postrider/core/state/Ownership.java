@@ -20,14 +20,14 @@ public final class Ownership {
     public static @Nullable Failure checkInstance(SenderIdentity current, SenderIdentity requested) {
         return current.owner().isEmpty()
                         || current.owner().equals(requested.owner())
-                        || (mayDisplace(current, requested) && current.generation() > requested.generation())
+                        || (mayDisplace(current, requested) && current.fencesInstance(requested))
                 ? null
                 : createRefusal("sender", current.name(), current.owner(), requested.owner());
     }
 
     /** Returns whether {@code requested} may take the name from {@code current} only if the generation of that is forged. */
     public static boolean isContested(SenderIdentity current, SenderIdentity requested) {
-        return hasHigherRank(requested, current) && current.generation() > requested.generation();
+        return hasHigherRank(requested, current) && current.fencesInstance(requested);
     }
 
     /** Returns whether {@code requested} may take the name of {@code channel} only if its operator has abandoned it. */
@@ -35,7 +35,7 @@ public final class Ownership {
         SenderIdentity current = channel.sender.identity();
         return current.kind() == SenderIdentity.Kind.NAMED
                 && !channel.closed
-                && current.generation() < requested.generation()
+                && current.precedesInstance(requested)
                 && !hasHigherRank(requested, current)
                 && mayDisplace(requested, current);
     }
@@ -44,12 +44,12 @@ public final class Ownership {
     static boolean mayTakeName(Channel channel, SenderIdentity requested, @Nullable List<Long> forgedGenerations) {
         SenderIdentity current = channel.sender.identity();
         if (forgedGenerations != null && isContested(current, requested)) {
-            return forgedGenerations.contains(current.generation());
+            return forgedGenerations.contains(current.getOrderedGeneration());
         }
         boolean isAbandoned = forgedGenerations == null || forgedGenerations.contains(current.generation());
         boolean isReleased = (channel.closed || (isAbandoned && mayDisplace(requested, current)))
                 && current.owner().equals(Principal.OPERATOR_NAME)
-                && current.generation() < requested.generation();
+                && current.precedesInstance(requested);
         return current.kind() == SenderIdentity.Kind.NAMED && (isReleased || hasHigherRank(requested, current));
     }
 
@@ -60,7 +60,7 @@ public final class Ownership {
                         && older.owner().equals(Principal.OPERATOR_NAME));
     }
 
-    private static boolean hasHigherRank(SenderIdentity first, SenderIdentity second) {
+    static boolean hasHigherRank(SenderIdentity first, SenderIdentity second) {
         return getRank(first.owner()) > getRank(second.owner());
     }
 

@@ -18,10 +18,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -78,6 +81,9 @@ public final class ShardState {
     SnapshotWriter openSnapshot;
 
     private final MailboxTable mailboxes = new MailboxTable();
+    /** Exists from the first {@link #findNames}, which most shards never get. */
+    private @Nullable Map<String, Mailbox> mailboxesByName;
+
     // A cache of recent departures. It affects only how quickly a sender finds a mailbox.
     private final Long2ObjectLinkedOpenHashMap<MailboxLocation> hints = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -102,6 +108,21 @@ public final class ShardState {
 
     public @Nullable Mailbox findMailbox(long mailboxId) {
         return mailboxes.get(mailboxId);
+    }
+
+    /** Returns the locations of those {@code names} that this shard serves. */
+    public List<DirectoryRequest.NamedLocation> findNames(List<String> names) {
+        if (mailboxesByName == null) {
+            mailboxesByName = new HashMap<>();
+            for (Mailbox mailbox : getMailboxes()) {
+                mailboxesByName.put(mailbox.name, mailbox);
+            }
+        }
+        return names.stream()
+                .map(mailboxesByName::get)
+                .filter(Objects::nonNull)
+                .map(mailbox -> new DirectoryRequest.NamedLocation(mailbox.name, getLocation(mailbox)))
+                .toList();
     }
 
     /** Returns the mailbox of this shard to which {@code effect} sends, if {@code source} has a channel to it. */
@@ -193,6 +214,9 @@ public final class ShardState {
     void addMailbox(Mailbox mailbox) {
         mailbox.snapshotNumber = snapshotNumber;
         mailboxes.put(mailbox.id, mailbox);
+        if (mailboxesByName != null) {
+            mailboxesByName.put(mailbox.name, mailbox);
+        }
         hints.remove(mailbox.id);
         heap.measureMailbox(mailbox);
         listener.onMailboxAdded(mailbox);
@@ -200,6 +224,9 @@ public final class ShardState {
 
     void removeMailbox(Mailbox mailbox) {
         mailboxes.remove(mailbox.id);
+        if (mailboxesByName != null) {
+            mailboxesByName.remove(mailbox.name, mailbox);
+        }
         heap.removeMailbox(mailbox);
         listener.onMailboxRemoved(mailbox);
     }

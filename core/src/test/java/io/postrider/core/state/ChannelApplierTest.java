@@ -13,6 +13,7 @@ import io.postrider.protocol.rpc.DataResponse.RunRefusal;
 import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -44,6 +45,32 @@ class ChannelApplierTest {
                         .mapToObj(index -> openAfterAbandonment(index + 1, owners.get(index), index)
                                 instanceof OperationResult.ChannelState))
                 .containsExactly(true, true, true, true, false, false, true, true);
+    }
+
+    /** Negative values stand for provisional generations. */
+    @ParameterizedTest
+    @CsvSource({
+        "5 -1 5 4 6, true true false false true",
+        "-2 -1 -2 -1, true true false true",
+        "-1 5 -1 -2 6 -2 -1, true true false true true false false",
+        "5 -1 -2 5, true true true false"
+    })
+    void mailboxOrdersProvisionalGenerationsByTheirFirstOpen(String generations, String expected) {
+        assertThat(Arrays.stream(generations.split(" "))
+                        .map(Long::parseLong)
+                        .map(value -> value > 0 ? value : SenderIdentity.MIN_PROVISIONAL_GENERATION - value)
+                        .map(generation -> openChannel(SenderIdentity.Kind.NAMED, generation, "device"))
+                        .map(result -> String.valueOf(result instanceof OperationResult.ChannelState)))
+                .containsExactly(expected.split(" "));
+    }
+
+    @Test
+    void provisionalOperatorDoesNotInheritAForgedGeneration() {
+        openChannel(SenderIdentity.Kind.NAMED, 1L << 62, "device");
+        openChannel(SenderIdentity.Kind.NAMED, SenderIdentity.MIN_PROVISIONAL_GENERATION, "operator");
+
+        assertThat(openChannel(SenderIdentity.Kind.NAMED, 1, "operator"))
+                .isInstanceOf(OperationResult.ChannelState.class);
     }
 
     /** SENDER_FENCED would end the channels of the owner's sender to all other mailboxes too. */
@@ -177,7 +204,7 @@ class ChannelApplierTest {
         assertThat(openChannel(SenderIdentity.Kind.NAMED, 1, "device")).hasFieldOrPropertyWithValue("channelId", 2);
     }
 
-    private OperationResult openChannel(SenderIdentity.Kind kind, int generation, String owner) {
+    private OperationResult openChannel(SenderIdentity.Kind kind, long generation, String owner) {
         return shard.execute(1, new Operation.OpenChannel(new SenderIdentity(kind, "rig", generation, "", owner)));
     }
 

@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers to {@link ClusterRequest}. */
 public sealed interface ClusterResponse extends Response {
+    /** {@code site} is that of the node that answers a client, and otherwise empty. */
     @Tag(71)
-    record TopologyChanges(Topology topology) implements ClusterResponse {}
+    record TopologyChanges(Topology topology, String site) implements ClusterResponse {
+        public TopologyChanges(Topology topology) {
+            this(topology, "");
+        }
+    }
 
     @Tag(72)
     record NodeReports(List<NodeReport> reports, long wallClockMs) implements ClusterResponse {}

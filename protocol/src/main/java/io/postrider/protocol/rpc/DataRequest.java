@@ -41,6 +41,10 @@ public sealed interface DataRequest extends Request {
             @Nullable ClientTime clientTime)
             implements DataRequest {}
 
+    /** A linearizable read, answered with the {@code FoundNames} that the shard serves. It replaces an unreachable directory. */
+    @Tag(245)
+    record FindNames(List<String> names) implements DataRequest {}
+
     /** Names the client that answers for {@code channels}. */
     record Registration(ClientId client, List<ChannelKey> channels) {}
 

@@ -92,6 +92,9 @@ public sealed interface DataResponse extends Response {
     @Tag(17)
     record MailboxPresence(Presence presence, boolean hasLeft, boolean lacksMessage) implements DataResponse {}
 
+    @Tag(245)
+    record FoundNames(List<DirectoryRequest.NamedLocation> entries) implements DataResponse {}
+
     @Tag(18)
     record Gains(List<MoveGain> gains) implements DataResponse {}
 

@@ -2,6 +2,8 @@ package io.postrider.protocol.topology;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,16 @@ public final class TopologySnapshot {
 
     public List<Topology.NodeEntry> getNodes() {
         return listEntries(nodes, 0);
+    }
+
+    /** Returns the primary nodes, then the secondary ones. Each {@code orderKey} gives its own order, which other nodes' changes keep. */
+    public List<NodeInfo> listActiveNodes(long orderKey) {
+        return getNodes().stream()
+                .filter(node -> node.state() == Topology.NodeState.ACTIVE)
+                .map(Topology.NodeEntry::info)
+                .sorted(Comparator.comparing(NodeInfo::isSecondary)
+                        .thenComparingLong(node -> HashCommon.murmurHash3(node.id() ^ orderKey)))
+                .toList();
     }
 
     public List<Topology.ShardEntry> getShards() {

@@ -23,6 +23,9 @@ public interface Replica extends ReplicatedLog {
 
     ReplicaStatus getStatus();
 
+    /** Returns whether the replica is new or its disk may be old, until it has caught up. It is valid before the replica starts. */
+    boolean isRecovering();
+
     /** Returns whether the replica is current, and follows a leader or leads members that all respond. It is cheap. */
     boolean isConnected();
 

@@ -70,6 +70,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public boolean isRecovering() {
+        return context.log().isRecovering();
+    }
+
+    @Override
     public ReplicaStatus getStatus() {
         return replica == null
                 ? new ReplicaStatus(

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The future, timeout and cancellation of one client call. Its methods run on the event loop. */
@@ -22,6 +23,7 @@ public final class Call<T> {
     private final EventLoop loop;
     private final String name;
     private final CallOptions options;
+    private final Supplier<String> timeoutCause;
     private Cancellable step = Cancellable.NONE;
     private Cancellable timer = Cancellable.NONE;
     private Function<Failure, PostriderException> abortHandler =
@@ -32,7 +34,8 @@ public final class Call<T> {
     private long lastProgressAtNs;
     private volatile boolean hasEnded;
 
-    Call(EventLoop loop, String name, CallOptions options, CompletableFuture<T> future) {
+    Call(EventLoop loop, String name, CallOptions options, CompletableFuture<T> future, Supplier<String> timeoutCause) {
+        this.timeoutCause = timeoutCause;
         this.future = future;
         this.loop = loop;
         this.name = name;
@@ -124,9 +127,16 @@ public final class Call<T> {
         checkTimeout();
     }
 
+    /** Adds the unreachable sites to the message of a timeout. */
+    public Failure explainFailure(Failure failure) {
+        return failure.code() == ErrorCode.TIMEOUT
+                ? new Failure(failure.code(), failure.message() + timeoutCause.get(), failure.pending())
+                : failure;
+    }
+
     void abort(Failure failure) {
         if (!future.isDone()) {
-            fail(abortHandler.apply(failure));
+            fail(abortHandler.apply(explainFailure(failure)));
         }
     }
 

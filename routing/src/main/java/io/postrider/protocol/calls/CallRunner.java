@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Starts calls on the event loop for any thread, and fails the unfinished ones when the client closes. */
 public final class CallRunner {
@@ -35,6 +36,7 @@ public final class CallRunner {
 
     private final EventLoop loop;
     private final ClientClock clock;
+    private final Supplier<String> timeoutCause;
 
     private final Set<Call<?>> openCalls = new LinkedHashSet<>();
 
@@ -42,6 +44,7 @@ public final class CallRunner {
 
     CallRunner(Router router) {
         loop = router.getLoop();
+        timeoutCause = router::describeSilentSites;
         clock = router.getSendContext().clock;
         replyWaits = new ReplyWaits(router);
     }
@@ -61,7 +64,7 @@ public final class CallRunner {
 
     <T> CompletableFuture<T> runCall(
             String name, CallOptions options, CompletableFuture<T> future, Consumer<Call<T>> body) {
-        Call<T> call = new Call<>(loop, name, options, future);
+        Call<T> call = new Call<>(loop, name, options, future, timeoutCause);
         synchronized (openCalls) {
             if (closed) {
                 return CompletableFuture.failedFuture(new PostriderException(CLOSED, false));

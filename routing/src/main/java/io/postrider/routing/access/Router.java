@@ -26,6 +26,7 @@ import io.postrider.routing.Batcher;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.CreationDispatcher;
 import io.postrider.routing.DirectoryCaller;
+import io.postrider.routing.DirectoryMonitor;
 import io.postrider.routing.DirectoryRelay;
 import io.postrider.routing.FenceDispatcher;
 import io.postrider.routing.Locator;
@@ -34,6 +35,7 @@ import io.postrider.routing.PageFetcher;
 import io.postrider.routing.RemoteTopologySource;
 import io.postrider.routing.RpcCaller;
 import io.postrider.routing.ShardCaller;
+import io.postrider.routing.SiteLookup;
 import io.postrider.routing.placement.TargetResolver;
 import io.postrider.routing.sending.ClockSettings;
 import io.postrider.routing.sending.SendChannel;
@@ -86,7 +88,12 @@ public final class Router implements ClusterAccess {
                 ? shards::callUntilAvailable
                 : new DirectoryCaller(loop, shards, topology, self)::callDirectory;
         relay = new DirectoryRelay(loop, shards);
-        locator = new Locator(loop, directory, self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
+        locator = new Locator(
+                loop,
+                new DirectoryMonitor(loop, directory),
+                new SiteLookup(loop, shards, topology),
+                topology,
+                self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
         operations = new OperationDispatcher(loop, shards, locator);
         pages = new PageFetcher(shards, locator);
         creations = new CreationDispatcher(loop, shards, operations);
@@ -98,13 +105,20 @@ public final class Router implements ClusterAccess {
 
     /** Creates a router that fetches the topology from {@code seeds}, and later from any node. */
     public static Router createForClient(EventLoop loop, Network network, List<NodeInfo> seeds) {
-        return createForClient(loop, network, seeds, ClockSettings.DEFAULT);
+        return createForClient(loop, network, seeds, ClockSettings.DEFAULT, _ -> {});
     }
 
+    /** Passes the topology source to {@code configuration} before its first fetch. */
     public static Router createForClient(
-            EventLoop loop, Network network, List<NodeInfo> seeds, ClockSettings settings) {
+            EventLoop loop,
+            Network network,
+            List<NodeInfo> seeds,
+            ClockSettings settings,
+            Consumer<RemoteTopologySource> configuration) {
         RpcCaller caller = new RpcCaller(loop, network);
-        return new Router(loop, network, caller, new RemoteTopologySource(loop, caller, seeds), null, settings);
+        RemoteTopologySource topology = new RemoteTopologySource(loop, caller, seeds);
+        configuration.accept(topology);
+        return new Router(loop, network, caller, topology, null, settings);
     }
 
     public EventLoop getLoop() {
@@ -149,6 +163,11 @@ public final class Router implements ClusterAccess {
 
     public Locator getLocator() {
         return locator;
+    }
+
+    /** See {@link ShardCaller#describeSilentSites}. */
+    public String describeSilentSites() {
+        return shards.describeSilentSites();
     }
 
     /** Records a membership that may be newer than the catalog's. */

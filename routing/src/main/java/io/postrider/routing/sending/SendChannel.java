@@ -773,7 +773,7 @@ public final class SendChannel extends MailboxTracker
         }
         pendingStep = executeOperation(new Operation.GetChannel(owner.getIdentity()), (_, result) -> {
             boolean fenced = result instanceof OperationResult.ChannelState state
-                    && state.generation() > owner.getIdentity().generation();
+                    && SenderIdentity.isFencedBy(owner.getIdentity().generation(), state.generation());
             failChannel(fenced ? owner.createFencedFailure() : expired);
         });
     }

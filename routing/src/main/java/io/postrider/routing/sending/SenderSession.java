@@ -1,16 +1,12 @@
 package io.postrider.routing.sending;
 
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ClientId;
-import io.postrider.protocol.rpc.DirectoryRequest;
-import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess;
 import java.util.ArrayList;
@@ -57,32 +53,28 @@ public final class SenderSession {
         return new SenderSession(context, new SenderIdentity(SenderIdentity.Kind.UNNAMED, name, generation, site));
     }
 
-    /** Opens a sender, retrying until the directory has allocated the generation of a named one. */
+    /** Opens a sender. A named one first gets its generation. */
     public static Cancellable open(
             SendContext context,
             @Nullable String name,
             String site,
             Consumer<SenderSession> callback,
             Consumer<Failure> onRefused) {
+        context.topology.declareSite(site);
         if (name == null) {
             return context.loop.schedule(0, TimeUnit.MILLISECONDS, () -> callback.accept(createUnnamed(context, site)));
         }
-        Request request = new DirectoryRequest.AllocateGeneration();
-        return context.shards.callWithRetry(
-                ShardIds.getDirectoryShard(name),
-                request,
-                failure -> failure.code().isRetryable(),
-                response -> {
-                    if (response instanceof Failure failure) {
-                        onRefused.accept(failure);
-                        return;
-                    }
-                    long generation = ((DirectoryResponse.Generation) response).generation();
-                    SenderSession session = new SenderSession(
-                            context, new SenderIdentity(SenderIdentity.Kind.NAMED, name, generation, site));
-                    session.fenceOlderInstance();
-                    callback.accept(session);
-                });
+        return context.locator
+                .getDirectory()
+                .allocateGeneration(
+                        name,
+                        generation -> {
+                            SenderSession session = new SenderSession(
+                                    context, new SenderIdentity(SenderIdentity.Kind.NAMED, name, generation, site));
+                            session.fenceOlderInstance();
+                            callback.accept(session);
+                        },
+                        onRefused);
     }
 
     public SenderIdentity getIdentity() {
@@ -185,7 +177,7 @@ public final class SenderSession {
 
     private void fenceOlderInstance() {
         SenderSession other = context.namedSessions.get(getIdentity().name());
-        if (other != null && other.getIdentity().generation() > getIdentity().generation()) {
+        if (other != null && other.getIdentity().fencesInstance(getIdentity())) {
             fenceChannels();
             return;
         }

@@ -7,6 +7,7 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MessageHash;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -236,7 +237,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
 
     private RuntimeException explainRefusal(Failure failure, boolean unknown, OperationResult result) {
         if (result instanceof OperationResult.ChannelState state) {
-            if (state.generation() > handle.generation()) {
+            if (SenderIdentity.isFencedBy(handle.generation(), state.generation())) {
                 String message = "sender '" + handle.sender() + "' was fenced by a newer instance";
                 return new PostriderException(new Failure(ErrorCode.SENDER_FENCED, message), unknown);
             }

@@ -8,8 +8,6 @@ import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.rpc.DirectoryRequest;
-import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.routing.ClusterAccess;
@@ -17,7 +15,6 @@ import io.postrider.routing.access.Router;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** The client through which HTTP requests reach the cluster. */
 final class Gateway extends ClusterClient {
@@ -30,7 +27,7 @@ final class Gateway extends ClusterClient {
         router.getSendContext().reporter.isGateway = true;
         this.router = router;
         validator = new RequestValidator(limits, false);
-        nodes = new NodeSample(router);
+        nodes = new NodeSample(this);
     }
 
     /** The router may be used only inside {@link #runCall}. */
@@ -61,17 +58,6 @@ final class Gateway extends ClusterClient {
 
     <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {
         return getRunner().runCall(name, options, body);
-    }
-
-    /** Reports a number above all that the directory shard {@code shardId} has allocated before. */
-    void allocateGeneration(Call<?> call, int shardId, LongConsumer callback) {
-        call.setStep(router.callUntilAvailable(shardId, new DirectoryRequest.AllocateGeneration(), response -> {
-            if (response instanceof DirectoryResponse.Generation allocated) {
-                callback.accept(allocated.generation());
-            } else {
-                call.finish((Failure) response);
-            }
-        }));
     }
 
     /**

@@ -7,14 +7,16 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.RemoteTopologySource;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.ClockSettings;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP interface of a node. It has its own loop, which starts with the first connection: most nodes never get one. */
@@ -64,10 +66,15 @@ public final class HttpServer implements Transport.HttpService {
     private synchronized Components getComponents() {
         if (components == null) {
             TransportLoop loop = Transport.openClient(cluster, 1).getLoop(0);
-            List<NodeInfo> seeds = new ArrayList<>(cluster.listSeedNodes());
-            seeds.addFirst(self);
+            Consumer<RemoteTopologySource> preferSelf = topology -> {
+                topology.setKnownNodes(List.of(self));
+                topology.declareSite(self.site());
+            };
             Gateway gateway = CompletableFuture.supplyAsync(
-                            () -> new Gateway(Router.createForClient(loop, loop, seeds), monitor.getLimits()),
+                            () -> new Gateway(
+                                    Router.createForClient(
+                                            loop, loop, cluster.listSeedNodes(), ClockSettings.DEFAULT, preferSelf),
+                                    monitor.getLimits()),
                             loop::execute)
                     .join();
             RequestMemory memory =

@@ -46,7 +46,12 @@ final class Routes {
     Routes(ClusterFile cluster, Gateway gateway, NodeMonitor monitor, IntSupplier maxRequestBytes) {
         authenticator = new Authenticator(cluster, monitor);
         nodes = gateway.getNodes();
-        addCall("GET", "/v1/nodes", Access.DEVICE, List.of(), _ -> nodes.listNodes()::join);
+        addCall(
+                "GET",
+                "/v1/nodes",
+                Access.DEVICE,
+                List.of("site", "mailbox", "key"),
+                parameters -> nodes.listNodes(parameters)::join);
         TokenSigner signer = new TokenSigner(cluster);
         SendingEndpoints sending = new SendingEndpoints(gateway, signer, maxRequestBytes);
         addCall(

@@ -14,9 +14,11 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CounterFloors;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.Values;
@@ -41,6 +43,9 @@ final class SendingEndpoints {
             List.of("sender", "mailbox", "site", "generation", "clientId", "replacedChannelId", "channel", "location");
     static final List<String> SEND_NAMES =
             List.of("channel", "firstSequence", "bodies", "location", "clientId", "clockMs", "stampsMs", "blockedMs");
+
+    /** Without the directory, a generation is accepted if a clock that is ahead by this much may have produced it. */
+    private static final long MAX_CLOCK_ERROR_MS = TimeUnit.DAYS.toMillis(1);
 
     private final Gateway gateway;
     private final ClientHandles clients;
@@ -150,7 +155,7 @@ final class SendingEndpoints {
         });
     }
 
-    /** Passes {@code givenGeneration} to {@code open} if it was allocated, or a new generation if it is 0. */
+    /** Passes {@code givenGeneration} to {@code open} if it is provisional or was allocated, or a new generation if it is 0. */
     private void resolveGeneration(
             Call<?> call, Parameters parameters, String sender, long givenGeneration, LongConsumer open) {
         if (givenGeneration == 0) {
@@ -158,13 +163,21 @@ final class SendingEndpoints {
                     call,
                     sender,
                     generation -> gateway.runIfConnected(call, parameters, () -> open.accept(generation)));
-        } else if (givenGeneration <= allocatedGenerations[ShardIds.getDirectoryShard(sender)]) {
+        } else if (SenderIdentity.isProvisional(givenGeneration)
+                || givenGeneration <= allocatedGenerations[ShardIds.getDirectoryShard(sender)]) {
             open.accept(givenGeneration);
         } else {
             // A generation from the future would fence every later instance of the sender.
             allocateGeneration(call, sender, nextGeneration -> {
-                if (givenGeneration < nextGeneration) {
+                boolean isVerifiable = !SenderIdentity.isProvisional(nextGeneration);
+                long maxClockMs = gateway.getRouter().getLoop().getWallClockMs() + MAX_CLOCK_ERROR_MS;
+                if (givenGeneration < (isVerifiable ? nextGeneration : CounterFloors.computeFloor(maxClockMs))) {
                     open.accept(givenGeneration);
+                } else if (!isVerifiable) {
+                    call.finish(new Failure(
+                            ErrorCode.UNAVAILABLE,
+                            "generation " + givenGeneration
+                                    + " is ahead of this node's clock, and the directory is unreachable"));
                 } else {
                     call.fail(Parameters.createInvalidArgument(
                             "generation " + givenGeneration + " was not allocated by POST /v1/senders"));
@@ -277,10 +290,18 @@ final class SendingEndpoints {
 
     private void allocateGeneration(Call<?> call, String sender, LongConsumer callback) {
         int shardId = ShardIds.getDirectoryShard(sender);
-        gateway.allocateGeneration(call, shardId, generation -> {
-            allocatedGenerations[shardId] = Math.max(allocatedGenerations[shardId], generation);
-            callback.accept(generation);
-        });
+        call.setStep(gateway.getRouter()
+                .getLocator()
+                .getDirectory()
+                .allocateGeneration(
+                        sender,
+                        generation -> {
+                            if (!SenderIdentity.isProvisional(generation)) {
+                                allocatedGenerations[shardId] = Math.max(allocatedGenerations[shardId], generation);
+                            }
+                            callback.accept(generation);
+                        },
+                        call::finish));
     }
 
     /** Validates here, because one invalid body would fail a whole append, which other senders share. */

@@ -143,6 +143,11 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
     }
 
     @Override
+    public List<String> listLocalSites() {
+        return List.of();
+    }
+
+    @Override
     public void refresh(Runnable onDone) {
         loop.execute(onDone);
     }

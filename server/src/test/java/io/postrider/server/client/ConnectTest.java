@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ConnectTest extends ClientFixture {
@@ -30,6 +31,19 @@ class ConnectTest extends ClientFixture {
                 valid.failureDomain());
 
         assertThrowsWith(ErrorCode.UNAUTHORIZED, () -> PostriderClient.connect(mismatched));
+    }
+
+    @Test
+    void laterClientStartsWithoutItsSeed() {
+        ClusterFile valid = ClusterFile.read(cluster.getOperatorFile());
+        String seed = valid.seeds().getFirst().replace("127.0.0.1", "127.0.0.2");
+        ClusterFile file = valid.withSeeds(List.of(seed));
+        PostriderClient.connect(file.withRoutes(Map.of(seed, valid.seeds().getFirst())))
+                .close();
+
+        try (PostriderClient later = PostriderClient.connect(file)) {
+            assertThat(later.listNodes().join()).hasSize(3);
+        }
     }
 
     @Test

@@ -52,7 +52,8 @@ class PythonClientTest {
         cluster.client
                 .attachGroup(Selector.of("python/deferred"), PostriderClient.defineGroup("timeout", timeout))
                 .join();
-        assertThat(Programs.runProgram(createRunner("test_values", "test_channel", "test_cluster.ClusterTest"), ""))
+        assertThat(Programs.runProgram(
+                        createRunner("test_values", "test_channel", "test_discovery", "test_cluster.ClusterTest"), ""))
                 .containsPattern("\nOK( \\(skipped=1\\))?\n$");
     }
 

@@ -1,6 +1,7 @@
 package io.postrider.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.postrider.core.policy.NodeLimits;
@@ -139,6 +140,39 @@ class UnreachableDirectoryTest {
                 "POST /v1/messages" + query + opened.readField("/location").asText() + "&firstSequence=1");
         assertThat(sendMessage(query + saved.readField("/location").asText() + "&firstSequence=2"))
                 .isEqualTo(2);
+    }
+
+    @Test
+    void newAndEarlierGenerationsOpenAChannelAtTheGatewaysSite() throws Exception {
+        cluster.client.createMailbox("cut/named", Target.ofSite("site-0")).join();
+        gateway.getRouter()
+                .getLoop()
+                .execute(() -> gateway.getRouter().getTopology().declareSite("site-0"));
+        String identity = "?sender=rig&mailbox=cut/named&generation=";
+        long allocated = sendRequest("POST /v1/senders?sender=rig")
+                .readField("/generation")
+                .asLong();
+        SendingEndpoints endpoints = new SendingEndpoints(gateway, new TokenSigner(cluster.file), () -> 0);
+
+        assertThatThrownBy(endpoints.openChannel(createParameters(identity + (1L << 51)))::join)
+                .hasMessageContaining("is ahead of this node's clock");
+        String earlier = endpoints
+                .openChannel(createParameters(identity + allocated))
+                .join()
+                .channel();
+        assertThat(sendMessage("?firstSequence=1&channel=" + earlier)).isOne();
+        long provisional =
+                endpoints.openSender(createParameters("?sender=rig")).join().generation();
+
+        assertThat(endpoints
+                        .openChannel(createParameters(identity + provisional))
+                        .join()
+                        .lastSequence())
+                .isOne();
+        assertThat(sendRequest("POST /v1/messages?firstSequence=2&channel=" + earlier)
+                        .readField("/error/code")
+                        .asText())
+                .isEqualTo("SENDER_FENCED");
     }
 
     @Test

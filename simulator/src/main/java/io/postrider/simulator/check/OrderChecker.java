@@ -10,16 +10,23 @@ import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** P2: a mailbox accepts each sender's messages once, in order and without gaps, and committed runs saw what it accepted. */
 final class OrderChecker extends Checker {
     private final Map<NamedChannel, SentMessage> lastNamedMessages = new HashMap<>();
     private final Map<OutboxRoute, ArrayDeque<SentMessage>> undeliveredSends = new HashMap<>();
+
+    private final Set<Instance> replacedInstances = new HashSet<>();
+
+    private record Instance(long mailboxId, SenderHistory sender) {}
 
     private record NamedChannel(long mailboxId, String senderName) {}
 
@@ -62,8 +69,13 @@ final class OrderChecker extends Checker {
                     previous == null || previous == lastOfName,
                     () -> message + " follows " + lastOfName + " and not " + lastOfStream);
             previous = lastOfName;
+            SenderHistory holder = previous == null ? stream.sender : Objects.requireNonNull(previous.stream).sender;
+            if (holder != stream.sender) {
+                replacedInstances.add(new Instance(acceptance.mailbox().id, holder));
+            }
             require(
-                    previous == null || !stream.sender.precedesSender(Objects.requireNonNull(previous.stream).sender),
+                    !stream.sender.precedesSender(holder)
+                            && !replacedInstances.contains(new Instance(acceptance.mailbox().id, stream.sender)),
                     () -> message + " was accepted after its sender was fenced by " + lastOfName);
         }
         long expectedSequence = previous == null

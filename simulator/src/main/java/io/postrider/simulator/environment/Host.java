@@ -9,6 +9,7 @@ public final class Host {
     final BitSet rejectedDestinations = new BitSet();
     long wallClockOffsetMs;
     boolean powered = true;
+    String region = "";
 
     long addedDiskLatencyMs;
 
@@ -25,6 +26,14 @@ public final class Host {
 
     public String getName() {
         return name;
+    }
+
+    public String getRegion() {
+        return region;
+    }
+
+    public void setRegion(String region) {
+        this.region = region;
     }
 
     public void setWallClockOffsetMs(long offsetMs) {

@@ -77,7 +77,7 @@ final class Link implements Peer {
             return;
         }
         RandomGenerator random = scheduler.getRandom();
-        long latencyNanos = source.network.latencyNanos;
+        long latencyNanos = source.network.getLatencyNanos(source.process.host, destination.process.host);
         long deliveryNanos = scheduler.getNowNanos() + latencyNanos + random.nextLong(latencyNanos);
         Slice[] frameParts = parts.clone();
         if (scheduler.drawChance(faults.congestion())) {

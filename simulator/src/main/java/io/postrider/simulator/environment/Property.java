@@ -10,6 +10,7 @@ public enum Property {
     AGREEMENT("replicas apply the same entries and reach the same state"),
     OPERATIONS("control operations and reads give the documented results"),
     LIVENESS("all work finishes once faults stop"),
+    R7("a site serves its own mailboxes without any other site"),
     LEAKS("an idle cluster holds no pages, reservations or departures");
 
     private final String statement;

@@ -14,6 +14,7 @@ public final class SimulatedNetwork {
     final Scheduler scheduler;
     NetworkFaults faults = NetworkFaults.NONE;
     long latencyNanos = 200_000;
+    private long regionLatencyNanos;
 
     private final List<FrameFilter> filters = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
@@ -63,6 +64,15 @@ public final class SimulatedNetwork {
         this.latencyNanos = latencyNanos;
     }
 
+    /** Sets what frames between two regions add to the minimum one-way delay. */
+    public void setRegionLatencyNanos(long regionLatencyNanos) {
+        this.regionLatencyNanos = regionLatencyNanos;
+    }
+
+    long getLatencyNanos(Host source, Host destination) {
+        return latencyNanos + (source.region.equals(destination.region) ? 0 : regionLatencyNanos);
+    }
+
     public void addFilter(FrameFilter filter) {
         filters.add(filter);
     }
@@ -77,10 +87,15 @@ public final class SimulatedNetwork {
 
     /** Drops all frames between {@code host} and every other host. */
     public void isolateHost(Host host) {
+        isolateHosts(List.of(host));
+    }
+
+    /** Drops all frames between {@code side} and the other hosts that exist now. */
+    public void isolateHosts(List<Host> side) {
         for (Host other : hosts) {
-            if (other != host) {
-                host.blockFramesTo(other);
-                other.blockFramesTo(host);
+            if (!side.contains(other)) {
+                side.forEach(host -> host.blockFramesTo(other));
+                side.forEach(other::blockFramesTo);
             }
         }
     }

@@ -5,7 +5,7 @@ import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.server.node.config.NodeSettings;
 
-/** The topology and settings of a simulated cluster. Machine {@code i} is in site {@code i % siteCount}. */
+/** The topology and settings of a simulated cluster. Machine {@code i} is in site {@code i % siteCount}, and site {@code j} in region {@code j % regionCount}. */
 public record ClusterSpec(
         int machineCount,
         int nodesPerMachine,
@@ -14,7 +14,8 @@ public record ClusterSpec(
         Limits limits,
         NodeSettings settings,
         int pageBytes,
-        long heapBytes) {
+        long heapBytes,
+        int regionCount) {
     public ClusterSpec(
             int machineCount,
             int nodesPerMachine,
@@ -25,6 +26,19 @@ public record ClusterSpec(
             int pageBytes) {
         this(machineCount, nodesPerMachine, loopCount, siteCount, limits, settings, pageBytes, 12L << 30);
     }
+
+    public ClusterSpec(
+            int machineCount,
+            int nodesPerMachine,
+            int loopCount,
+            int siteCount,
+            Limits limits,
+            NodeSettings settings,
+            int pageBytes,
+            long heapBytes) {
+        this(machineCount, nodesPerMachine, loopCount, siteCount, limits, settings, pageBytes, heapBytes, 1);
+    }
+
     /** Returns production settings, except that log segments and pages are small. */
     public static ClusterSpec ofMachines(int machineCount) {
         NodeSettings defaults = NodeSettings.DEFAULT;
@@ -49,18 +63,55 @@ public record ClusterSpec(
                 maxOutboxBytes,
                 idleChannelMinutes);
         return new ClusterSpec(
-                machineCount, nodesPerMachine, loopCount, siteCount, newLimits, settings, pageBytes, heapBytes);
+                machineCount,
+                nodesPerMachine,
+                loopCount,
+                siteCount,
+                newLimits,
+                settings,
+                pageBytes,
+                heapBytes,
+                regionCount);
+    }
+
+    public ClusterSpec withSites(int newSiteCount, int newRegionCount) {
+        return new ClusterSpec(
+                machineCount,
+                nodesPerMachine,
+                loopCount,
+                newSiteCount,
+                limits,
+                settings,
+                pageBytes,
+                heapBytes,
+                newRegionCount);
     }
 
     public ClusterSpec withHeapBytes(long byteCount) {
         return new ClusterSpec(
-                machineCount, nodesPerMachine, loopCount, siteCount, limits, settings, pageBytes, byteCount);
+                machineCount,
+                nodesPerMachine,
+                loopCount,
+                siteCount,
+                limits,
+                settings,
+                pageBytes,
+                byteCount,
+                regionCount);
     }
 
     public ClusterSpec withShardSettings(ShardSettings shard) {
         NodeSettings newSettings =
                 new NodeSettings(shard, settings.replication(), settings.repairDelayMs(), settings.warmUpMs());
         return new ClusterSpec(
-                machineCount, nodesPerMachine, loopCount, siteCount, limits, newSettings, pageBytes, heapBytes);
+                machineCount,
+                nodesPerMachine,
+                loopCount,
+                siteCount,
+                limits,
+                newSettings,
+                pageBytes,
+                heapBytes,
+                regionCount);
     }
 }

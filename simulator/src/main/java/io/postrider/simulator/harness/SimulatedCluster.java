@@ -6,7 +6,9 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.routing.RemoteTopologySource;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.ClockSettings;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.environment.Host;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +101,12 @@ public final class SimulatedCluster {
         return machines;
     }
 
+    public List<SimulatedMachine> listSiteMachines(String site) {
+        return machines.stream()
+                .filter(machine -> machine.getSite().equals(site))
+                .toList();
+    }
+
     public List<SimulatedNode> getNodes() {
         return machines.stream().flatMap(machine -> machine.getNodes().stream()).toList();
     }
@@ -122,7 +131,8 @@ public final class SimulatedCluster {
 
     /** Adds a machine without starting it. */
     public SimulatedMachine addMachine() {
-        return addMachine("region-0", "site-" + (machines.size() % spec.siteCount()));
+        int siteIndex = machines.size() % spec.siteCount();
+        return addMachine("region-" + (siteIndex % spec.regionCount()), "site-" + siteIndex);
     }
 
     public SimulatedMachine addMachine(String region, String site) {
@@ -136,12 +146,18 @@ public final class SimulatedCluster {
     }
 
     public SimulatedClient addClient(Role role) {
-        Host host = network.addHost("client-" + clientCount++);
+        return addClient(role, _ -> {});
+    }
+
+    /** The clients are in the regions in turn. */
+    public SimulatedClient addClient(Role role, Consumer<RemoteTopologySource> configuration) {
+        Host host = network.addHost("client-" + clientCount);
+        host.setRegion("region-" + (clientCount++ % spec.regionCount()));
         SimulatedProcess process = new SimulatedProcess(scheduler, host, host.getName());
         Endpoint endpoint = new Endpoint(network, process, role, 0);
         SimulatedLoop loop = new SimulatedLoop(process);
 
-        Router router = Router.createForClient(loop, endpoint, seeds);
+        Router router = Router.createForClient(loop, endpoint, seeds, ClockSettings.DEFAULT, configuration);
         return new SimulatedClient(host, process, endpoint, router, new ClusterClient(router));
     }
 

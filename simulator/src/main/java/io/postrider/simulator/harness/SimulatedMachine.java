@@ -37,6 +37,7 @@ public final class SimulatedMachine {
         this.region = region;
         this.site = site;
         host = cluster.getNetwork().addHost(name);
+        host.setRegion(region);
         createNodes();
     }
 
@@ -46,6 +47,7 @@ public final class SimulatedMachine {
         site = original.site;
         host = cluster.getNetwork()
                 .addHost("copy-" + cluster.getNetwork().getHosts().size());
+        host.setRegion(region);
         for (SimulatedNode node : original.nodes) {
             NodeInfo info = node.getInfo();
             SimulatedNode copy = new SimulatedNode(

@@ -1,5 +1,6 @@
 package io.postrider.simulator.history;
 
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.routing.sending.SenderSession;
 import io.postrider.simulator.harness.SimulatedClient;
 import java.util.ArrayList;
@@ -70,9 +71,14 @@ public final class SenderHistory {
         return streams.getLast();
     }
 
-    /** Returns whether this instance was open before {@code other} began to open. */
+    /** Returns whether this instance was open before {@code other} began to open, and the directory has ordered them. */
     public boolean precedesSender(SenderHistory other) {
-        return openEndTime < other.openStartTime;
+        return openEndTime < other.openStartTime && !isProvisional() && !other.isProvisional();
+    }
+
+    public boolean isProvisional() {
+        return session != null
+                && SenderIdentity.isProvisional(session.getIdentity().generation());
     }
 
     @Override

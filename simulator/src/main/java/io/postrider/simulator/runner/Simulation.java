@@ -9,6 +9,7 @@ import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.workload.RandomFaults;
 import io.postrider.simulator.workload.RandomSpecs;
 import io.postrider.simulator.workload.RandomWorkload;
+import io.postrider.simulator.workload.SiteAutonomyCheck;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +48,7 @@ public final class Simulation {
         scheduler.trace(cluster.getSpec()::toString);
         cluster.getNetwork()
                 .setLatencyNanos(scheduler.drawLogUniform(50_000, scheduler.drawChance(0.1) ? 40_000_000 : 2_000_000));
+        cluster.getNetwork().setRegionLatencyNanos(scheduler.drawLogUniform(5_000_000, 50_000_000));
         cluster.getHandlers().setFaults(RandomSpecs.drawEngineFaults(scheduler));
         cluster.startMachines();
         // The other seeds inject faults while the cluster forms.
@@ -69,5 +71,8 @@ public final class Simulation {
         scheduler.trace(() -> "faults stop");
         faults.stop();
         workload.finishWork();
+        if (cluster.getSpec().siteCount() > 1 && scheduler.drawChance(0.3)) {
+            new SiteAutonomyCheck(checked).checkRandomSite();
+        }
     }
 }

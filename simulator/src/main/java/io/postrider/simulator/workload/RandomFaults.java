@@ -86,6 +86,13 @@ public final class RandomFaults implements ClusterObserver {
                 "partition of the servers",
                 4,
                 machine -> injectFault(() -> separateServers(machine), cluster.getNetwork()::healPartitions));
+        addFault("site loss", 2, machine -> loseSite(cluster.listSiteMachines(machine.getSite())));
+        addFault(
+                "site cut", 2, machine -> injectFault(() -> cutOffSite(machine), cluster.getNetwork()::healPartitions));
+        addFault(
+                "region cut",
+                2,
+                machine -> injectFault(() -> cutOffRegion(machine), cluster.getNetwork()::healPartitions));
         addFault("lossy network", 3, _ -> injectFault(() -> degradeNetwork(0.3), () -> degradeNetwork(0.02)));
         addFault(
                 "clock jump",
@@ -264,6 +271,30 @@ public final class RandomFaults implements ClusterObserver {
         if (node.isRunning()) {
             node.terminate(() -> scheduler.scheduleMs(scheduler.drawLogUniform(20, 2000), machine::start));
         }
+    }
+
+    private void loseSite(List<SimulatedMachine> machines) {
+        Consumer<SimulatedMachine> crash =
+                scheduler.drawChance(0.5) ? SimulatedMachine::cutPower : SimulatedMachine::kill;
+        injectFault(() -> machines.forEach(crash), () -> machines.forEach(SimulatedMachine::start));
+    }
+
+    /** Each client is on either side. */
+    private void cutOffSite(SimulatedMachine machine) {
+        List<Host> side = new ArrayList<>();
+        cluster.listSiteMachines(machine.getSite()).forEach(member -> side.add(member.getHost()));
+        cluster.getNetwork().getHosts().stream()
+                .filter(host -> host.getName().startsWith("client-") && scheduler.drawChance(0.5))
+                .forEach(side::add);
+        cluster.getNetwork().isolateHosts(side);
+    }
+
+    private void cutOffRegion(SimulatedMachine machine) {
+        cluster.getNetwork()
+                .isolateHosts(cluster.getNetwork().getHosts().stream()
+                        .filter(host ->
+                                host.getRegion().equals(machine.getHost().getRegion()))
+                        .toList());
     }
 
     /** Clients still reach both sides, and thus a leader that has been replaced. */

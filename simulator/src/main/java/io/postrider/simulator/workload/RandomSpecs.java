@@ -33,14 +33,18 @@ public final class RandomSpecs {
                                 (int) scheduler.drawLogUniform(1000, 6000),
                                 (int) scheduler.drawLogUniform(100, 4000),
                                 (int) scheduler.drawLogUniform(1000, 60_000)));
+        int siteCount = scheduler.getRandom().nextInt(1, 4);
         return new ClusterSpec(
                         machineCount,
                         machineCount <= 4 && scheduler.drawChance(0.1) ? 2 : 1,
                         scheduler.drawChance(0.25) ? 2 : 1,
-                        scheduler.getRandom().nextInt(1, 4),
+                        siteCount,
                         Limits.DEFAULT,
                         settings,
                         scheduler.drawElement(List.of(256, 512, 4096)))
+                .withSites(
+                        siteCount,
+                        scheduler.drawChance(0.3) ? scheduler.getRandom().nextInt(1, siteCount + 1) : 1)
                 .withQueueLimits(
                         scheduler.drawChance(0.3)
                                 ? scheduler.drawLogUniform(300, 8000)

@@ -52,6 +52,12 @@ class PlantedBugTest {
     }
 
     @Test
+    void lookupThatNeedsTheDirectoryViolatesR7() throws Exception {
+        Patch patch = new Patch("routing.SiteLookup", "queue.add(search);", "{}");
+        assertThat(findViolation("random seeds", "R7", List.of(patch))).startsWith("R7");
+    }
+
+    @Test
     void votingBeforeRecoveryViolatesP1() throws Exception {
         Patch patch = new Patch(
                 "replication.host.ShardReplica",

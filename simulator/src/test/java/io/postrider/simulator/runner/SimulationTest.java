@@ -27,6 +27,9 @@ class SimulationTest {
         assertThat(coverage.getSortedCounts())
                 .containsKeys(
                         "completed move",
+                        "action site loss",
+                        "action region cut",
+                        "service at a cut-off site",
                         "move with several chunks",
                         "AbortMove",
                         "CancelReservation",

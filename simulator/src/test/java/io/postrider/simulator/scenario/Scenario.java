@@ -52,7 +52,7 @@ public final class Scenario {
     public final History history;
     public final ClusterClient operator;
 
-    private final CheckedCluster checked;
+    final CheckedCluster checked;
     private final Map<String, Runnable> tasksByStep = new HashMap<>();
     private final Map<Integer, Long> committedIndexes = new HashMap<>();
     private boolean trafficStopped;

@@ -117,8 +117,10 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
         for (Item item : items) {
             Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
             Channel channel = mailbox == null ? null : mailbox.channels.findBySender(sender);
-            if (channel != null && Ownership.isContested(channel.sender.identity(), sender)) {
-                generations.add(channel.sender.identity().generation());
+            if (channel != null
+                    && !SenderIdentity.isProvisional(sender.generation())
+                    && Ownership.isContested(channel.sender.identity(), sender)) {
+                generations.add(channel.sender.identity().getOrderedGeneration());
             }
         }
         return generations;

@@ -122,6 +122,11 @@ public final class NodeAgent {
                     }
 
                     @Override
+                    public List<String> listLocalSites() {
+                        return List.of(config.node().site());
+                    }
+
+                    @Override
                     public void refresh(Runnable onDone) {
                         router.getLoop()
                                 .execute(() -> topology.refresh(
@@ -144,6 +149,7 @@ public final class NodeAgent {
     private void onAssignmentChanged(Assignment assignment) {
         config.validator().nodeLimits().adoptRevision(assignment.limits());
         topology.requireVersion(assignment.mirrorVersion());
+        topology.requireShards(assignment.plans());
         Membership catalogMembership = assignment.systemShards().getFirst();
         discovery.learnCatalog(catalogMembership);
         catalogMembership.voters().forEach(addresses::offerAddress);

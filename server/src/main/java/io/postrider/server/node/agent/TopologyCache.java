@@ -15,6 +15,7 @@ import io.postrider.protocol.runtime.WorkBudget;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Membership;
+import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.routing.access.Router;
@@ -101,6 +102,15 @@ public final class TopologyCache {
         refresher.awaitFetch(snapshot.getVersion() == 0 ? FIRST_FETCH_TIMEOUT_MS : REFRESH_TIMEOUT_MS, onDone);
     }
 
+    /** A site that is later cut off finds its mailboxes only on the shards that the caches of its nodes list. */
+    void requireShards(List<ShardPlan> plans) {
+        if (snapshot.getVersion() > 0
+                && plans.stream()
+                        .anyMatch(plan -> plan.isEstablished() && snapshot.getShard(plan.getShardId()) == null)) {
+            refresher.startFetch();
+        }
+    }
+
     void requireVersion(long version) {
         requiredVersion = Math.max(requiredVersion, version);
         refresher.catchUp();
@@ -136,7 +146,8 @@ public final class TopologyCache {
             responder.accept(
                     new Response.NotLeader(0, mirrors.get(loop.getRandom().nextInt(1, mirrors.size()))));
         } else {
-            responder.accept(new ClusterResponse.TopologyChanges(listChanges(afterVersion, role)));
+            responder.accept(new ClusterResponse.TopologyChanges(
+                    listChanges(afterVersion, role), config.node().site()));
         }
     }
 
@@ -223,7 +234,7 @@ public final class TopologyCache {
     }
 
     private void onResponse(Response response) {
-        if (!(response instanceof ClusterResponse.TopologyChanges(Topology changes))
+        if (!(response instanceof ClusterResponse.TopologyChanges(Topology changes, String _))
                 || changes.version() <= snapshot.getVersion()) {
             return;
         }

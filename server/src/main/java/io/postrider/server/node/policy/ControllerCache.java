@@ -36,6 +36,7 @@ public final class ControllerCache {
     private final EventLoop loop;
     private final StateFile<ControllerSet> file;
     private final CacheRefresher refresher;
+    private final VerifiedReplicas verifiedReplicas;
 
     private volatile Copy copy;
     private volatile Lease lease;
@@ -59,6 +60,7 @@ public final class ControllerCache {
         loop = environment.loop();
         file = new StateFile<>(environment, "controllers", CODEC);
         copy = createCopy(Objects.requireNonNullElse(file.readValue(), ControllerSet.EMPTY));
+        verifiedReplicas = new VerifiedReplicas(environment, getVersion());
         lease = new Lease(loop.getNanoTime(), loop.getNanoTime(), 0);
         refresher = new CacheRefresher(
                 loop, this::renewLease, () -> getVersion() < requiredVersion || mayHaveLostRevocations);
@@ -81,6 +83,14 @@ public final class ControllerCache {
     /** {@code listener} runs on loop 0 when the copy has gained a revocation. */
     void setRevocationListener(Runnable listener) {
         revocationListener = listener;
+    }
+
+    boolean wasVerified(int shardId) {
+        return verifiedReplicas.containsShard(shardId);
+    }
+
+    void saveVerification(int shardId, boolean isVerified) {
+        loop.execute(() -> verifiedReplicas.setVerified(shardId, isVerified));
     }
 
     Map<String, String> getSourcesBySite() {
@@ -178,6 +188,7 @@ public final class ControllerCache {
         int revokedCount = copy.revokedTokenIds().size();
         copy = createCopy(controllers);
         file.writeValue(controllers);
+        verifiedReplicas.setControllerVersion(controllers.version());
         if (copy.revokedTokenIds().size() > revokedCount) {
             revocationListener.run();
         }

@@ -7,7 +7,6 @@ import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.topology.ControllerSet;
 import io.postrider.replication.api.Replica;
-import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.routing.access.Router;
 import io.postrider.server.node.discovery.AddressBook;
 import java.util.ArrayList;
@@ -45,7 +44,10 @@ public final class ControllerQuorum {
         this.router = router;
         this.replica = replica;
         isVerified = replica.getShardId() == ShardIds.CATALOG
-                || (isVoter() && replica.getStatus().role() != ReplicaStatus.ReplicaRole.RECOVERING);
+                || (isVoter() && !replica.isRecovering() && cache.wasVerified(replica.getShardId()));
+        if (!isVerified) {
+            cache.saveVerification(replica.getShardId(), false);
+        }
     }
 
     /** Runs {@code onCurrent} after a read that starts after this call. A read is repeated only while the replica leads. */
@@ -68,11 +70,20 @@ public final class ControllerQuorum {
         }
         cache.checkLease(router.getLoop(), isCurrent -> {
             hasRead |= isCurrent;
-            isVerified |= isCurrent && isVoter;
+            if (isCurrent && isVoter) {
+                markVerified();
+            }
             if (!isCurrent && !isVerified && !isReading) {
                 readControllers(() -> hasRead = true);
             }
         });
+    }
+
+    private void markVerified() {
+        if (!isVerified) {
+            isVerified = true;
+            cache.saveVerification(replica.getShardId(), true);
+        }
     }
 
     private boolean isVoter() {
@@ -155,7 +166,9 @@ public final class ControllerQuorum {
             // At most one voter has lost data, so the answers of all suffice after a restart of the whole cluster.
             if (2 * verifiedCount > voterCount || answerCount == voterCount) {
                 isFinished = true;
-                isVerified |= verifiesCopy;
+                if (verifiesCopy) {
+                    markVerified();
+                }
                 startNextRound();
                 callbacks.forEach(Runnable::run);
             } else if (2 * failureCount >= voterCount || answerCount + failureCount == voterCount) {
