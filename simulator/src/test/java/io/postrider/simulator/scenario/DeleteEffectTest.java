@@ -8,8 +8,13 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.List;
@@ -67,10 +72,17 @@ class DeleteEffectTest {
         CompletableFuture<Void> failure = scenario.runAtStep("Move", scenario.getMachine(0)::pause);
         scenario.openStream("parent");
         scenario.cluster.await(failure);
+        // The parent's next leader must repeat the move only after the name has a new mailbox.
+        SimulatedNetwork.FrameFilter moveFilter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute)
+                || !(execute.groups().getFirst().operation() instanceof Operation.Move
+                        || execute.groups().getFirst().operation() instanceof Operation.Refuse);
+        scenario.cluster.getNetwork().addFilter(moveFilter);
         scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of("child"), true));
         MailboxHistory successor = scenario.createMailbox("child", scenario.getMachine(1));
         long epoch = successor.state.epoch;
         assertThat(parent.state.outbox.hasControls()).isTrue();
+        scenario.cluster.getNetwork().removeFilter(moveFilter);
 
         scenario.waitUntilHandled("parent");
 
