@@ -132,7 +132,7 @@ public final class Sender {
         });
     }
 
-    /** Returns the digest of the messages that {@code mailbox} has saved from this sender name, for {@code send --resume}. */
+    /** Returns the digest of the messages that {@code mailbox} has saved from this sender name, for {@code send --resume}. It is empty for an unnamed sender. */
     public CompletableFuture<OperationResult.SavedDigest> getSavedDigest(String mailbox) {
         return services.runner().runCall("getSavedDigest", options, call -> {
             checkOpen();
