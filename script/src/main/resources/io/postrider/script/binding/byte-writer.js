@@ -4,6 +4,8 @@ const { LATIN1, UTF16 } = Tag;
 const INITIAL_BYTES = 16 << 10;
 const MAX_RETAINED_BYTES = 4 << 20;
 
+/** @typedef {{words: Int32Array, byteCount: number}} Fragment */
+
 /** A growable output buffer. */
 export class ByteWriter {
   bytes = new Uint8Array(INITIAL_BYTES);
@@ -73,6 +75,22 @@ export class ByteWriter {
   writeRaw(source) {
     const start = this.reserve(source.length);
     this.bytes.set(source, start);
+  }
+
+  /** Returns the bytes from `start` in a form that `writeFragment` copies without a call to V8's runtime. @param {number} start */
+  copyFragment(start) {
+    const byteCount = this.position - start;
+    const words = new Int32Array((byteCount + 3) >> 2);
+    new Uint8Array(words.buffer).set(this.bytes.subarray(start, this.position));
+    return { words, byteCount };
+  }
+
+  /** @param {Fragment} fragment */
+  writeFragment({ words, byteCount }) {
+    const start = this.reserve(4 * words.length);
+    const { view } = this;
+    for (let index = 0; index < words.length; index++) view.setInt32(start + 4 * index, words[index], true);
+    this.position = start + byteCount;
   }
 
   /** @param {string} text */

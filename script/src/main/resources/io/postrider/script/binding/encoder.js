@@ -7,7 +7,7 @@ const MAX_CACHED_FIRST_KEYS = 1024;
 const MAX_BLOCKS_PER_FIRST_KEY = 8;
 const { getPrototypeOf } = Object;
 
-/** @type {Map<string, {keys: string[], bytes: Uint8Array}[]>} */
+/** @type {Map<string, {keys: string[], fragment: import('./byte-writer.js').Fragment}[]>} */
 const keyBlocksByFirstKey = new Map();
 
 /** A value that has no encoding. It collects its path while the stack unwinds. */
@@ -192,7 +192,7 @@ export class Encoder {
     for (const block of blocks) {
       let isMatch = block.keys.length === keys.length;
       for (let index = 1; isMatch && index < keys.length; index++) isMatch = block.keys[index] === keys[index];
-      if (isMatch) return output.writeRaw(block.bytes);
+      if (isMatch) return output.writeFragment(block.fragment);
     }
     const start = output.position;
     for (const key of keys) this.writeValue(key, 0);
@@ -202,7 +202,7 @@ export class Encoder {
     for (const key of keys) output.writeString(key);
     if (byteCount <= MAX_CACHED_KEY_BLOCK_BYTES && blocks.length < MAX_BLOCKS_PER_FIRST_KEY) {
       if (keyBlocksByFirstKey.size === MAX_CACHED_FIRST_KEYS) keyBlocksByFirstKey.clear();
-      keyBlocksByFirstKey.set(keys[0], [...blocks, { keys, bytes: output.bytes.slice(start, output.position) }]);
+      keyBlocksByFirstKey.set(keys[0], [...blocks, { keys, fragment: output.copyFragment(start) }]);
     }
   }
 

@@ -328,11 +328,9 @@ function readExpirations(position, count) {
   input.position = position;
   input.limit = batch.recordsPosition;
   task.uncertainty = input.readString() || null;
-  return Array.from({ length: count }, () => {
-    const name = input.readString();
-    input.position += 8;
-    return { name, offsetMs: input.view.getFloat64(input.position - 8, true) };
-  });
+  const expirations = [];
+  while (expirations.length < count) expirations.push({ name: input.readString(), offsetMs: input.readFloat() });
+  return expirations;
 }
 
 restrictGlobals();

@@ -94,7 +94,8 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
   const handler = /** @type {Function} */ (handlers[Handler.MESSAGE]);
   const { view } = input;
   const bodies = sharedBodies.taskIndex === words[TASK_INDEX] ? sharedBodies.bodies : NO_BODIES;
-  const nextBodies = nextSlot !== null && bodyReader.readsKeysOf(nextSlot.definition.code.bodyReader) ? [] : NO_BODIES;
+  const sharesBodies = nextSlot !== null && bodyReader.readsKeysOf(nextSlot.definition.code.bodyReader);
+  const nextBodies = sharesBodies ? new Array(2 * runCount) : NO_BODIES;
   sharedBodies.bodies = nextBodies;
   sharedBodies.taskIndex = words[TASK_INDEX] + 1;
   for (let index = 0; index < runCount; index++) {
@@ -107,11 +108,12 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
     const senderLength = view.getUint16(position + SENDER_LENGTH, true);
     const end = position + view.getInt32(position, true);
     const acceptedAtMs = readLong(view, position + ACCEPTED_AT_MS);
-    const sharedBody = 2 * index < bodies.length ? bodies[2 * index] : null;
+    const sharedBody = 2 * index < bodies.length ? (bodies[2 * index] ?? null) : null;
     const body = sharedBody ?? decodeBody(input, senderPosition + senderLength, end, bodyReader);
-    if (nextBodies !== NO_BODIES) {
+    if (sharesBodies) {
       const copyBody = sharedBody === null ? bodyReader.layout.copy : bodies[2 * index + 1];
-      nextBodies.push(copyBody(body), copyBody);
+      nextBodies[2 * index] = copyBody(body);
+      nextBodies[2 * index + 1] = copyBody;
     }
     const message = {
       body,
