@@ -10,6 +10,7 @@ public interface StateMachine {
      * Applies a committed entry. The result must depend only on the state, {@code term} and {@code entry}.
      *
      * @param term the term in which the entry was appended
+     * @param entry its bytes may be overwritten after the call, so the state must keep no {@code Slice} of it
      * @param attachment what the proposer passed, on the replica that proposed the entry and has led ever since
      */
     void apply(long index, long term, Slice entry, @Nullable Object attachment);
