@@ -1,5 +1,6 @@
 package io.postrider.script.remote;
 
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
@@ -87,11 +88,15 @@ final class ResultReader {
         if (lastTimer != null
                 && Arrays.equals(lastTimerBytes, 0, lastTimerBytes.length, input.getArray(), start, start + length)) {
             input.skip(length);
-        } else {
-            lastTimer = WorkerProtocol.readEffect(Item.SET_TIMER, input);
+            return lastTimer;
+        }
+        Effect timer = WorkerProtocol.readEffect(Item.SET_TIMER, input);
+        // Groups compare a watchdog's effect with their previous one, which is fast only for the same object.
+        if (timer instanceof Effect.SetTimer set && set.origin() == TimerOrigin.EVENT && set.laterRunCount() == 0 && !set.repeat()) {
+            lastTimer = timer;
             lastTimerBytes = Arrays.copyOfRange(input.getArray(), start, input.getPosition());
         }
-        return lastTimer;
+        return timer;
     }
 
     private TaskResult readResult(Item item, ByteReader input, int taskIndex, WorkBatch.Task task) {

@@ -82,7 +82,8 @@ final class SlotTable {
         }
         int sum = 0;
         for (Entry entry : committing) {
-            sum += entry.value == null ? 0 : entry.value.length;
+            byte[] value = entry.value;
+            sum += value == null || value.length == 0 ? 0 : value[value.length >> 1] + value[value.length - 1];
         }
         checksum = sum;
     }

@@ -67,7 +67,7 @@ final class DigestStateMachine implements StateMachine {
         applyCount++;
         digest = (digest * 31 + term) * 0x9e3779b97f4a7c15L + Arrays.hashCode(entry.copyBytes());
         history.recordState(index, digest);
-        retainedEntries.add(entry);
+        retainedEntries.add(Slice.of(entry.copyBytes()));
         if (retainedEntries.size() > RETAINED_ENTRY_COUNT) {
             retainedEntries.removeFirst();
         }
