@@ -60,7 +60,9 @@ public final class CommandApplier {
         for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
             if (index >= prefetchedIndex
-                    && (command instanceof Command.Commit || command instanceof Command.Tick || command instanceof Command.OutboxCommand)) {
+                    && (command instanceof Command.Commit
+                            || command instanceof Command.Tick
+                            || command instanceof Command.OutboxCommand)) {
                 prefetchedIndex = commits.prefetch(entry.commands(), index);
             }
             if (command instanceof Command.RunCommand run) {

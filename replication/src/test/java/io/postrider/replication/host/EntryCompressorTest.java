@@ -27,7 +27,7 @@ final class EntryCompressorTest {
             System.arraycopy(payload.array(), 0, frame, 5, payload.length());
 
             assertThat(EntryCompressor.decompressEntry(new Slice(frame, 5, payload.length()))
-                            .array())
+                            .copyBytes())
                     .isEqualTo(Arrays.copyOfRange(array, 7, 7 + length));
         }
     }

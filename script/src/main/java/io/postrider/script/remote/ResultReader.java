@@ -1,12 +1,12 @@
 package io.postrider.script.remote;
 
-import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.value.PageGraph;
 import io.postrider.protocol.value.PagedBriefcase;
 import io.postrider.protocol.value.ValueReader;
@@ -92,7 +92,10 @@ final class ResultReader {
         }
         Effect timer = WorkerProtocol.readEffect(Item.SET_TIMER, input);
         // Groups compare a watchdog's effect with their previous one, which is fast only for the same object.
-        if (timer instanceof Effect.SetTimer set && set.origin() == TimerOrigin.EVENT && set.laterRunCount() == 0 && !set.repeat()) {
+        if (timer instanceof Effect.SetTimer set
+                && set.origin() == TimerOrigin.EVENT
+                && set.laterRunCount() == 0
+                && !set.repeat()) {
             lastTimer = timer;
             lastTimerBytes = Arrays.copyOfRange(input.getArray(), start, input.getPosition());
         }
