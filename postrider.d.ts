@@ -5,7 +5,7 @@
 /**
  * Creates a mailbox.
  * If the name exists, the call changes nothing and does not move the mailbox. It throws GROUP_CONFLICT if the given
- * groups and controller are neither those of the creation nor the current ones.
+ * groups, controller or retention are neither those of the creation nor the current ones.
  * @example createMailbox('rig/17', { site: 'site-0', groups: [{ group: limits, params: { maxCelsius: 85 } }] })
  */
 declare function createMailbox(name: string, options?: MailboxOptions & CallOptions): void;
@@ -130,6 +130,20 @@ declare function openSubscription(
   name: string,
   options?: { reader?: string } & CallOptions,
 ): Subscription;
+
+/**
+ * Starts or changes the history of mailboxes.
+ * With null, it discards their history.
+ * @example setRetention('rig/*', { maxAgeMs: 24 * 3600_000, maxBytes: 2 ** 30 })
+ */
+declare function setRetention(selector: Selector, retention: Retention | null, options?: CallOptions): void;
+
+/**
+ * Reads the history of a mailbox with retention.
+ * The result has the messages oldest first, up to the newest acknowledged one, and names the offsets that are missing.
+ * @example readMessages('rig/17', { limit: 200 }).messages
+ */
+declare function readMessages(mailbox: string, options?: HistoryQuery & CallOptions): MessageHistory;
 
 // #endregion
 // #region Device tokens
@@ -348,6 +362,7 @@ interface AttachOptions extends GroupOptions {
 interface MailboxOptions extends Target, Pick<GroupOptions, 'params' | 'onError'> {
   groups?: Groups;
   controller?: (ControllerDefinition & ThisType<any>) | string;
+  retention?: Retention;
 }
 
 /** The result of defineGroup. It is plain data, so it can be passed in params, messages and briefcases. */
@@ -435,6 +450,34 @@ interface Message {
   /** The position in the mailbox's order. Offsets increase, with gaps. */
   offset: number;
   acceptedAtMs: number;
+}
+
+/** A mailbox keeps a handled message until it is beyond either limit. At least one is required. */
+interface Retention {
+  maxAgeMs?: number;
+  /** Counts bodies, senders' names and about 36 bytes for each message, before compression. */
+  maxBytes?: number;
+}
+
+/** The conditions of a read, all of which a message must meet. */
+interface HistoryQuery {
+  fromOffset?: number;
+  beforeOffset?: number;
+  /** The least `acceptedAtMs`. */
+  fromMs?: number;
+  /** Exclusive. */
+  toMs?: number;
+  /** Keeps the first messages if `fromOffset` or `fromMs` is given, and otherwise the last. */
+  limit?: number;
+}
+
+/** The result of readMessages. */
+interface MessageHistory {
+  messages: Message[];
+  /** The offsets that may have had further matching messages. */
+  gaps: { fromOffset: number; beforeOffset: number; reason: 'notRetained' | 'unreachable' | 'lost' }[];
+  /** The query for the rest of the range, if `limit` has ended the read. */
+  next: HistoryQuery | null;
 }
 
 /** Each hook returns true, or the reason for its veto. A missing hook allows the request. */
@@ -549,6 +592,9 @@ interface MailboxDescription extends MoveResult {
   channelCount: number;
   movePhase: 'queued' | 'reserving' | 'copying' | 'departing' | null;
   deleting: boolean;
+  retention: Retention | null;
+  /** The first retained offset, and the size of the retained messages that are no longer in the backlog. */
+  history: { firstOffset: number; byteCount: number } | null;
   replicas: Required<Target>[];
   /** The messages accepted in the last one to two minutes, by the senders' sites. */
   traffic: { site: string; messageCount: number }[];

@@ -2,12 +2,15 @@
 
 from .client import Client, connect
 from .errors import PostriderError
+from .history import Gap, History
 from .sender import Sender
 from .subscription import Message, Subscription
 from .values import JsDate, JsMap, JsSet, JsValue
 
 __all__ = [
     "Client",
+    "Gap",
+    "History",
     "JsDate",
     "JsMap",
     "JsSet",

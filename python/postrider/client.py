@@ -10,6 +10,8 @@ from .connection import ConnectionPool
 from .discovery import NodeDiscovery
 from .node_cache import NodeCache
 from .nodes import NodeRotation, format_url, is_loopback
+from .history import History, read_history
+from .nodes import format_url, is_loopback
 from .sender import Sender
 from .subscription import Subscription
 from .values import decode_value
@@ -52,6 +54,20 @@ class Client:
         """Returns the committed briefcase. Needs the operator role."""
         result = self._pool.call_with_retry("GET", "/v1/briefcase", {"mailbox": mailbox, "group": group})
         return decode_value(result["briefcase"])
+
+    def read_messages(
+        self,
+        mailbox: str,
+        *,
+        from_offset: int | None = None,
+        before_offset: int | None = None,
+        from_ms: int | None = None,
+        to_ms: int | None = None,
+        limit: int | None = None,
+    ) -> History:
+        """Reads a mailbox's history. Without a start, `limit` keeps the last messages. Needs the operator role."""
+        offsets = {"fromOffset": from_offset, "beforeOffset": before_offset}
+        return read_history(self._pool, mailbox, offsets | {"fromMs": from_ms, "toMs": to_ms, "limit": limit})
 
     def get_node_url(self) -> str:
         """Returns the node that gets the next request."""

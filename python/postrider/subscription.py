@@ -29,6 +29,10 @@ class Message:
     body: Any
 
 
+def decode_message(item: dict[str, Any]) -> Message:
+    return Message(item["offset"], item["sender"], item["sequence"], item["acceptedAtMs"], decode_value(item["body"]))
+
+
 class _Prefetch:
     """Fetches one page in the background. After any failure, the caller fetches it again."""
 
@@ -102,10 +106,7 @@ class Subscription:
     def _read_messages(self, wait_ms: int) -> tuple[list[Message], int]:
         """Returns the next messages and the offset after them."""
         page = self._fetch_page(wait_ms)
-        messages = [
-            Message(item["offset"], item["sender"], item["sequence"], item["acceptedAtMs"], decode_value(item["body"]))
-            for item in page["messages"]
-        ]
+        messages = [decode_message(item) for item in page["messages"]]
         return messages, page["nextOffset"]
 
     def _fetch_page(self, wait_ms: int) -> Any:

@@ -243,6 +243,38 @@ paths:
             application/json:
               schema: { type: object, properties: { briefcase: { $ref: "#/components/schemas/Value" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/history:
+    get:
+      operationId: readMessages
+      summary: Read a page of the history of a mailbox with retention
+      description: >-
+        A page has up to about 1 MiB of messages, oldest first. It begins at the start of the range if fromOffset or fromMs is
+        given, and otherwise ends at its end.
+      security: [operator: []]
+      parameters:
+        - $ref: "#/components/parameters/mailbox"
+        - { name: fromOffset, in: query, schema: { type: integer, minimum: 0 } }
+        - { name: beforeOffset, in: query, schema: { type: integer, minimum: 0 } }
+        - { name: fromMs, in: query, description: The least acceptedAtMs., schema: { type: integer, minimum: 0 } }
+        - { name: toMs, in: query, description: Exclusive., schema: { type: integer, minimum: 0 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1 } }
+        - $ref: "#/components/parameters/timeoutMs"
+      responses:
+        "200":
+          description: >-
+            messages, as in a subscription's page; gaps, each with fromOffset, beforeOffset and the reason notRetained,
+            unreachable or lost; and next, the parameters for the rest of the range, or null.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/log:
+    get:
+      operationId: readLog
+      summary: Read the retained ctx.log lines of a mailbox
+      security: [operator: []]
+      parameters: [$ref: "#/components/parameters/mailbox", $ref: "#/components/parameters/timeoutMs"]
+      responses:
+        "200":
+          description: lines, oldest first, each with id, timeMs, group and text.
+        default: { $ref: "#/components/responses/Error" }
   /v1/mailbox:
     get:
       operationId: describeMailbox
@@ -254,7 +286,7 @@ paths:
           description: >-
             What describeMailbox returns to a script: name, node, machine, site, epoch, backlog, backlogBytes, groups,
             subscriptions, outbox, deadLetterCount, channelCount, movePhase, deleting, replicas, traffic, senders,
-            oldestUnhandledAgeMs, lastMessageAtMs and missedMessageCount.
+            oldestUnhandledAgeMs, lastMessageAtMs, missedMessageCount, retention and history.
         default: { $ref: "#/components/responses/Error" }
   /v1/mailboxes:
     get:

@@ -7,6 +7,7 @@ import io.postrider.cli.cluster.InitCommand;
 import io.postrider.cli.cluster.NodeCommand;
 import io.postrider.cli.command.ConfigCommand;
 import io.postrider.cli.command.DrainCommand;
+import io.postrider.cli.command.HistoryCommand;
 import io.postrider.cli.command.LogsCommand;
 import io.postrider.cli.command.PrepareCommand;
 import io.postrider.cli.command.RecoverCommand;
@@ -55,6 +56,7 @@ public final class Main {
             RunCommand.class,
             SendCommand.class,
             TailCommand.class,
+            HistoryCommand.class,
             LogsCommand.class,
             StatusCommand.class,
             ConfigCommand.class,

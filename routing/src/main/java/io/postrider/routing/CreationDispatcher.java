@@ -40,7 +40,7 @@ public final class CreationDispatcher {
     private final OperationDispatcher operations;
     private final CreationBatcher batcher;
     /** Shared by consecutive creations with equal code, so that their request encodes it once. */
-    private Operation lastVerification = new Operation.VerifyCreation(List.of(), null);
+    private Operation lastVerification = new Operation.VerifyCreation(List.of(), null, null);
 
     public CreationDispatcher(EventLoop loop, ShardCaller shards, OperationDispatcher operations) {
         this.loop = loop;
@@ -60,7 +60,8 @@ public final class CreationDispatcher {
                                 requestId,
                                 doubtMs,
                                 !spec.target().namesMachine(),
-                                null),
+                                null,
+                                spec.retention()),
                         null,
                         callback)
                 .startAttempt();
@@ -153,7 +154,7 @@ public final class CreationDispatcher {
                 callback.accept(Refusals.describeDeletion(spec.name()));
                 return;
             }
-            Operation verification = new Operation.VerifyCreation(spec.groups(), spec.controller());
+            Operation verification = new Operation.VerifyCreation(spec.groups(), spec.controller(), spec.retention());
             if (!verification.equals(lastVerification)) {
                 lastVerification = verification;
             }

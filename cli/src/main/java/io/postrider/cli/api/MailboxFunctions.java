@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The script functions that create, describe, move and delete mailboxes. */
 final class MailboxFunctions {
     private static final List<String> MAILBOX_KEYS =
-            List.of("name", "site", "machine", "node", "groups", "params", "onError", "controller");
+            List.of("name", "site", "machine", "node", "groups", "params", "onError", "controller", "retention");
     private static final List<String> GROUP_KEYS = List.of("groups", "params", "onError");
     private static final List<String> MOVE_KEYS = List.of("name", "site", "machine", "node");
 
@@ -88,7 +88,12 @@ final class MailboxFunctions {
         List<MailboxSpec> mailboxes = Arguments.readList(call.getValue(0), "mailboxes", item -> {
             if (item.isString()) {
                 checkGroupOptions(options);
-                return new MailboxSpec(item.asString(), defaults.target(), defaults.groups(), defaults.controller());
+                return new MailboxSpec(
+                        item.asString(),
+                        defaults.target(),
+                        defaults.groups(),
+                        defaults.controller(),
+                        defaults.retention());
             }
             Options members = new Options(item, "an item of mailboxes", MAILBOX_KEYS);
             boolean hasOwnGroups = GROUP_KEYS.stream().anyMatch(key -> members.findValue(key) != null);
@@ -101,7 +106,8 @@ final class MailboxFunctions {
                     mailbox.name(),
                     mailbox.target().equals(Target.ANY) ? defaults.target() : mailbox.target(),
                     members.findValue("groups") == null ? defaults.groups() : mailbox.groups(),
-                    mailbox.controller() == null ? defaults.controller() : mailbox.controller());
+                    mailbox.controller() == null ? defaults.controller() : mailbox.controller(),
+                    mailbox.retention() == null ? defaults.retention() : mailbox.retention());
         });
         call.runOperation(options, client -> client.createMailboxes(mailboxes));
     }
@@ -127,7 +133,8 @@ final class MailboxFunctions {
                 groups == null
                         ? List.of()
                         : bridge.readGroups(groups, values.selectMembers(options, "params", "onError")),
-                controller == null ? null : bridge.defineController(controller));
+                controller == null ? null : bridge.defineController(controller),
+                HistoryFunctions.readRetention(options.findValue("retention")));
     }
 
     private static @Nullable Object moveMailbox(Call call) {

@@ -1,17 +1,11 @@
 package io.postrider.cli.command;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.postrider.cli.io.ClusterConnection;
 import io.postrider.cli.io.StandardOutputStream;
-import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Selector;
-import io.postrider.protocol.value.JsonValues;
-import io.postrider.server.view.Trees;
-import io.postrider.server.view.Views;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,8 +14,6 @@ import picocli.CommandLine.Parameters;
 /** {@code postrider tail}. */
 @Command(name = "tail", description = "Print messages as JSON Lines as they are accepted, without consuming them.")
 public final class TailCommand implements Callable<Integer> {
-    private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
-
     @Mixin
     private final ClusterConnection connection = new ClusterConnection();
 
@@ -62,28 +54,10 @@ public final class TailCommand implements Callable<Integer> {
             TailSet.Batch batch = tails.takeBatch();
             batch.messages().stream()
                     .limit(remainingCount)
-                    .forEach(message -> out.append(escapeSurrogates(formatMessage(batch.mailbox(), message)))
-                            .append('\n'));
+                    .forEach(message -> MessageLines.printMessage(
+                            out, Selector.isGlob(mailbox) ? batch.mailbox() : null, message, printsOnlyBodies));
             out.flush();
             remainingCount -= batch.messages().size();
         }
-    }
-
-    /** UTF-8 cannot encode an unpaired surrogate. */
-    private static String escapeSurrogates(String json) {
-        return UNPAIRED_SURROGATE
-                .matcher(json)
-                .replaceAll(match -> "\\\\u" + Integer.toHexString(match.group().charAt(0)));
-    }
-
-    private String formatMessage(String name, Message message) {
-        if (printsOnlyBodies) {
-            return JsonValues.toJson(message.body().bytes()).toString();
-        }
-        ObjectNode line = (ObjectNode) JsonValues.toJson(Trees.encodeTree(Views.describeMessage(message)));
-        return (Selector.isGlob(mailbox)
-                        ? line.objectNode().put("mailbox", name).<ObjectNode>setAll(line)
-                        : line)
-                .toString();
     }
 }

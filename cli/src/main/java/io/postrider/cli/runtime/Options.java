@@ -70,6 +70,14 @@ public final class Options {
         return member == null ? defaultValue : Arguments.readNonNegativeInt(member, key);
     }
 
+    public @Nullable Long findNonNegativeLong(String key) {
+        Value member = members.get(key);
+        if (member != null && (!member.fitsInLong() || member.asLong() < 0)) {
+            throw Arguments.createTypeError(member, key, "a non-negative integer");
+        }
+        return member == null ? null : member.asLong();
+    }
+
     public double getNumber(String key, double defaultValue) {
         Value member = members.get(key);
         if (member != null && !member.fitsInDouble()) {

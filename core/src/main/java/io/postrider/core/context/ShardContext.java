@@ -1,6 +1,7 @@
 package io.postrider.core.context;
 
 import io.postrider.core.handler.HandlerEngine;
+import io.postrider.core.history.HistoryArchive;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.core.policy.NodeLimits;
 import io.postrider.core.policy.PolicyService;
@@ -20,9 +21,10 @@ public record ShardContext(
         PolicyService policy,
         PageAllocator pages,
         RequestValidator validator,
-        ShardSettings settings) {
+        ShardSettings settings,
+        HistoryArchive archive) {
     public ShardContext withEngine(HandlerEngine newEngine) {
-        return new ShardContext(shardId, node, loop, cluster, newEngine, policy, pages, validator, settings);
+        return new ShardContext(shardId, node, loop, cluster, newEngine, policy, pages, validator, settings, archive);
     }
 
     public Limits getLimits() {

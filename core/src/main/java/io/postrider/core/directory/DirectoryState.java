@@ -283,7 +283,12 @@ final class DirectoryState {
         createdByShard
                 .computeIfAbsent(mailbox.shardId(), _ -> new ArrayList<>())
                 .add(new NamedId(
-                        mailbox.name(), mailboxId, mailbox.doubtMs(), mailbox.isRelocatable(), mailbox.params()));
+                        mailbox.name(),
+                        mailboxId,
+                        mailbox.doubtMs(),
+                        mailbox.isRelocatable(),
+                        mailbox.params(),
+                        mailbox.retention()));
         return List.of();
     }
 

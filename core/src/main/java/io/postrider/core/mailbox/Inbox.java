@@ -276,6 +276,21 @@ public class Inbox {
             length += store.getLength(getReference(endOffset++));
         }
         ByteWriter records = new ByteWriter(length);
+        copyRange(fromOffset, endOffset, records);
+        return new MailboxPart.Events(fromOffset, endOffset, records.toSlice());
+    }
+
+    /** Copies the events from {@code fromOffset} until {@code limitOffset} or {@code maxBytes} is reached, and returns the offset after them. */
+    public long copyEvents(long fromOffset, long limitOffset, int maxBytes, ByteWriter records) {
+        long endOffset = fromOffset;
+        for (long length = 0; endOffset < limitOffset && length < maxBytes; ) {
+            length += store.getLength(getReference(endOffset++));
+        }
+        copyRange(fromOffset, endOffset, records);
+        return endOffset;
+    }
+
+    private void copyRange(long fromOffset, long endOffset, ByteWriter records) {
         for (long offset = fromOffset; offset < endOffset; ) {
             int index = getIndex(offset);
             int count = (int) Math.min(endOffset - offset, Math.min(Prefetcher.BATCH_SIZE, ring.length - index));
@@ -283,7 +298,6 @@ public class Inbox {
             store.copyRecords(ring, index, index + count, records);
             offset += count;
         }
-        return new MailboxPart.Events(fromOffset, endOffset, records.toSlice());
     }
 
     /** Moves events out of sparse pages, visiting each once between two calls of {@link #trim}. */

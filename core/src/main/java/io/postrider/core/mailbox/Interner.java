@@ -115,7 +115,11 @@ public final class Interner {
     public Effect internEffect(Effect effect) {
         if (effect instanceof Effect.CreateMailbox(MailboxSpec spec)) {
             return new Effect.CreateMailbox(new MailboxSpec(
-                    spec.name(), spec.target(), internSpecs(spec.groups()), internController(spec.controller())));
+                    spec.name(),
+                    spec.target(),
+                    internSpecs(spec.groups()),
+                    internController(spec.controller()),
+                    spec.retention()));
         }
         return effect instanceof Effect.AttachGroups attach
                 ? new Effect.AttachGroups(attach.mailbox(), internSpecs(attach.groups()))

@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.history.HistorySource;
+import io.postrider.core.history.RetainedHistory;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
@@ -11,7 +13,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one mailbox. All but its {@link MailboxExecution} and {@link MailboxLeaderFields} is replicated and travels with a move. */
-public final class Mailbox extends MailboxLeaderFields {
+public final class Mailbox extends MailboxLeaderFields implements HistorySource {
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
 
     private static final int RECOVERY_CHANNEL_ID_GAP = 1 << 22;
@@ -277,6 +279,31 @@ public final class Mailbox extends MailboxLeaderFields {
         return offset < inbox.getNextOffset() && readerOffsets.toReaderOffset(offset) == readerOffset;
     }
 
+    @Override
+    public long getId() {
+        return id;
+    }
+
+    @Override
+    public @Nullable RetainedHistory getHistory() {
+        return history;
+    }
+
+    @Override
+    public void setHistory(@Nullable RetainedHistory newHistory) {
+        history = newHistory;
+    }
+
+    @Override
+    public long toReaderOffset(long offset) {
+        return readerOffsets.toReaderOffset(offset);
+    }
+
+    @Override
+    public long findNextJump(long offset) {
+        return readerOffsets.findNextJump(offset);
+    }
+
     /** Releases the events that every cursor has passed. */
     public void releaseConsumedEvents() {
         long offset = getGroupStartOffset();
@@ -285,6 +312,9 @@ public final class Mailbox extends MailboxLeaderFields {
         }
         for (int index = 0; index < subscriptions.size(); index++) {
             offset = Math.min(offset, subscriptions.get(index).cursor());
+        }
+        if (history != null) {
+            history.archiveEvents(this, Math.min(offset, inbox.getNextOffset()));
         }
         inbox.releaseBefore(offset);
     }
@@ -370,6 +400,9 @@ public final class Mailbox extends MailboxLeaderFields {
                     .filter(subscription -> subscription.idleMinutes() <= TEMPORARY_SUBSCRIPTION_MINUTES)
                     .toList();
             releaseConsumedEvents();
+        }
+        if (history != null) {
+            history.expireSpans(this);
         }
         inbox.trim();
     }

@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.history.RetainedHistory;
 import io.postrider.protocol.model.GroupCode;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -57,6 +58,7 @@ public final class MailboxAssembler {
             }
             case MailboxPart.OutboxEntries entries ->
                 entries.entries().forEach(entry -> mailbox.getOrCreateOutbox().restore(internEntry(entry)));
+            case MailboxPart.History history -> mailbox.history = new RetainedHistory(history.image());
             case MailboxPart.Log log -> {
                 mailbox.diagnostics = new Diagnostics(log.counters());
                 log.lines().forEach(mailbox.diagnostics::restoreLogLine);

@@ -22,6 +22,9 @@ public final class MailboxDigests {
         for (Group group : mailbox.groups) {
             hash = combineHash(hash, group.cursor, group.briefcase == null ? 0 : group.briefcase.hashPrefix());
         }
+        if (mailbox.history != null) {
+            hash = combineHash(hash, 0, mailbox.history.computeHash());
+        }
         return combineHash(
                 hash,
                 mailbox.outbox == null ? 0 : mailbox.outbox.getEntryCount(),

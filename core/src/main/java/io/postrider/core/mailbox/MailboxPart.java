@@ -1,6 +1,7 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.history.RetainedHistory;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
@@ -108,6 +109,9 @@ public sealed interface MailboxPart {
     /** Follows a header that omits the timers of this group. */
     @Tag(49)
     record Timers(int groupId, List<Timer> timers) implements MailboxPart {}
+
+    @Tag(220)
+    record History(RetainedHistory.Image image) implements MailboxPart {}
 
     record GroupImage(
             int id,

@@ -113,6 +113,9 @@ public final class MailboxWriter {
         writeRequests(mailbox.requests.getEntries());
         writeOutbox(mailbox);
         writeDiagnostics(mailbox);
+        if (mailbox.history != null) {
+            output.accept(new MailboxPart.History(mailbox.history.toImage()));
+        }
     }
 
     /** Writes parts that replace any earlier copy of the outbox. */

@@ -7,6 +7,7 @@ import io.postrider.core.mailbox.Route;
 import io.postrider.core.shard.append.AppendServer;
 import io.postrider.core.shard.cleanup.CleanupDriver;
 import io.postrider.core.shard.cleanup.SweepDriver;
+import io.postrider.core.shard.history.HistoryServer;
 import io.postrider.core.shard.move.ArrivalServer;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.operation.OperationEvaluator;
@@ -57,6 +58,7 @@ final class ShardLeader implements ShardListener {
     private final OperationServer operations;
     private final SubscriptionServer subscriptions;
     private final ShardReporter reporter;
+    private final HistoryServer history;
 
     /** Null once {@code TakeOwnership} has applied. */
     private @Nullable List<Runnable> earlyOperations = new ArrayList<>();
@@ -86,7 +88,8 @@ final class ShardLeader implements ShardListener {
         subscriptions = new SubscriptionServer(leadership);
         reporter = new ShardReporter(leadership, moves, scheduler, subscriptions.readers);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
-        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves));
+        history = new HistoryServer(leadership, this::wakeOperations);
+        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves, history));
 
         ShardState state = leadership.state;
         for (Mailbox mailbox : state.getMailboxes()) {
@@ -116,6 +119,11 @@ final class ShardLeader implements ShardListener {
             outboxes.onMailboxRemoved(mailbox);
         }
         scheduler.close();
+        history.close();
+    }
+
+    private void wakeOperations(long mailboxId) {
+        operations.wakeItems(mailboxId);
     }
 
     /** Delays an operation until the failover events exist, so that a wait covers their handlers. */
@@ -182,6 +190,9 @@ final class ShardLeader implements ShardListener {
                 sweeps.sweepIfDue();
                 arrivals.onChunk(chunk, responder);
             }
+            case DataRequest.ScanHistory scan -> history.onScan(scan, responder);
+            case DataRequest.TrimHistory trim ->
+                leadership.propose(new Command.TrimHistory(trim.trims()), 0, responder);
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
             case DataRequest.RestoreReservation restore -> arrivals.onRestoreReservation(restore, responder);
             case DataRequest.FindGains find -> new GainScan(leadership, find, responder).scanMailboxes();

@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
+import io.postrider.core.history.ShardHistory;
 import io.postrider.core.mailbox.RunTime;
 import io.postrider.core.mailbox.Silence;
 import io.postrider.core.mailbox.TimerChange;
@@ -12,6 +13,7 @@ import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.HistoryTrim;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
@@ -363,6 +365,13 @@ public sealed interface Command {
     /** Lowers the shortest timeout of the watchdogs downstream of the mailbox. */
     @Tag(141)
     record RecordDownstreamTimeout(long mailboxId, long timeoutMs) implements Command {}
+
+    /** Lets the archive free the events that mailboxes of other shards no longer retain. */
+    @Tag(220)
+    record TrimHistory(List<HistoryTrim> trims) implements Command {}
+
+    @Tag(221)
+    record ForgetTrims(ShardHistory.TrimBatch batch) implements Command {}
 
     /** Frees the acknowledged messages that a mailbox keeps for its first group. */
     @Tag(90)

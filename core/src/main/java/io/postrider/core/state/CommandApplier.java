@@ -115,6 +115,8 @@ public final class CommandApplier {
                 state.deletions.remove(forget.mailboxId());
                 state.deletionNotices.remove(forget.mailboxId());
             }
+            case Command.TrimHistory trim -> trim.trims().forEach(state.history::applyTrim);
+            case Command.ForgetTrims forget -> state.history.forgetTrims(forget.batch());
             case Command.ForgetClosure forget -> state.closures.remove(forget.closure());
             case Command.DiscardCopy discard -> copies.discardCopy(discard);
             case Command.RaiseEpoch raise -> copies.raiseEpoch(raise);
@@ -168,6 +170,7 @@ public final class CommandApplier {
                     if (item.doubtMs() != 0) {
                         RecoveryApplier.recordRepeatedCreation(mailbox, item.doubtMs());
                     }
+                    state.history.setRetention(mailbox, item.retention(), true, 0);
                     state.addMailbox(mailbox);
                     groups.attach(
                             mailbox,

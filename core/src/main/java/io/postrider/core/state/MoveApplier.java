@@ -108,6 +108,7 @@ final class MoveApplier {
             mailbox.moveHold = command.hold();
             mailbox.lastMessageClockMs = 0;
 
+            state.history.onMailboxRemoved(mailbox);
             state.addDeparture(new Departure(mailbox, command.reservationId()));
             state.removeMailbox(mailbox);
         }

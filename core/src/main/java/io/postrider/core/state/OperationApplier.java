@@ -101,6 +101,11 @@ final class OperationApplier {
                 mailbox.controller = state.interner.internController(controller.source());
                 yield OperationResult.COMPLETED;
             }
+            case Operation.SetRetention set -> {
+                state.history.setRetention(
+                        mailbox, set.retention(), false, Math.max(state.timeMs, mailbox.lastMessageAtMs));
+                yield OperationResult.COMPLETED;
+            }
             case Operation.OpenSubscription open -> SubscriptionApplier.openSubscription(mailbox, open);
             case Operation.Acknowledge acknowledge -> SubscriptionApplier.acknowledgeOffset(mailbox, acknowledge);
             case Operation.DeleteSubscription delete -> SubscriptionApplier.deleteSubscription(mailbox, delete);

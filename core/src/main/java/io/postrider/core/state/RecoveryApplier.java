@@ -32,6 +32,7 @@ final class RecoveryApplier {
             return;
         }
         state.recoveryCount = count;
+        state.history.skipLostPositions();
         // A snapshot of an earlier format lacks these, so a replay must not set them.
         if (state.getFormatVersion() >= 3) {
             state.recovery.clockMs = state.clockMs;

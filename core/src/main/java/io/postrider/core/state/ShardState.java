@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
+import io.postrider.core.history.ShardHistory;
 import io.postrider.core.mailbox.HeapAccount;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
@@ -49,6 +50,7 @@ public final class ShardState {
     public final Map<Long, DeletionNotice> deletionNotices = new LinkedHashMap<>();
     public final Set<ChannelClosure> closures = new LinkedHashSet<>();
     public final RecoveryState recovery = new RecoveryState();
+    public final ShardHistory history;
     public ShardListener listener = ShardListener.NONE;
 
     public final long[] lastInstalledIds = new long[ShardIds.FIRST_DATA_SHARD];
@@ -90,6 +92,7 @@ public final class ShardState {
     public ShardState(int shardId, MessageStore store) {
         this.shardId = shardId;
         this.store = store;
+        history = new ShardHistory(shardId, () -> clockMs, this::getMailboxes);
         heap = new HeapAccount(store.getHeapBudget());
     }
 
@@ -151,7 +154,7 @@ public final class ShardState {
                                 recovery.suspendedCopies.values().stream().map(SuspendedCopy::mailbox))
                         .flatMap(Function.identity()),
                 codes.measureCodes(),
-                hints.size() + deletions.size() + deletionNotices.size() + closures.size());
+                hints.size() + deletions.size() + deletionNotices.size() + closures.size() + history.getEntryCount());
     }
 
     /** Returns the mailbox if this shard serves it or has a suspended copy of it. */
@@ -218,6 +221,7 @@ public final class ShardState {
             mailboxesByName.put(mailbox.name, mailbox);
         }
         hints.remove(mailbox.id);
+        history.onMailboxAdded(mailbox);
         heap.measureMailbox(mailbox);
         listener.onMailboxAdded(mailbox);
     }
@@ -227,6 +231,7 @@ public final class ShardState {
         if (mailboxesByName != null) {
             mailboxesByName.remove(mailbox.name, mailbox);
         }
+        history.onMailboxRemoved(mailbox);
         heap.removeMailbox(mailbox);
         listener.onMailboxRemoved(mailbox);
     }
@@ -265,6 +270,7 @@ public final class ShardState {
         if (mailbox.hasCheckedDeletion) {
             deletionNotices.put(mailbox.id, DeletionNotice.of(mailbox));
         }
+        history.discardHistory(mailbox);
         removeMailbox(mailbox);
         mailbox.inbox.clear();
         mailbox.getRoutes().forEach(this::closeChannel);

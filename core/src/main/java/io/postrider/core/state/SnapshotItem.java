@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.history.ShardHistory;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Codec;
@@ -58,6 +59,9 @@ sealed interface SnapshotItem {
             long timeMs,
             long lostDurationMs)
             implements SnapshotItem {}
+
+    @Tag(220)
+    record History(ShardHistory.Image image) implements SnapshotItem {}
 
     /** Marks the preceding mailbox as a suspended copy. */
     @Tag(111)

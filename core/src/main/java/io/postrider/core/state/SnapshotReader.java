@@ -28,6 +28,7 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
             switch (SnapshotItem.CODEC.read(reader)) {
                 case SnapshotItem.Shard shard -> restoreShard(shard);
                 case SnapshotItem.Recovery recovery -> state.recovery.restoreItem(recovery);
+                case SnapshotItem.History history -> state.history.restoreImage(history.image());
                 case SnapshotItem.Notice(DeletionNotice notice) ->
                     state.deletionNotices.put(notice.mailboxId(), notice);
                 case SnapshotItem.Code(GroupCode code) -> {

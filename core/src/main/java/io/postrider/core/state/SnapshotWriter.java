@@ -72,6 +72,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
             addItem(state.recovery.toSnapshotItem());
         }
         state.codes.listCodes().forEach(code -> addItem(new SnapshotItem.Code(code)));
+        state.history.listImages().forEach(image -> addItem(new SnapshotItem.History(image)));
         state.deletionNotices.values().forEach(notice -> addItem(new SnapshotItem.Notice(notice)));
         state.reservations
                 .values()

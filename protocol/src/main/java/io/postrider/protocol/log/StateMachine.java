@@ -21,6 +21,11 @@ public interface StateMachine {
     /** Entries that were proposed and not yet applied may still apply, without their attachments. */
     void onLeadershipLost();
 
+    /** Returns whether entries should wait, because the output of earlier ones has yet to reach the disk. */
+    default boolean isSaturated() {
+        return false;
+    }
+
     /** Returns the last index at which the state was unusually small, or 0. */
     default long getCheckpointIndex() {
         return 0;

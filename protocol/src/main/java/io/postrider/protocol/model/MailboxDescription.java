@@ -1,6 +1,8 @@
 package io.postrider.protocol.model;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Field;
+import io.postrider.protocol.history.HistoryDescription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastMessageAtMs when the last message was accepted, or 0 before the first
  * @param missedMessageCount the acknowledged messages that were discarded before the first group was attached
  * @param details null in a list of mailboxes
+ * @param history null without retention
  */
 public record MailboxDescription(
         String name,
@@ -31,7 +34,8 @@ public record MailboxDescription(
         long oldestUnhandledAgeMs,
         long lastMessageAtMs,
         long missedMessageCount,
-        @Nullable Details details) {
+        @Nullable Details details,
+        @Field(20) @Nullable HistoryDescription history) {
     private static final int BYTES_PER_SUBSCRIPTION = 48;
 
     /** Estimates the bytes of {@link #subscriptions}. */

@@ -78,7 +78,7 @@ public interface CodeMapper {
             case Operation.ReplaceGroup replace ->
                 new Operation.ReplaceGroup(mapGroup(replace.group()), replace.immediate());
             case Operation.VerifyCreation verify ->
-                new Operation.VerifyCreation(mapGroups(verify.groups()), verify.controller());
+                new Operation.VerifyCreation(mapGroups(verify.groups()), verify.controller(), verify.retention());
             default -> group.operation();
         };
         return new DataRequest.OperationGroup(operation, group.items());

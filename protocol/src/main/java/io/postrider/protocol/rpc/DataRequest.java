@@ -4,6 +4,9 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.HistoryScan;
+import io.postrider.protocol.history.HistoryTrim;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.LimitsRevision;
@@ -268,6 +271,14 @@ public sealed interface DataRequest extends Request {
     @Tag(11)
     record CheckHeapSpace(long byteCount) implements DataRequest {}
 
+    /** Nodes only. Reads the events that a mailbox has left in this shard's archive. Answered with {@code Scanned}. */
+    @Tag(220)
+    record ScanHistory(HistoryScan scan) implements DataRequest {}
+
+    /** Nodes only. Answered with {@code Done} once the trims have applied. */
+    @Tag(221)
+    record TrimHistory(List<HistoryTrim> trims) implements DataRequest {}
+
     /** Items that share an operation, which is then encoded once. */
     record OperationGroup(Operation operation, List<Item> items) {}
 
@@ -295,9 +306,10 @@ public sealed interface DataRequest extends Request {
             long mailboxId,
             long doubtMs,
             @Field(3) boolean isRelocatable,
-            @Field(4) @Nullable MailboxParams params) {
+            @Field(4) @Nullable MailboxParams params,
+            @Field(10) @Nullable Retention retention) {
         public NamedId(String name, long mailboxId) {
-            this(name, mailboxId, 0, false, null);
+            this(name, mailboxId, 0, false, null, null);
         }
     }
 }

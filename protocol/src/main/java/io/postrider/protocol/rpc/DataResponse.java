@@ -3,6 +3,8 @@ package io.postrider.protocol.rpc;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.Excerpt;
+import io.postrider.protocol.history.HistoryFileName;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MoveGain;
 import java.util.List;
@@ -10,6 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers to {@link DataRequest}. */
 public sealed interface DataResponse extends Response {
+    @Tag(220)
+    record Scanned(Excerpt excerpt) implements DataResponse {}
+
+    @Tag(221)
+    record HistoryFiles(List<ListedFile> files) implements DataResponse {}
+
+    record ListedFile(HistoryFileName name, long byteCount) {}
+
+    @Tag(222)
+    record HistoryBytes(byte[] bytes) implements DataResponse {}
+
     /**
      * Every run that is not in {@code refusals} is saved in full, and had only new messages.
      *

@@ -3,6 +3,7 @@ package io.postrider.protocol.rpc;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxParams;
@@ -138,13 +139,14 @@ public sealed interface DirectoryRequest extends Request {
             RequestId requestId,
             long doubtMs,
             @Field(4) boolean isRelocatable,
-            @Field(5) @Nullable MailboxParams params) {
+            @Field(5) @Nullable MailboxParams params,
+            @Field(10) @Nullable Retention retention) {
         public NewMailbox(String name, int shardId, RequestId requestId) {
-            this(name, shardId, requestId, 0, false, null);
+            this(name, shardId, requestId, 0, false, null, null);
         }
 
         public NewMailbox withParams(@Nullable MailboxParams newParams) {
-            return new NewMailbox(name, shardId, requestId, doubtMs, isRelocatable, newParams);
+            return new NewMailbox(name, shardId, requestId, doubtMs, isRelocatable, newParams, retention);
         }
 
         /**

@@ -3,6 +3,8 @@ package io.postrider.protocol.rpc;
 import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.HistoryQuery;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
@@ -297,5 +299,16 @@ public sealed interface Operation {
 
     /** Fails unless a creation with {@code groups} and {@code controller} may report success for this existing mailbox. */
     @Tag(23)
-    record VerifyCreation(List<GroupSpec> groups, @Nullable String controller) implements Read {}
+    record VerifyCreation(
+            List<GroupSpec> groups,
+            @Nullable String controller,
+            @Field(2) @Nullable Retention retention) implements Read {}
+
+    /** Starts or changes the mailbox's history. A null {@code retention} discards it. */
+    @Tag(220)
+    record SetRetention(@Nullable Retention retention) implements Deduplicated {}
+
+    /** Returns a {@code HistoryPage}. */
+    @Tag(221)
+    record ReadMessages(HistoryQuery query) implements Read {}
 }

@@ -3,6 +3,9 @@ package io.postrider.protocol.rpc;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.HistoryGap;
+import io.postrider.protocol.history.OffsetRange;
+import io.postrider.protocol.history.StoredMessage;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.HandlerError;
@@ -32,6 +35,7 @@ public sealed interface OperationResult
                 OperationResult.DeadLetters,
                 OperationResult.Counted,
                 OperationResult.Forwarded,
+                OperationResult.HistoryPage,
                 OperationResult.LogLines {
     Completed COMPLETED = new Completed();
 
@@ -157,6 +161,13 @@ public sealed interface OperationResult
 
     @Tag(12)
     record Counted(long count) implements OperationResult {}
+
+    /** Messages, oldest first. {@code remainder} has the offsets that the page has not examined, or is null if there are none. */
+    @Tag(220)
+    record HistoryPage(
+            List<StoredMessage> messages,
+            List<HistoryGap> gaps,
+            @Nullable OffsetRange remainder) implements OperationResult {}
 
     @Tag(13)
     record LogLines(List<LogLine> lines) implements OperationResult {}

@@ -1,5 +1,8 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.history.HistoryQuery;
+import io.postrider.protocol.history.OffsetRange;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Role;
@@ -53,6 +56,33 @@ public final class Refusals {
         return minGain >= 0 && minGain <= 1
                 ? null
                 : new Failure(ErrorCode.INVALID_ARGUMENT, "minGain is " + minGain + "; expected a number from 0 to 1");
+    }
+
+    /** Returns null if {@code retention} is null or valid. */
+    public static @Nullable Failure checkRetention(@Nullable Retention retention) {
+        return retention == null
+                        || (Math.min(retention.maxAgeMs(), retention.maxBytes()) >= 0
+                                && Math.max(retention.maxAgeMs(), retention.maxBytes()) > 0)
+                ? null
+                : new Failure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "retention has maxAgeMs " + retention.maxAgeMs() + " and maxBytes " + retention.maxBytes()
+                                + "; expected at least one positive limit and no negative one");
+    }
+
+    /** Returns null if {@code query} is valid. */
+    public static @Nullable Failure checkQuery(HistoryQuery query) {
+        OffsetRange offsets = query.offsets();
+        String problem = null;
+        if (query.limit() < 1) {
+            problem = "limit is " + query.limit() + "; expected at least 1";
+        } else if (offsets.fromOffset() < 0 || offsets.beforeOffset() < offsets.fromOffset()) {
+            problem = "fromOffset is " + offsets.fromOffset() + " and beforeOffset is " + offsets.beforeOffset()
+                    + "; expected 0 <= fromOffset <= beforeOffset";
+        } else if (query.fromMs() < 0 || query.toMs() < query.fromMs()) {
+            problem = "fromMs is " + query.fromMs() + " and toMs is " + query.toMs() + "; expected 0 <= fromMs <= toMs";
+        }
+        return problem == null ? null : new Failure(ErrorCode.INVALID_ARGUMENT, problem);
     }
 
     private static @Nullable Failure checkSize(String subject, long byteCount, String limitName, long limit) {

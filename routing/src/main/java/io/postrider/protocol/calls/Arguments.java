@@ -43,6 +43,7 @@ public final class Arguments {
             case Operation.AttachGroups attach -> checkCode(attach.groups(), null, limits);
             case Operation.ReplaceGroup replace -> checkCode(List.of(replace.group()), null, limits);
             case Operation.SetController controller -> checkCode(List.of(), controller.source(), limits);
+            case Operation.SetRetention set -> throwIfFailed(Refusals.checkRetention(set.retention()));
             case Operation.DetachGroup detach -> checkName("group", detach.group(), limits);
             case Operation.ResumeGroup resume -> checkName("group", resume.group(), limits);
             case Operation.GetBriefcase read -> checkName("group", read.group(), limits);

@@ -9,6 +9,7 @@ import io.postrider.protocol.client.MailboxDeadLetter;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.MailboxLog;
 import io.postrider.protocol.client.MailboxMove;
+import io.postrider.protocol.client.MessageHistory;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
@@ -17,6 +18,8 @@ import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.RecoveryMode;
+import io.postrider.protocol.history.HistoryQuery;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.LogLine;
@@ -239,6 +242,25 @@ public class ClusterClient {
     public final CompletableFuture<Map<String, EncodedValue>> getBriefcases(Selector selector, String group) {
         return runner.runCall(
                 "getBriefcases", options, call -> selections.readBriefcases(call, selector, group, call::complete));
+    }
+
+    /** Starts or changes the history of the selected mailboxes. A null {@code retention} discards it. */
+    public final CompletableFuture<Void> setRetention(Selector selector, @Nullable Retention retention) {
+        return applyOperation("setRetention", selector, new Operation.SetRetention(retention));
+    }
+
+    /** Reads the history of a mailbox with retention, up to its newest message. The result names what is missing. */
+    public final CompletableFuture<MessageHistory> readMessages(String mailbox, HistoryQuery query) {
+        return readMessages(mailbox, query, Long.MAX_VALUE);
+    }
+
+    /** Leaves a remainder once the messages have reached {@code maxBytes}, which they can exceed by a page of about 1 MiB. */
+    public final CompletableFuture<MessageHistory> readMessages(String mailbox, HistoryQuery query, long maxBytes) {
+        return runner.runCall("readMessages", options, call -> {
+            Arguments.checkMailboxName(mailbox, getCachedLimits());
+            Arguments.throwIfFailed(Refusals.checkQuery(query));
+            new HistoryRead(router, call, mailbox, query, maxBytes).readPage(0, query.offsets());
+        });
     }
 
     /** Completes when every selected mailbox serves at {@code target}. */

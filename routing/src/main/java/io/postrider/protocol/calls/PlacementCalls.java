@@ -18,6 +18,7 @@ import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.routing.CreationDispatcher;
 import io.postrider.routing.CreationShape;
 import io.postrider.routing.access.Router;
@@ -67,7 +68,8 @@ final class PlacementCalls {
             if (previous != null && !Arrays.equals(encodeCode(previous), encodeCode(spec))) {
                 throw new PostriderException(
                         ErrorCode.INVALID_ARGUMENT,
-                        "mailbox '" + spec.name() + "' is listed twice with different groups or controllers");
+                        "mailbox '" + spec.name()
+                                + "' is listed twice with different groups, controllers or retention");
             }
             if (previous == null) {
                 resolutions.countItem(spec.target());
@@ -77,7 +79,10 @@ final class PlacementCalls {
             }
         }
         Limits limits = router.getTopology().getSnapshot().getLimits();
-        specs.forEach(spec -> Arguments.checkCode(spec.groups(), spec.controller(), limits));
+        for (MailboxSpec spec : specs) {
+            Arguments.checkCode(spec.groups(), spec.controller(), limits);
+            Arguments.throwIfFailed(Refusals.checkRetention(spec.retention()));
+        }
         List<SelectedMailbox> mailboxes = mailboxesByCode.values().stream()
                 .flatMap(sameCode -> orderByTarget(sameCode, specsByName).stream())
                 .toList();
@@ -187,7 +192,7 @@ final class PlacementCalls {
 
     private static byte[] encodeCode(MailboxSpec spec) {
         return SPEC_CODEC
-                .encode(new MailboxSpec("", Target.ANY, spec.groups(), spec.controller()))
+                .encode(new MailboxSpec("", Target.ANY, spec.groups(), spec.controller(), spec.retention()))
                 .copyBytes();
     }
 

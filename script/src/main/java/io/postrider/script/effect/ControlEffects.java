@@ -2,6 +2,7 @@ package io.postrider.script.effect;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.model.TimerOrigin;
@@ -57,14 +58,26 @@ public final class ControlEffects {
     }
 
     private static Effect readCreation(String mailbox, Argument options) {
-        options.checkKeys("site", "machine", "node", "groups", "controller", "params", "onError");
+        options.checkKeys("site", "machine", "node", "groups", "controller", "params", "onError", "retention");
         Argument groups = options.getProperty("groups");
         Argument controller = options.getProperty("controller");
         return new Effect.CreateMailbox(new MailboxSpec(
                 mailbox,
                 readTarget(options),
                 groups.isDefined() ? GroupArguments.readGroups(groups, options) : List.of(),
-                controller.getType() == ValueType.NULL ? null : controller.requireString()));
+                controller.getType() == ValueType.NULL ? null : controller.requireString(),
+                readRetention(options.getProperty("retention"))));
+    }
+
+    private static @Nullable Retention readRetention(Argument retention) {
+        if (retention.checkKeys("maxAgeMs", "maxBytes").getType() == ValueType.NULL) {
+            return null;
+        }
+        Argument maxAgeMs = retention.getProperty("maxAgeMs");
+        Argument maxBytes = retention.getProperty("maxBytes");
+        return Retention.ofLimits(
+                maxAgeMs.isDefined() ? maxAgeMs.requireDuration() : null,
+                maxBytes.isDefined() ? maxBytes.requireDuration() : null);
     }
 
     private static Target readTarget(Argument options) {

@@ -119,8 +119,8 @@ final class JavaContext implements HandlerContext<Object> {
 
     @Override
     public void createMailbox(MailboxSpec spec) {
-        addEffect(new Effect.CreateMailbox(
-                new MailboxSpec(spec.name(), spec.target(), List.copyOf(spec.groups()), spec.controller())));
+        addEffect(new Effect.CreateMailbox(new MailboxSpec(
+                spec.name(), spec.target(), List.copyOf(spec.groups()), spec.controller(), spec.retention())));
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -136,6 +137,7 @@ public final class EffectBuffer {
             }
             case Effect.CreateMailbox(MailboxSpec spec) -> {
                 requireValid(validator.validateController(spec.controller()));
+                requireValid(Refusals.checkRetention(spec.retention()));
                 yield checkMailboxName(spec.name())
                         + checkTarget(spec.target())
                         + checkGroups(spec.groups())

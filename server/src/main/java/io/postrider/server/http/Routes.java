@@ -10,6 +10,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.script.resource.TextResources;
 import io.postrider.server.http.Authenticator.Access;
+import io.postrider.server.view.HistoryViews;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.TokenSigner;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Maps each method and path to its endpoint and to the token that it needs. */
 final class Routes {
@@ -99,6 +101,14 @@ final class Routes {
         QueryEndpoints queries = new QueryEndpoints(gateway);
         StatusEndpoint status = new StatusEndpoint(gateway);
         addCall("GET", "/v1/briefcase", Access.OPERATOR, List.of("mailbox", "group"), queries::getBriefcase);
+        addCall(
+                "GET",
+                "/v1/history",
+                Access.OPERATOR,
+                Stream.concat(Stream.of("mailbox"), HistoryViews.QUERY_KEYS.stream())
+                        .toList(),
+                queries::readMessages);
+        addCall("GET", "/v1/log", Access.OPERATOR, List.of("mailbox"), queries::readLog);
         addCall("GET", "/v1/mailbox", Access.MONITOR, List.of("mailbox"), queries::describeMailbox);
         addCall("GET", "/v1/mailboxes", Access.MONITOR, List.of("glob", "limit"), queries::listNames);
         addCall("GET", "/v1/status", Access.MONITOR, List.of(), _ -> status::getOverview);

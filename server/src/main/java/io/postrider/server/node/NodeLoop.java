@@ -4,6 +4,7 @@ import io.postrider.core.catalog.CatalogCommand;
 import io.postrider.core.catalog.CatalogShard;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.directory.DirectoryShard;
+import io.postrider.core.history.HistoryArchive;
 import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeReport;
@@ -22,6 +23,7 @@ import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.host.ReplicaHost;
 import io.postrider.routing.access.Router;
+import io.postrider.server.history.HistoryVolume;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
@@ -61,6 +63,7 @@ final class NodeLoop implements HostListener, LoopContext {
     private final CatalogClient catalog;
     private final RequestDispatcher dispatcher;
     private final Stopwatch uptime;
+    private final HistoryVolume history;
     private final Map<Integer, ShardSupervisor> supervisors = new ConcurrentSkipListMap<>();
     private @Nullable ReplicaHost host;
     private boolean isStopping;
@@ -71,7 +74,8 @@ final class NodeLoop implements HostListener, LoopContext {
             int loopIndex,
             LoopEnvironment environment,
             ServiceFactory factory,
-            Consumer<IOException> onFatalError) {
+            Consumer<IOException> onFatalError)
+            throws IOException {
         this.agent = agent;
         this.loopIndex = loopIndex;
         this.environment = environment;
@@ -79,6 +83,7 @@ final class NodeLoop implements HostListener, LoopContext {
         this.onFatalError = onFatalError;
         config = agent.getConfig();
         uptime = new Stopwatch(environment.loop());
+        history = new HistoryVolume(environment, config.settings(), onFatalError);
         router = loopIndex == 0 ? agent.getRouter() : agent.createRouter(environment);
         catalog = loopIndex == 0
                 ? agent.getCatalog()
@@ -105,6 +110,7 @@ final class NodeLoop implements HostListener, LoopContext {
                 loop.config.settings().replication(),
                 () -> loop.config.load().get().busyPercent());
         loop.host = ReplicaHost.open(hostEnvironment, loop);
+        loop.history.deleteOrphans();
         environment.network().setReceiver(FrameType.REQUEST, loop.dispatcher);
         return loop;
     }
@@ -132,6 +138,11 @@ final class NodeLoop implements HostListener, LoopContext {
     @Override
     public ReplicaHost getHost() {
         return Objects.requireNonNull(host);
+    }
+
+    @Override
+    public HistoryVolume getHistory() {
+        return history;
     }
 
     @Override
@@ -240,7 +251,13 @@ final class NodeLoop implements HostListener, LoopContext {
                 isDiskStalled,
                 getHost().getDelayMonitor().getDelay().sustainedMs(),
                 NodeReport.ClockOffset.ZERO,
-                Stream.ofNullable(checkEligibility()).map(Failure::message).toList());
+                Stream.concat(
+                                Stream.ofNullable(checkEligibility()).map(Failure::message),
+                                history
+                                        .listProblems(config.node().getName() + " on "
+                                                + config.node().machine())
+                                        .stream())
+                        .toList());
     }
 
     void handOver(Runnable onDone) {
@@ -267,7 +284,7 @@ final class NodeLoop implements HostListener, LoopContext {
         int shardId = replica.getShardId();
         ControllerQuorum controllers =
                 new ControllerQuorum(config.node().id(), agent.getControllers(), agent.getAddresses(), router, replica);
-        ShardService service = factory.decorateService(shardId, createService(shardId, controllers));
+        ShardService service = factory.decorateService(shardId, createService(replica, controllers));
         service.start(replica);
         ShardSupervisor supervisor = new ShardSupervisor(this, agent, replica, service, controllers);
         supervisors.put(shardId, supervisor);
@@ -278,7 +295,8 @@ final class NodeLoop implements HostListener, LoopContext {
         return supervisor.getShard();
     }
 
-    private ShardService createService(int shardId, ControllerQuorum controllers) {
+    private ShardService createService(Replica replica, ControllerQuorum controllers) {
+        int shardId = replica.getShardId();
         ShardContext context = new ShardContext(
                 shardId,
                 config.node(),
@@ -288,7 +306,14 @@ final class NodeLoop implements HostListener, LoopContext {
                 new ControllerPolicy(agent.getControllers(), controllers, environment.loop(), environment.evaluator()),
                 environment.pages(),
                 config.validator(),
-                config.settings().shard());
+                config.settings().shard(),
+                ShardIds.isDataShard(shardId)
+                        ? history.openReplica(
+                                replica,
+                                router,
+                                agent.getAddresses(),
+                                config.node().id())
+                        : HistoryArchive.NONE);
         if (shardId != ShardIds.CATALOG) {
             return ShardIds.isDataShard(shardId)
                     ? factory.createDataShard(context)
@@ -310,6 +335,7 @@ final class NodeLoop implements HostListener, LoopContext {
     @Override
     public void onReplicaDeleted(Replica replica) {
         Objects.requireNonNull(supervisors.remove(replica.getShardId())).close();
+        history.deleteReplica(replica.getShardId());
         if (replica.getShardId() == ShardIds.CATALOG) {
             agent.getDiscovery().setHostsCatalog(false);
             agent.getTopology().setLocalCatalog(null);
@@ -318,6 +344,7 @@ final class NodeLoop implements HostListener, LoopContext {
 
     @Override
     public void onTick(long tickNumber) {
+        history.onTick();
         if (getHost().getDelayMonitor().isActive()) {
             supervisors.values().forEach(ShardSupervisor::selectLeader);
         }

@@ -9,6 +9,7 @@ import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.HistoryRequest;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -23,6 +24,7 @@ import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.routing.access.Router;
+import io.postrider.server.history.HistoryReplica;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.serving.HeldWatches;
@@ -128,6 +130,10 @@ final class RequestDispatcher implements Network.Receiver {
     }
 
     private void dispatchFrame(RequestFrame frame, Principal principal, Consumer<Response> responder) {
+        if (frame.request() instanceof HistoryRequest request) {
+            dispatchHistoryRequest(frame.shardId(), request, principal, responder);
+            return;
+        }
         if (!(frame.request() instanceof ClusterRequest request)) {
             dispatchToLeader(frame.shardId(), frame.request(), principal, responder);
             return;
@@ -137,6 +143,17 @@ final class RequestDispatcher implements Network.Receiver {
             dispatchClusterRequest(frame.shardId(), request, principal, responder);
         } else {
             responder.accept(refusal);
+        }
+    }
+
+    private void dispatchHistoryRequest(
+            int shardId, HistoryRequest request, Principal principal, Consumer<Response> responder) {
+        Failure refusal = Refusals.checkRole(request, principal.role(), Role.NODE);
+        HistoryReplica replica = loop.getHistory().findReplica(shardId);
+        if (refusal != null || replica == null) {
+            responder.accept(refusal != null ? refusal : createRedirect(shardId));
+        } else {
+            replica.onRequest(request, responder);
         }
     }
 

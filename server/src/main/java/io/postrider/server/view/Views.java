@@ -82,6 +82,7 @@ public final class Views {
         view.put("channelCount", mailbox.channelCount());
         view.put("movePhase", mailbox.movePhase());
         view.put("deleting", mailbox.deleting());
+        HistoryViews.addRetention(view, mailbox.history());
         view.put(
                 "replicas", info.replicas().stream().map(Views::describeReplica).toList());
         view.put(

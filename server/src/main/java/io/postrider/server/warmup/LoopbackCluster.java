@@ -4,6 +4,7 @@ import io.postrider.core.context.ShardContext;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.history.HistoryArchive;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.core.shard.DataShard;
@@ -80,7 +81,8 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
                     (checks, callback) -> callback.accept(Collections.<@Nullable Failure>nCopies(checks.size(), null)),
                     this,
                     new RequestValidator(Limits.DEFAULT, false),
-                    SETTINGS));
+                    SETTINGS,
+                    HistoryArchive.NONE));
         }
     }
 

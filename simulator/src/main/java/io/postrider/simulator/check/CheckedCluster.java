@@ -33,6 +33,7 @@ public record CheckedCluster(
                 new LifecycleChecker(cluster, history),
                 new TimerChecker(cluster, history),
                 new LimitsChecker(cluster, history),
+                new RetentionChecker(cluster, history),
                 new LeakChecker(cluster, history),
                 new AgreementChecker(cluster, history)));
         checkers.removeIf(checker -> !properties.contains(checker.property));

@@ -9,6 +9,7 @@ public enum Property {
     P5("a send is never silently dropped"),
     AGREEMENT("replicas apply the same entries and reach the same state"),
     OPERATIONS("control operations and reads give the documented results"),
+    HISTORY("a read of history returns what was accepted or names the gap, and discarded history is freed"),
     LIVENESS("all work finishes once faults stop"),
     R7("a site serves its own mailboxes without any other site"),
     LEAKS("an idle cluster holds no pages, reservations or departures");

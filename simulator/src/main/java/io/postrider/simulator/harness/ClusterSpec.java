@@ -3,6 +3,7 @@ package io.postrider.simulator.harness;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.server.node.config.HistorySettings;
 import io.postrider.server.node.config.NodeSettings;
 
 /** The topology and settings of a simulated cluster. Machine {@code i} is in site {@code i % siteCount}, and site {@code j} in region {@code j % regionCount}. */
@@ -98,6 +99,18 @@ public record ClusterSpec(
                 pageBytes,
                 byteCount,
                 regionCount);
+    }
+
+    public ClusterSpec withHistorySettings(HistorySettings history) {
+        return new ClusterSpec(
+                machineCount,
+                nodesPerMachine,
+                loopCount,
+                siteCount,
+                limits,
+                settings.withHistory(history),
+                pageBytes,
+                heapBytes);
     }
 
     public ClusterSpec withShardSettings(ShardSettings shard) {

@@ -148,6 +148,11 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
+    public boolean isSaturated() {
+        return service.isSaturated();
+    }
+
+    @Override
     public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }

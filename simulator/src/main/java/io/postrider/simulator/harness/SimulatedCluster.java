@@ -9,6 +9,7 @@ import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.routing.RemoteTopologySource;
 import io.postrider.routing.access.Router;
 import io.postrider.routing.sending.ClockSettings;
+import io.postrider.server.history.HistoryReplica;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.environment.Host;
@@ -197,6 +198,9 @@ public final class SimulatedCluster {
         for (SimulatedNode node : getNodes()) {
             if (!node.isRunning() || !node.getRuntime().isServing()) {
                 return node + (node.isRunning() ? " waits: " + node.getRuntime().getWaitReason() : " is down");
+            }
+            if (node.listArchives().stream().anyMatch(HistoryReplica::isCopying)) {
+                return node + " is copying history";
             }
         }
         for (List<ObservedReplica> replicas : groupReplicasByShard().values()) {

@@ -1,5 +1,6 @@
 package io.postrider.simulator.harness;
 
+import io.postrider.core.context.ShardContext;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.policy.NodeLimits;
@@ -10,6 +11,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.api.SupersededException;
+import io.postrider.server.history.HistoryReplica;
 import io.postrider.server.node.NodeRuntime;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
@@ -23,7 +25,9 @@ import io.postrider.simulator.environment.SimulatedPages;
 import io.postrider.simulator.environment.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,7 @@ public final class SimulatedNode {
     private final SimulatedMachine machine;
 
     private final String label;
+    private final Map<Integer, HistoryReplica> archives = new HashMap<>();
     private final List<ObservedReplica> replicas = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<SimulatedEngine> engines = new ArrayList<>();
@@ -129,6 +134,13 @@ public final class SimulatedNode {
         return replicas;
     }
 
+    public List<HistoryReplica> listArchives() {
+        return getReplicas().stream()
+                .map(replica -> archives.get(replica.getShardId()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     /** Starts a process on the node's disks, unless one is running. */
     public void start() {
         if (process != null) {
@@ -163,6 +175,14 @@ public final class SimulatedNode {
                 spec.settings(),
                 machine::getLoad);
         runtime = new NodeRuntime(config, loops, new ServiceFactory() {
+            @Override
+            public ShardService createDataShard(ShardContext context) {
+                if (started.isAlive()) {
+                    archives.put(context.shardId(), (HistoryReplica) context.archive());
+                }
+                return ServiceFactory.super.createDataShard(context);
+            }
+
             @Override
             public ShardService decorateService(int shardId, ShardService service) {
                 ObservedReplica replica = new ObservedReplica(SimulatedNode.this, started, shardId, service);

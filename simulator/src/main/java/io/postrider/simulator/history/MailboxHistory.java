@@ -18,6 +18,7 @@ public final class MailboxHistory {
     /** The events by offset, including those that the mailbox has released. */
     public final List<AcceptedEvent> events = new ArrayList<>();
 
+    public final RetentionModel retention = new RetentionModel();
     public final Map<Integer, GroupHistory> groups = new TreeMap<>();
 
     /** One location for each epoch. */

@@ -136,6 +136,7 @@ public final class ShadowShard implements ShardListener {
             recordRuns(group);
         }
         recordDiagnostics(mailbox);
+        getHistory(mailbox).retention.observeMailbox(mailbox);
         mailbox.subscriptions.forEach(subscription ->
                 getHistory(mailbox).subscriptionStarts.putIfAbsent(subscription.name(), subscription.cursor()));
     }
@@ -169,8 +170,9 @@ public final class ShadowShard implements ShardListener {
     private void recordEvents(Mailbox changed) {
         MailboxHistory mailbox = getHistory(changed);
         for (long offset = mailbox.events.size(); offset < changed.inbox.getNextOffset(); offset++) {
-            ReceivedMessage record =
-                    ReceivedMessage.readEvent(new ByteReader(changed.inbox.readRecord(offset)), offset);
+            byte[] bytes = changed.inbox.readRecord(offset);
+            mailbox.retention.recordEvent(bytes.length);
+            ReceivedMessage record = ReceivedMessage.readEvent(new ByteReader(bytes), offset);
             if (record == null) {
                 Event event = changed.inbox.readEvent(offset);
                 mailbox.events.add(new MailboxHistory.AcceptedEvent(

@@ -70,7 +70,9 @@ final class CallTracker {
         checked.cluster().getCoverage().count("call failure " + code);
         boolean isJustified = switch (code) {
             case MAILBOX_NOT_FOUND, NO_MATCH -> expected == null || expected.isDeletionStarted();
-            case INVALID_ARGUMENT -> String.valueOf(error.getMessage()).contains(RandomHandlers.COMPILE_ERROR);
+            case INVALID_ARGUMENT ->
+                String.valueOf(error.getMessage())
+                        .contains(expectedCodes.contains(code) ? "has no retention" : RandomHandlers.COMPILE_ERROR);
             case LIMIT_EXCEEDED ->
                 expectedCodes.contains(code)
                         || (String.valueOf(error.getMessage()).contains("MiB of live data")

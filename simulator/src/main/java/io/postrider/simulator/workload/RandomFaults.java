@@ -6,6 +6,7 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.server.node.config.MachineLoad;
+import io.postrider.simulator.check.RetentionChecker;
 import io.postrider.simulator.environment.Host;
 import io.postrider.simulator.environment.NetworkFaults;
 import io.postrider.simulator.environment.Scheduler;
@@ -338,6 +339,7 @@ public final class RandomFaults implements ClusterObserver {
     }
 
     private void fillDisk(SimulatedMachine machine) {
+        cluster.getCoverage().count(RetentionChecker.EVICTING_FAULT);
         long freeBytes = scheduler.drawChance(0.5) ? 0 : scheduler.drawLogUniform(1, 300 << 10);
         injectFault(
                 () -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(freeBytes)),

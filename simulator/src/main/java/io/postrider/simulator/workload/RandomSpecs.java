@@ -5,6 +5,7 @@ import io.postrider.core.context.ShardSettings;
 import io.postrider.core.context.SubscriptionSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.server.node.config.HistorySettings;
 import io.postrider.server.node.config.LeaderSettings;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.EngineFaults;
@@ -34,6 +35,8 @@ public final class RandomSpecs {
                                 (int) scheduler.drawLogUniform(100, 4000),
                                 (int) scheduler.drawLogUniform(1000, 60_000)));
         int siteCount = scheduler.getRandom().nextInt(1, 4);
+                                (int) scheduler.drawLogUniform(1000, 60_000)),
+                drawHistorySettings(scheduler));
         return new ClusterSpec(
                         machineCount,
                         machineCount <= 4 && scheduler.drawChance(0.1) ? 2 : 1,
@@ -90,6 +93,18 @@ public final class RandomSpecs {
                         scheduler.drawElement(List.of(0, 0, 1000)),
                         (int) scheduler.drawLogUniform(100, 5000),
                         (int) scheduler.drawLogUniform(100, 5000));
+    }
+
+    private static HistorySettings drawHistorySettings(Scheduler scheduler) {
+        return new HistorySettings(
+                (int) scheduler.drawLogUniform(200, 64 << 10),
+                (int) scheduler.drawLogUniform(50, 8 << 10),
+                (int) scheduler.drawLogUniform(1, 32),
+                scheduler.drawLogUniform(1 << 10, 1 << 20),
+                (int) scheduler.drawLogUniform(500, 64 << 10),
+                (int) scheduler.drawLogUniform(300, 10_000),
+                (int) scheduler.drawLogUniform(40_000, 80_000),
+                (int) scheduler.drawLogUniform(1000, 10_000));
     }
 
     private static ReplicationSettings drawReplicationSettings(Scheduler scheduler) {

@@ -38,6 +38,7 @@ public final class RandomWorkload {
     private final GroupFactory groups;
     private final RandomHandlers handlers;
     private final List<Operator> operators;
+    private final HistoryReader historyReader;
     private final List<Subscriber> subscribers = new ArrayList<>();
 
     /** The calls that unblock mailboxes at the end are independent of the calls that wait for those mailboxes. */
@@ -58,6 +59,7 @@ public final class RandomWorkload {
         operators = List.of(new Operator(checked, calls, groups), new Operator(checked, calls, groups));
         cleanupCalls = new CallTracker(checked);
         cleanupOperator = new Operator(checked, cleanupCalls, groups);
+        historyReader = new HistoryReader(checked, calls);
         actions = new ActionMix(cluster);
         devices = new Devices(checked, profile);
         devices.addActions(actions);
@@ -135,6 +137,12 @@ public final class RandomWorkload {
     }
 
     private void addReadActions() {
+        if (historyReader.isEnabled()) {
+            actions.addAction(
+                    "readMessages", 8, () -> historyReader.readRandomRange(drawOperator().client, drawMailbox()));
+            actions.addOptionalAction(
+                    "setRetention", 1, () -> historyReader.setRetention(drawOperator().client, drawSelector()));
+        }
         actions.addOptionalAction("getBriefcase", 4, () -> drawOperator().getBriefcase(drawMailbox(), drawGroup()));
         actions.addOptionalAction("describeMailbox", 2, () -> drawOperator().describeMailbox(drawMailbox()));
         actions.addOptionalAction("waitUntilHandled", 2, () -> drawOperator().waitUntilHandled(drawMailbox()));
@@ -210,6 +218,8 @@ public final class RandomWorkload {
     public void finishWork() {
         handlers.stop();
         waitUntilFinished();
+        historyReader.readAllMailboxes(drawOperator().client);
+        waitUntilFinished();
         if (scheduler.drawChance(0.5)) {
             // A refused stage leaves the later ones, and the cleanup then removes the cause.
             for (int attempt = 0; attempt < 2; attempt++) {
@@ -266,7 +276,7 @@ public final class RandomWorkload {
     }
 
     private void createMailbox(String name) {
-        drawOperator().createMailbox(groups.defineMailbox(name, null));
+        drawOperator().createMailbox(groups.defineMailbox(name, null).withRetention(historyReader.drawRetention()));
     }
 
     private Operator drawOperator() {

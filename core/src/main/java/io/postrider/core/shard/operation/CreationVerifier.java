@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.SpecHash;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -44,6 +45,12 @@ final class CreationVerifier {
                         || mailbox.possibleSpecHashes.contains(unorderedSpecHash)
                 ? null
                 : findDifference(mailbox, creation);
+        Retention retention = creation.retention();
+        if (difference == null
+                && retention != null
+                && (mailbox.history == null || !mailbox.history.hasRetention(retention))) {
+            difference = "its retention differs; use setRetention";
+        }
         if (difference == null) {
             return OperationResult.COMPLETED;
         }

@@ -191,6 +191,10 @@ final class HeldRequest {
                 letters.deadLetters().stream()
                         .mapToLong(Diagnostics::measureDeadLetter)
                         .sum();
+            case OperationResult.HistoryPage page ->
+                page.messages().stream()
+                        .mapToLong(message -> message.record().length())
+                        .sum();
             case OperationResult.LogLines log ->
                 log.lines().stream()
                         .mapToLong(line -> 2L * Long.BYTES

@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.DetachPreview;
 import io.postrider.core.mailbox.Diagnostics;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.history.HistoryServer;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.operation.HeldRequest.Item;
@@ -16,7 +17,9 @@ import io.postrider.core.state.DeletionRules;
 import io.postrider.core.state.Failures;
 import io.postrider.core.state.Ownership;
 import io.postrider.core.state.ShardState;
+import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.SenderIdentity;
@@ -37,10 +40,13 @@ public final class OperationEvaluator {
     private final ShardState state;
     private final HandlerScheduler scheduler;
     private final MoveDriver moves;
+    private final HistoryServer history;
     private final CreationVerifier creations;
     private final ForwardingWait forwarding;
 
-    public OperationEvaluator(Leadership leadership, HandlerScheduler scheduler, MoveDriver moves) {
+    public OperationEvaluator(
+            Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, HistoryServer history) {
+        this.history = history;
         this.leadership = leadership;
         this.scheduler = scheduler;
         this.moves = moves;
@@ -56,8 +62,11 @@ public final class OperationEvaluator {
         Mailbox mailbox = state.findMailbox(item.request.mailboxId());
         OperationResult result = item.isResponseFull()
                 ? requestRetry(item, leadership.context.loop().getNanoTime())
-                : mailbox == null ? evaluateAbsent(item) : evaluatePresent(item, mailbox);
+                : evaluateOperation(item, mailbox);
         if (result != null && item.tryFinish(result)) {
+            if (result instanceof OperationResult.HistoryPage) {
+                history.endRead(item.resumeToken);
+            }
             return;
         }
         if (item.requiredBytes > 0) {
@@ -65,6 +74,25 @@ public final class OperationEvaluator {
         } else if (mailbox != null) {
             item.result = requestRetry(item, measureProgress(item, mailbox));
         }
+    }
+
+    private @Nullable OperationResult evaluateOperation(Item item, @Nullable Mailbox mailbox) {
+        if (item.operation instanceof Operation.ReadMessages(HistoryQuery query)
+                && history.hasRead(item.resumeToken, item.request.mailboxId(), query)) {
+            // The read continues after a move, so that it also ends for a mailbox that keeps moving.
+            return history.findPage(item.resumeToken);
+        }
+        return mailbox == null ? evaluateAbsent(item) : evaluatePresent(item, mailbox);
+    }
+
+    private @Nullable OperationResult startRead(Item item, Mailbox mailbox, HistoryQuery query) {
+        if (mailbox.history == null) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "mailbox '" + mailbox.name + "' has no retention, and so no history; use setRetention");
+        }
+        item.resumeToken = history.startRead(mailbox, mailbox.history, query);
+        return history.findPage(item.resumeToken);
     }
 
     private static OperationResult requestRetry(Item item, long progress) {
@@ -155,6 +183,7 @@ public final class OperationEvaluator {
                                 .map(Failures::describeFailedEvent)
                                 .toList(),
                         list.afterId());
+            case Operation.ReadMessages read -> startRead(item, mailbox, read.query());
             case Operation.ReadLog read -> readLog(mailbox, read.afterId());
             // The mailbox arrived after the request, so the change has not been logged.
             default -> requestRetry(item, 0);

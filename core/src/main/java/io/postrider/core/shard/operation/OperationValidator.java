@@ -38,6 +38,8 @@ final class OperationValidator {
             case Operation.ReplaceGroup replace -> validator.validateGroups(List.of(replace.group()));
             case Operation.SetParams set -> validator.validateParams(set.params());
             case Operation.SetController controller -> validator.validateController(controller.source());
+            case Operation.SetRetention set -> Refusals.checkRetention(set.retention());
+            case Operation.ReadMessages read -> Refusals.checkQuery(read.query());
             case Operation.OpenSubscription open -> validator.validateName("subscription", open.name());
             case Operation.Move move
             when !ShardIds.isDataShard(move.destinationShardId()) ->

@@ -67,7 +67,8 @@ public final class Descriptions {
                 measureAgeMs(mailbox, findOldestOffset(mailbox), nowMs),
                 mailbox.lastMessageAtMs,
                 mailbox.missedMessageCount,
-                isDetailed ? describeDetails(mailbox, leadership.clock.getNowMs() + mailbox.clockOffsetMs) : null);
+                isDetailed ? describeDetails(mailbox, leadership.clock.getNowMs() + mailbox.clockOffsetMs) : null,
+                mailbox.history == null ? null : mailbox.history.describeHistory(mailbox, leadership.clock.getNowMs()));
     }
 
     /** Returns the age of the oldest event that {@code group} has yet to run, or 0. */

@@ -3,6 +3,7 @@ package io.postrider.server.node.placement;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.replication.host.ReplicaHost;
 import io.postrider.routing.access.Router;
+import io.postrider.server.history.HistoryVolume;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.discovery.AddressBook;
 import io.postrider.server.node.discovery.CatalogClient;
@@ -19,6 +20,8 @@ public interface LoopContext {
     CatalogClient getCatalog();
 
     ReplicaHost getHost();
+
+    HistoryVolume getHistory();
 
     long getUptimeMs();
 

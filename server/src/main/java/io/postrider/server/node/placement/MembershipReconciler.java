@@ -9,6 +9,7 @@ import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
 import io.postrider.replication.raft.Memberships;
+import io.postrider.server.history.HistoryReplica;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.ArrayList;
@@ -158,9 +159,21 @@ public final class MembershipReconciler {
         } else if (!isImprovement(plan, status, node)) {
             removeMember(plan, node);
         } else if (learner.isCaughtUp()) {
-            promoteLearner(
-                    plan, status, node, canGrow(plan, status, node) ? null : choosePredecessor(plan, status, node));
+            NodeInfo predecessor = canGrow(plan, status, node) ? null : choosePredecessor(plan, status, node);
+            if (predecessor == null || isHistorySafe(plan, status, node, predecessor)) {
+                promoteLearner(plan, status, node, predecessor);
+            }
         }
+    }
+
+    /** Only the repair of a lost voter whose peers have all history need not wait until the learner has copied it. */
+    private boolean isHistorySafe(ShardPlan plan, ReplicaStatus status, NodeInfo learner, NodeInfo predecessor) {
+        HistoryReplica history = loop.getHistory().findReplica(replica.getShardId());
+        return history == null
+                || history.isCompleteAt(learner)
+                || (getFitness(plan, status, predecessor) == Fitness.LOST
+                        && replica.getMembership().voters().stream()
+                                .allMatch(voter -> voter.id() == predecessor.id() || history.isCompleteAt(voter)));
     }
 
     private void promoteLearner(ShardPlan plan, ReplicaStatus status, NodeInfo node, @Nullable NodeInfo predecessor) {

@@ -187,6 +187,11 @@ public final class HostedShard implements StateMachine {
     }
 
     @Override
+    public boolean isSaturated() {
+        return service.isSaturated();
+    }
+
+    @Override
     public long getCheckpointIndex() {
         return service.getCheckpointIndex();
     }

@@ -1,0 +1,233 @@
+package io.postrider.server.history;
+
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.history.HistoryFileName;
+import io.postrider.protocol.history.OffsetRange;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.HistoryRequest;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.replication.disk.DamagedFileException;
+import io.postrider.replication.disk.DiskQueue;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills the holes of a replica, which a downloaded snapshot, a damaged file or an eviction leaves, with the files of its peers. It
+ * copies the newest first, for as long as the disk has space.
+ */
+final class HistoryCopier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryCopier.class);
+    private static final int CALL_TIMEOUT_MS = 10_000;
+    private static final int RETRY_DELAY_MS = 1000;
+
+    /** Times the collection interval, how often a replica asks again for what no peer had, or what did not fit. */
+    private static final int SETTLED_INTERVAL_FACTOR = 3;
+
+    private final HistoryVolume volume;
+    private final FileSet fileSet;
+    private final HistoryPeers peers;
+    private final HistoryReplica replica;
+    private final Set<HistoryFileName> damagedNames = new HashSet<>();
+
+    /** The holes that the last conclusive round could not fill. */
+    private List<OffsetRange> acceptedHoles = List.of();
+
+    private long nextRoundMs;
+    private @Nullable Long silentSinceMs;
+    private boolean isRunning;
+
+    private record Source(NodeInfo peer, DataResponse.ListedFile file) {}
+
+    HistoryCopier(HistoryVolume volume, FileSet fileSet, HistoryPeers peers, HistoryReplica replica) {
+        this.volume = volume;
+        this.fileSet = fileSet;
+        this.peers = peers;
+        this.replica = replica;
+        nextRoundMs = volume.loop.getMonotonicMs();
+    }
+
+    /** Returns whether the replica has all history that it can get and has space for. */
+    boolean isComplete() {
+        return replica.listHoles().stream()
+                .allMatch(hole -> hole.subtract(acceptedHoles).isEmpty());
+    }
+
+    void onTick() {
+        List<OffsetRange> holes = replica.listHoles();
+        long delayMs = isComplete() ? (long) SETTLED_INTERVAL_FACTOR * volume.settings.collectionIntervalMs() : 0;
+        if (isRunning || holes.isEmpty() || volume.loop.getMonotonicMs() - nextRoundMs < delayMs) {
+            return;
+        }
+        isRunning = true;
+        peers.callAll(
+                new HistoryRequest.ListHistoryFiles(holes.getLast().beforeOffset()),
+                CALL_TIMEOUT_MS,
+                responses -> onListed(holes, responses));
+    }
+
+    private void onListed(List<OffsetRange> holes, Map<NodeInfo, Response> responses) {
+        List<Source> sources = new ArrayList<>();
+        responses.forEach((peer, response) -> {
+            if (response instanceof DataResponse.HistoryFiles listing) {
+                listing.files().forEach(file -> sources.add(new Source(peer, file)));
+            }
+        });
+        sources.sort(Comparator.comparingLong(
+                source -> -source.file.name().positions().beforeOffset()));
+        long nowMs = volume.loop.getMonotonicMs();
+        boolean hasSilentPeer = responses.values().stream().anyMatch(Failure.class::isInstance);
+        silentSinceMs = hasSilentPeer ? Objects.requireNonNullElse(silentSinceMs, nowMs) : null;
+        boolean isConclusive = silentSinceMs == null || nowMs - silentSinceMs >= volume.settings.peerTimeoutMs();
+        copyFiles(sources.iterator(), isSuccessful -> {
+            isRunning = false;
+            nextRoundMs = volume.loop.getMonotonicMs() + RETRY_DELAY_MS;
+            if (isSuccessful && isConclusive) {
+                List<OffsetRange> filled = fileSet.getFiles().stream()
+                        .map(HistoryFile::getPositions)
+                        .toList();
+                acceptedHoles = holes.stream()
+                        .flatMap(hole -> hole.subtract(filled).stream())
+                        .toList();
+            }
+        });
+    }
+
+    /** Reports false if a peer has failed or has replaced a file, so that the round must be repeated. */
+    private void copyFiles(Iterator<Source> sources, Consumer<Boolean> onEnded) {
+        List<OffsetRange> holes = replica.listHoles();
+        while (sources.hasNext() && !replica.isClosed()) {
+            Source source = sources.next();
+            HistoryFileName name = source.file.name();
+            if (!damagedNames.contains(name)
+                    && holes.stream()
+                            .anyMatch(hole -> !hole.intersect(name.positions()).isEmpty())) {
+                new Download(source, () -> copyFiles(sources, onEnded), onEnded).start();
+                return;
+            }
+        }
+        onEnded.accept(true);
+    }
+
+    private final class Download {
+        private final Source source;
+        private final Runnable onNext;
+        private final Consumer<Boolean> onEnded;
+        private final HistoryFileName name;
+
+        // These belong to the disk thread.
+        private @Nullable PendingFile file;
+        private @Nullable HistoryFileReader verifier;
+        private int verifiedBlockCount;
+
+        Download(Source source, Runnable onNext, Consumer<Boolean> onEnded) {
+            this.source = source;
+            this.onNext = onNext;
+            this.onEnded = onEnded;
+            name = new HistoryFileName(peers.getShardId(), source.file.name().positions(), volume.drawFileId());
+        }
+
+        void start() {
+            submitStep(() -> volume.hasSpaceWithoutEviction(source.file.byteCount()), hasSpace -> {
+                if (hasSpace) {
+                    requestBytes(0);
+                } else {
+                    onEnded.accept(true);
+                }
+            });
+        }
+
+        private void requestBytes(long position) {
+            if (position >= source.file.byteCount()) {
+                verifyFile();
+                return;
+            }
+            HistoryRequest request = new HistoryRequest.ReadHistoryFile(source.file.name(), position);
+            peers.callPeer(source.peer, request, CALL_TIMEOUT_MS, response -> {
+                if (response instanceof DataResponse.HistoryBytes(byte[] bytes) && !replica.isClosed()) {
+                    // A file that ends early fails its verification.
+                    submitStep(
+                            () -> appendBytes(bytes), size -> requestBytes(bytes.length == 0 ? Long.MAX_VALUE : size));
+                } else {
+                    finish(() -> onEnded.accept(false));
+                }
+            });
+        }
+
+        private long appendBytes(byte[] bytes) throws IOException {
+            if (file == null) {
+                file = new PendingFile(fileSet.disk, name);
+            }
+            file.appendBytes(Slice.of(bytes));
+            return file.getSize();
+        }
+
+        private void verifyFile() {
+            if (replica.isClosed()) {
+                finish(onNext);
+                return;
+            }
+            submitStep(this::verifyNextBlocks, isAdded -> {
+                if (isAdded) {
+                    finish(onNext);
+                } else {
+                    verifyFile();
+                }
+            });
+        }
+
+        /** Returns whether the file is complete and has been added. */
+        private boolean verifyNextBlocks() throws IOException {
+            PendingFile pending = Objects.requireNonNull(file);
+            if (verifier == null) {
+                verifier = new HistoryFileReader(HistoryFile.readFooter(name, pending.file), pending.file);
+            }
+            for (long byteCount = 0; verifiedBlockCount < verifier.info.blockCount(); ) {
+                byteCount += verifier.readSection(verifiedBlockCount++).length();
+                if (byteCount >= volume.settings.stepBytes()) {
+                    return false;
+                }
+            }
+            pending.commit();
+            fileSet.addFile(verifier.info);
+            return true;
+        }
+
+        private <T> void submitStep(DiskQueue.Query<T> step, Consumer<T> onResult) {
+            volume.queue.submitQuery(step, onResult, exception -> {
+                LOGGER.warn(
+                        "Cannot copy {} from {}: {}",
+                        source.file.name().format(),
+                        source.peer.getName(),
+                        exception.getMessage());
+                if (exception instanceof DamagedFileException) {
+                    damagedNames.add(source.file.name());
+                    finish(onNext);
+                } else {
+                    finish(() -> onEnded.accept(false));
+                }
+            });
+        }
+
+        private void finish(Runnable continuation) {
+            volume.queue.submitCleanup(() -> {
+                if (file != null) {
+                    file.close();
+                }
+            });
+            continuation.run();
+        }
+    }
+}

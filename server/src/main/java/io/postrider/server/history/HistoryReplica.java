@@ -1,0 +1,272 @@
+package io.postrider.server.history;
+
+import io.postrider.core.history.HistoryArchive;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.history.Excerpt;
+import io.postrider.protocol.history.HistoryFileName;
+import io.postrider.protocol.history.HistoryQuery;
+import io.postrider.protocol.history.HistoryScan;
+import io.postrider.protocol.history.OffsetRange;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.HistoryRequest;
+import io.postrider.protocol.rpc.Response;
+import io.postrider.replication.disk.DiskFile;
+import io.postrider.replication.disk.DiskFullException;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The archive of one replica of a data shard. Events collect in a buffer, which becomes a file when it is full or a snapshot starts.
+ * Until then the log has them, so they are as durable as the rest of the state.
+ */
+public final class HistoryReplica implements HistoryArchive {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryReplica.class);
+    private static final int MAX_PENDING_BUFFER_COUNT = 4;
+    private static final int PEER_SCAN_TIMEOUT_MS = 3000;
+
+    private final HistoryVolume volume;
+    private final FileSet fileSet;
+    private final HistoryPeers peers;
+    private final HistoryCopier copier;
+    private final HistoryCompactor compactor;
+    private EventBuffer buffer;
+    private @Nullable Owner owner;
+
+    /** Where the buffer starts. */
+    private long bufferPosition;
+
+    /** The positions before this one are in files, or missing. */
+    private long flushedPosition;
+
+    private int pendingBufferCount;
+    private long pendingBytes;
+    private boolean hasStarted;
+    private boolean isClosed;
+
+    HistoryReplica(HistoryVolume volume, FileSet fileSet, HistoryPeers peers) {
+        this.volume = volume;
+        this.fileSet = fileSet;
+        this.peers = peers;
+        buffer = new EventBuffer(volume.pages);
+        copier = new HistoryCopier(volume, fileSet, peers, this);
+        compactor = new HistoryCompactor(volume, fileSet, this);
+    }
+
+    @Override
+    public void setOwner(@Nullable Owner newOwner) {
+        flushEvents();
+        owner = newOwner;
+        if (newOwner != null) {
+            bufferPosition = newOwner.getPosition();
+            flushedPosition = Math.max(flushedPosition, bufferPosition);
+        }
+    }
+
+    @Override
+    public void appendEvents(long mailboxId, long firstOffset, Slice records) {
+        startIfRestored();
+        buffer.addRun(mailboxId, firstOffset, records);
+        if (buffer.getByteCount() >= volume.settings.bufferBytes()) {
+            flushEvents();
+        }
+    }
+
+    @Override
+    public void flushEvents() {
+        long position = owner == null ? bufferPosition : owner.getPosition();
+        if (position == bufferPosition) {
+            return;
+        }
+        startIfRestored();
+        HistoryFileName name =
+                new HistoryFileName(peers.getShardId(), new OffsetRange(bufferPosition, position), volume.drawFileId());
+        EventBuffer full = buffer;
+        EventBuffer.View view = full.createView();
+        long nowMs = volume.loop.getWallClockMs();
+        buffer = new EventBuffer(volume.pages);
+        bufferPosition = position;
+        pendingBufferCount++;
+        pendingBytes += full.getByteCount();
+        volume.queue.submitQuery(
+                () -> {
+                    long evictedMaxMs = volume.evictFiles();
+                    return tryWriteFile(name, view, full.getByteCount()) ? evictedMaxMs : nowMs;
+                },
+                evictedMaxMs -> {
+                    full.releasePages();
+                    pendingBufferCount--;
+                    pendingBytes -= full.getByteCount();
+                    flushedPosition = Math.max(flushedPosition, position);
+                    volume.recordEviction(evictedMaxMs);
+                },
+                volume.queue::reportFatalError);
+    }
+
+    @Override
+    public boolean isSaturated() {
+        return pendingBufferCount >= MAX_PENDING_BUFFER_COUNT;
+    }
+
+    @Override
+    public void scanEvents(HistoryScan scan, Consumer<Excerpt> callback) {
+        HistoryQuery query = scan.query();
+        scanLocally(scan, local -> {
+            if (local.listMissingOffsets(query).isEmpty()
+                    || (!local.isUncertain() && listHoles().isEmpty())) {
+                callback.accept(local);
+                return;
+            }
+            peers.callAll(
+                    new HistoryRequest.ScanReplica(scan),
+                    PEER_SCAN_TIMEOUT_MS,
+                    responses -> callback.accept(responses.values().stream()
+                            .map(response -> response instanceof DataResponse.Scanned scanned
+                                    ? scanned.excerpt()
+                                    : Excerpt.createEmpty(query, response instanceof Failure))
+                            .reduce(local, (first, second) -> first.merge(second, query))));
+        });
+    }
+
+    /** Serves another replica. */
+    public void onRequest(HistoryRequest request, Consumer<Response> responder) {
+        switch (request) {
+            case HistoryRequest.ScanReplica(HistoryScan scan) ->
+                scanLocally(scan, excerpt -> responder.accept(new DataResponse.Scanned(excerpt)));
+            case HistoryRequest.ListHistoryFiles(long endPosition) -> {
+                if (bufferPosition < endPosition) {
+                    flushEvents();
+                }
+                volume.runAfterQueuedWork(() ->
+                        responder.accept(new DataResponse.HistoryFiles(fileSet.getFiles().stream()
+                                .filter(file -> file.getPositions().fromOffset() < endPosition)
+                                .map(file -> new DataResponse.ListedFile(file.name(), file.fileBytes()))
+                                .toList())));
+            }
+            case HistoryRequest.ReadHistoryFile read ->
+                volume.queue.submitQuery(
+                        () -> readFile(read),
+                        responder,
+                        exception -> responder.accept(createFailure(String.valueOf(exception.getMessage()))));
+            case HistoryRequest.CheckHistory(long position) ->
+                responder.accept(hasHistory(position) ? Response.DONE : createFailure("its history is incomplete"));
+        }
+    }
+
+    /**
+     * Returns whether the member {@code node} is known to have all history that this shard can still provide. A caller that gets
+     * false must ask again, because the answer of another node arrives later.
+     */
+    public boolean isCompleteAt(NodeInfo node) {
+        long position = owner == null ? 0 : owner.getPosition();
+        return position == 0 || (peers.isSelf(node) ? hasHistory(position) : peers.isCompleteAt(node, position));
+    }
+
+    /** Returns the size of the events in the files and buffers, including discarded ones. */
+    public long getStoredBytes() {
+        return fileSet.sumEventBytes() + buffer.getByteCount() + pendingBytes;
+    }
+
+    /** Returns whether the replica lacks history that a peer may have. */
+    public boolean isCopying() {
+        return !copier.isComplete();
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    List<OffsetRange> listHoles() {
+        return fileSet.listHoles(flushedPosition);
+    }
+
+    void onTick() {
+        startIfRestored();
+        if (owner != null && owner.getPosition() > 0) {
+            copier.onTick();
+            compactor.onTick(owner);
+        }
+    }
+
+    /** Returns whether the replica has, or is writing, any file. */
+    boolean close() {
+        isClosed = true;
+        owner = null;
+        if (buffer.getByteCount() > 0) {
+            volume.runAfterQueuedWork(buffer::releasePages);
+        }
+        return bufferPosition > 0 || !fileSet.getFiles().isEmpty();
+    }
+
+    private boolean hasHistory(long position) {
+        return owner != null && owner.getPosition() >= position && copier.isComplete();
+    }
+
+    /**
+     * Once, deletes the files after the first state of this process. The log archives their events again, unless they are from an
+     * earlier replica or from entries that a forced recovery discards.
+     */
+    private void startIfRestored() {
+        if (!hasStarted && owner != null) {
+            hasStarted = true;
+            long position = bufferPosition;
+            Predicate<HistoryFile> isLater = file -> file.getPositions().fromOffset() >= position;
+            if (fileSet.getFiles().stream().anyMatch(isLater)) {
+                volume.queue.submitCleanup(() -> fileSet.deleteFiles(isLater));
+            }
+        }
+    }
+
+    /** Disk thread. Returns false if the disk has no space, in which case the events are evicted. */
+    private boolean tryWriteFile(HistoryFileName name, EventBuffer.View view, long byteCount) throws IOException {
+        if (!volume.hasSpaceAboveReserve(byteCount)) {
+            return false;
+        }
+        try (PendingFile file = new PendingFile(fileSet.disk, name)) {
+            HistoryFileWriter writer = new HistoryFileWriter(file, volume.settings);
+            view.writeRuns(writer);
+            fileSet.addFile(writer.finishFile());
+            return true;
+        } catch (DiskFullException _) {
+            return false;
+        }
+    }
+
+    /** The disk thread has written all earlier buffers by the time it runs the scan, and writes this one only afterwards. */
+    private void scanLocally(HistoryScan scan, Consumer<Excerpt> callback) {
+        EventBuffer.View view = buffer.createView();
+        boolean isRestoring = owner == null;
+        if (isClosed) {
+            callback.accept(Excerpt.createEmpty(scan.query(), true));
+            return;
+        }
+        volume.queue.submitQuery(
+                () -> new ReplicaScan(fileSet, scan).scanEvents(view),
+                excerpt -> callback.accept(excerpt.merge(Excerpt.createEmpty(scan.query(), isRestoring), scan.query())),
+                exception -> {
+                    LOGGER.warn("Cannot read history in {}: {}", fileSet.disk, exception.getMessage());
+                    callback.accept(Excerpt.createEmpty(scan.query(), true));
+                });
+    }
+
+    /** Disk thread. */
+    private Response readFile(HistoryRequest.ReadHistoryFile request) throws IOException {
+        if (fileSet.getFiles().stream().noneMatch(file -> file.name().equals(request.name()))) {
+            return createFailure(request.name().format() + " no longer exists");
+        }
+        try (DiskFile file = fileSet.disk.openFile(request.name().format())) {
+            return new DataResponse.HistoryBytes(file.read(request.position(), volume.settings.stepBytes()));
+        }
+    }
+
+    private Failure createFailure(String reason) {
+        return new Failure(ErrorCode.UNAVAILABLE, "a replica of shard " + peers.getShardId() + " refuses: " + reason);
+    }
+}

@@ -1,0 +1,340 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.client.MessageHistory;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.history.HistoryDescription;
+import io.postrider.protocol.history.HistoryFileName;
+import io.postrider.protocol.history.HistoryGap;
+import io.postrider.protocol.history.HistoryQuery;
+import io.postrider.protocol.history.OffsetRange;
+import io.postrider.protocol.history.Retention;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.server.history.HistoryReplica;
+import io.postrider.server.node.config.HistorySettings;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SentMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** History through moves, faults, expiry and a full disk. */
+final class RetentionTest {
+    private static final String NAME = "rig";
+    private static final Retention UNLIMITED = Retention.ofBytes(1L << 40);
+    private static final HistorySettings SETTINGS =
+            new HistorySettings(2048, 256, 8, 64 << 10, 1024, 1000, 60_000, 10_000);
+
+    private Scenario scenario;
+    private SendStream stream;
+    private int sentCount;
+
+    /** 120 hops exceed the number of spans that a mailbox keeps apart. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 120})
+    void mailboxThatKeepsMovingReadsAsOneSequence(int hopCount) {
+        startCluster(4, UNLIMITED);
+        for (int hop = 1; hop <= hopCount; hop++) {
+            sendAndHandle(5);
+            scenario.moveMailbox(NAME, scenario.getMachine(hop % 4));
+        }
+        sendMessages(3);
+        List<Message> all = assertWholeHistory();
+
+        Message pivot = all.get(100);
+        assertThat(readSequences(
+                        HistoryQuery.ALL.withBeforeOffset(pivot.offset()).withLimit(42)))
+                .isEqualTo(listSequences(59, 100));
+        assertThat(readSequences(HistoryQuery.ALL.withFromOffset(pivot.offset()).withLimit(42)))
+                .isEqualTo(listSequences(101, 142));
+        long fromMs = all.get(40).acceptedAtMs();
+        assertThat(readSequences(HistoryQuery.ALL.withFromMs(fromMs).withToMs(pivot.acceptedAtMs())))
+                .isEqualTo(all.stream()
+                        .filter(message ->
+                                message.acceptedAtMs() >= fromMs && message.acceptedAtMs() < pivot.acceptedAtMs())
+                        .map(Message::sequence)
+                        .toList());
+        assertThat(scenario.history.findMailbox(NAME).state.history.getHeapBytes())
+                .isLessThan(2048);
+    }
+
+    @Test
+    void historySurvivesPowerLossOfAllMachines() {
+        startCluster(3, UNLIMITED);
+        for (int round = 0; round < 3; round++) {
+            sendAndHandle(200);
+            scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+            scenario.cluster.startMachines();
+            scenario.waitUntilSettled();
+            assertWholeHistory();
+        }
+    }
+
+    @Test
+    void historyFollowsTheRepairOfEveryReplica() {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(600);
+        scenario.moveMailbox(NAME, scenario.getMachine(1));
+        for (int index = 0; index < 3; index++) {
+            sendAndHandle(100);
+            scenario.getMachine(index).installEmptyDisk();
+            scenario.getMachine(index).start();
+            waitForStatus(ClusterStatus::isHealthy);
+        }
+        assertWholeHistory();
+    }
+
+    @Test
+    void historyFollowsTheDrainOfAllMachinesThatHadIt() {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(600);
+        scenario.moveMailbox(NAME, scenario.getMachine(1));
+        sendAndHandle(100);
+        for (int index = 0; index < 3; index++) {
+            scenario.cluster.addMachine().start();
+        }
+        scenario.waitUntilSettled();
+        // Slow disks let the membership change long before the files could follow it.
+        scenario.cluster.getMachines().forEach(machine -> machine.setMaxDiskLatencyNanos(100_000_000));
+        List<CompletableFuture<Void>> drains = IntStream.range(0, 3)
+                .mapToObj(index -> scenario.operator.drain(
+                        Target.ofMachine(scenario.getMachine(index).getName())))
+                .toList();
+        drains.forEach(scenario.cluster::await);
+        scenario.cluster.removeFaults();
+        assertWholeHistory();
+        scenario.cluster.waitUntil(
+                "the drained machines have no history",
+                () -> IntStream.range(0, 3)
+                        .allMatch(index -> listFiles(scenario.getMachine(index)).isEmpty()));
+    }
+
+    @Test
+    void damagedFilesAreReadFromPeersAndCopiedAgain() {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(300);
+        scenario.scheduler.runFor(5000);
+        SimulatedMachine leader = scenario.getMachine(0);
+        listFiles(leader).forEach(leader.getDisks().getFirst()::corruptFile);
+        assertWholeHistory();
+        waitForStatus(ClusterStatus::isHealthy);
+        scenario.getMachine(1).installEmptyDisk();
+        scenario.getMachine(1).start();
+        waitForStatus(ClusterStatus::isHealthy);
+        assertWholeHistory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"delete", "removal of the retention", "expiry"})
+    void discardedHistoryLeavesEveryShard(String cause) {
+        startCluster(4, Retention.ofAge(120_000));
+        for (int hop = 1; hop <= 4; hop++) {
+            sendAndHandle(100);
+            scenario.moveMailbox(NAME, scenario.getMachine(hop % 4));
+        }
+        assertWholeHistory();
+        assertThat(sumStoredBytes()).isGreaterThan(3L * 20 * sentCount);
+        switch (cause) {
+            case "delete" -> scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of(NAME), true));
+            case "expiry" -> scenario.scheduler.runFor(130_000);
+            default -> scenario.cluster.await(scenario.operator.setRetention(Selector.of(NAME), null));
+        }
+        scenario.cluster.waitUntil("no replica stores history", () -> sumStoredBytes() == 0);
+        if (cause.equals("expiry")) {
+            MessageHistory history = readHistory(HistoryQuery.ALL);
+            assertThat(history.messages()).isEmpty();
+            assertThat(history.gaps()).containsExactly(createGap(0, getEndOffset(), HistoryGap.Reason.NOT_RETAINED));
+        }
+    }
+
+    @Test
+    void maxBytesKeepsTheNewestMessagesAndBoundsTheFiles() {
+        int maxBytes = 8000;
+        startCluster(3, Retention.ofBytes(maxBytes));
+        for (int round = 0; round < 20; round++) {
+            sendAndHandle(100);
+        }
+        MessageHistory history = readHistory(HistoryQuery.ALL);
+        HistoryDescription description = scenario.cluster
+                .await(scenario.operator.describeMailbox(NAME))
+                .orElseThrow()
+                .description()
+                .history();
+        assertThat(description.byteCount()).isBetween((long) maxBytes, maxBytes * 13L / 10);
+        assertThat(history.gaps())
+                .containsExactly(createGap(0, description.firstOffset(), HistoryGap.Reason.NOT_RETAINED));
+        assertThat(history.messages().stream().map(Message::sequence))
+                .isEqualTo(listSequences(sentCount - history.messages().size() + 1, sentCount));
+        scenario.cluster.waitUntil("the files shrink", () -> sumStoredBytes() < 3L * 2 * maxBytes);
+    }
+
+    @Test
+    void fullDisksEvictTheOldestHistoryBeforeASendIsRefused() {
+        startCluster(3, UNLIMITED);
+        scenario.cluster
+                .getMachines()
+                .forEach(machine ->
+                        machine.getDisks().getFirst().limitFreeBytes(2 * ReplicationSettings.TINY.reserveBytes()));
+        // In total, the history exceeds the free space.
+        for (int round = 0; round < 200; round++) {
+            sendAndHandle(100);
+            scenario.scheduler.runFor(100);
+            assertThat(scenario.cluster.await(scenario.operator.getStatus()).reasons())
+                    .noneMatch(reason -> reason.contains("is full"));
+        }
+        assertThat(stream.getFailure()).isNull();
+        waitForStatus(status -> status.reasons().stream().anyMatch(reason -> reason.contains("has evicted history")));
+        MessageHistory history = readHistory(HistoryQuery.ALL);
+        assertThat(history.gaps())
+                .containsExactly(createGap(0, history.messages().getFirst().offset(), HistoryGap.Reason.LOST));
+        assertThat(history.messages().stream().map(Message::sequence))
+                .isEqualTo(listSequences(sentCount - history.messages().size() + 1, sentCount));
+    }
+
+    @Test
+    void rangeOfAnUnreachableShardIsNamedAndReturnsWithIt() {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(50);
+        int formerShardId = scenario.history.findMailbox(NAME).shardId;
+        long endOffset = getEndOffset();
+        scenario.moveMailbox(NAME, scenario.getMachine(1));
+        sendAndHandle(50);
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || RequestFrame.decodeFrame(frame, Role.NODE).shardId() != formerShardId;
+        scenario.cluster.getNetwork().addFilter(filter);
+        MessageHistory history = readHistory(HistoryQuery.ALL);
+        assertThat(history.gaps()).containsExactly(createGap(0, endOffset, HistoryGap.Reason.UNREACHABLE));
+        assertThat(history.messages().stream().map(Message::sequence)).isEqualTo(listSequences(52, sentCount));
+        assertThat(readHistory(HistoryQuery.ALL.withLimit(50)).gaps()).isEmpty();
+        scenario.cluster.getNetwork().removeFilter(filter);
+        assertWholeHistory();
+    }
+
+    @Test
+    void mailboxWithoutRetentionHasNoHistoryUntilItGetsOne() {
+        startCluster(3, null);
+        sendAndHandle(300);
+        assertThat(scenario.cluster.getMachines())
+                .allMatch(machine -> listFiles(machine).isEmpty());
+        scenario.assertFailure(
+                scenario.operator.readMessages(NAME, HistoryQuery.ALL), ErrorCode.INVALID_ARGUMENT, "has no retention");
+        scenario.assertFailure(
+                scenario.operator.createMailbox(createSpec(UNLIMITED)), ErrorCode.GROUP_CONFLICT, "retention differs");
+        scenario.assertFailure(
+                scenario.operator.setRetention(Selector.of(NAME), new Retention(0, 0)),
+                ErrorCode.INVALID_ARGUMENT,
+                "at least one positive limit");
+        long firstOffset = getEndOffset();
+        scenario.cluster.await(scenario.operator.setRetention(Selector.of(NAME), UNLIMITED));
+        scenario.cluster.await(scenario.operator.createMailbox(createSpec(UNLIMITED)));
+        sendAndHandle(10);
+        MessageHistory history = readHistory(HistoryQuery.ALL);
+        assertThat(history.gaps()).containsExactly(createGap(0, firstOffset, HistoryGap.Reason.NOT_RETAINED));
+        assertThat(history.messages()).hasSize(10);
+    }
+
+    private void startCluster(int machineCount, Retention retention) {
+        ClusterSpec spec = Scenario.createSpec(machineCount);
+        scenario = new Scenario(1, spec.withHistorySettings(SETTINGS));
+        scenario.cluster.await(scenario.operator.createMailbox(createSpec(retention)));
+        stream = scenario.openStream(NAME);
+        sentCount = 1;
+    }
+
+    private MailboxSpec createSpec(Retention retention) {
+        return new MailboxSpec(
+                NAME,
+                Target.ofMachine(scenario.getMachine(0).getName()),
+                List.of(HandlerRuntime.defineGroup("limits", "version 1")),
+                null,
+                retention);
+    }
+
+    private void sendMessages(int count) {
+        scenario.sendMessages(stream, count);
+        sentCount += count;
+    }
+
+    private void sendAndHandle(int count) {
+        sendMessages(count);
+        scenario.waitUntilHandled(NAME);
+    }
+
+    private void waitForStatus(Predicate<ClusterStatus> condition) {
+        scenario.cluster.waitUntilNoProblem(() -> {
+            ClusterStatus status = scenario.cluster.await(scenario.operator.getStatus());
+            return condition.test(status) ? null : Map.entry(Property.LIVENESS, "the status has " + status.reasons());
+        });
+    }
+
+    private MessageHistory readHistory(HistoryQuery query) {
+        return scenario.cluster.await(scenario.operator.readMessages(NAME, query));
+    }
+
+    private List<Long> readSequences(HistoryQuery query) {
+        MessageHistory history = readHistory(query);
+        assertThat(history.gaps()).isEmpty();
+        return history.messages().stream().map(Message::sequence).toList();
+    }
+
+    private List<Message> assertWholeHistory() {
+        MessageHistory history = readHistory(HistoryQuery.ALL);
+        assertThat(history.gaps()).isEmpty();
+        assertThat(history.messages().stream().map(Message::sequence)).isEqualTo(listSequences(1, sentCount));
+        for (Message message : history.messages()) {
+            SentMessage.Acceptance accepted =
+                    scenario.history.identifyMessage(message.body().bytes().copyBytes()).acceptance;
+            assertThat(List.of(message.offset(), message.sender(), message.acceptedAtMs()))
+                    .isEqualTo(List.of(
+                            accepted.readerOffset(),
+                            accepted.record().sender(),
+                            accepted.record().acceptedAtMs()));
+        }
+        return history.messages();
+    }
+
+    private long getEndOffset() {
+        return scenario.history.findMailbox(NAME).events.size();
+    }
+
+    private long sumStoredBytes() {
+        return scenario.cluster.getNodes().stream()
+                .flatMap(node -> node.listArchives().stream())
+                .mapToLong(HistoryReplica::getStoredBytes)
+                .sum();
+    }
+
+    private static List<String> listFiles(SimulatedMachine machine) {
+        return machine.getDisks().getFirst().listFiles().stream()
+                .filter(name -> name.startsWith(HistoryFileName.PREFIX))
+                .toList();
+    }
+
+    private static List<Long> listSequences(long first, long last) {
+        return LongStream.rangeClosed(first, last).boxed().toList();
+    }
+
+    private static HistoryGap createGap(long fromOffset, long beforeOffset, HistoryGap.Reason reason) {
+        return new HistoryGap(new OffsetRange(fromOffset, beforeOffset), reason);
+    }
+}
