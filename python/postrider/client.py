@@ -8,10 +8,9 @@ from typing import Any
 
 from .connection import ConnectionPool
 from .discovery import NodeDiscovery
+from .history import History, read_history
 from .node_cache import NodeCache
 from .nodes import NodeRotation, format_url, is_loopback
-from .history import History, read_history
-from .nodes import format_url, is_loopback
 from .sender import Sender
 from .subscription import Subscription
 from .values import decode_value

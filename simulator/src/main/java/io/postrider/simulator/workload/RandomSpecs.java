@@ -33,10 +33,9 @@ public final class RandomSpecs {
                                 (int) scheduler.drawLogUniform(20, 200),
                                 (int) scheduler.drawLogUniform(1000, 6000),
                                 (int) scheduler.drawLogUniform(100, 4000),
-                                (int) scheduler.drawLogUniform(1000, 60_000)));
-        int siteCount = scheduler.getRandom().nextInt(1, 4);
                                 (int) scheduler.drawLogUniform(1000, 60_000)),
                 drawHistorySettings(scheduler));
+        int siteCount = scheduler.getRandom().nextInt(1, 4);
         return new ClusterSpec(
                         machineCount,
                         machineCount <= 4 && scheduler.drawChance(0.1) ? 2 : 1,
