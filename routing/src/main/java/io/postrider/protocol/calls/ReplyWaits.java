@@ -122,13 +122,29 @@ final class ReplyWaits {
                     channel.getMailboxId(),
                     RequestId.NONE,
                     new Operation.AwaitOutputs(),
-                    (_, _) -> step.setStep(subscription.checkForMessages(this::onChecked))));
+                    (_, _) -> checkSubscription()));
         }
 
-        /** The subscription's own stream gets a waiting message at about the same time. */
-        private void onChecked(boolean isEmpty) {
-            step.setStep(router.getLoop()
-                    .schedule(isEmpty ? 0 : clock.getThresholdMs(), TimeUnit.MILLISECONDS, this::finish));
+        private void checkSubscription() {
+            long offset = subscription.getNextOffset();
+            step.setStep(subscription.checkForMessages(isEmpty -> {
+                if (isEmpty) {
+                    finish();
+                } else {
+                    awaitPage(offset);
+                }
+            }));
+        }
+
+        /** The subscription's own stream may still be retrying after a fault. */
+        private void awaitPage(long offset) {
+            step.setStep(router.getLoop().schedule(clock.getThresholdMs(), TimeUnit.MILLISECONDS, () -> {
+                if (subscription.getNextOffset() == offset && polledSubscriptions.contains(subscription)) {
+                    awaitPage(offset);
+                } else {
+                    finish();
+                }
+            }));
         }
 
         void finish() {

@@ -169,6 +169,10 @@ final class StreamingSubscription extends Subscription {
         };
     }
 
+    long getNextOffset() {
+        return nextOffset;
+    }
+
     /** Asks the leader, and reports whether it has confirmed that no message is waiting. */
     Cancellable checkForMessages(Consumer<Boolean> callback) {
         return router.getPages().fetchAt(mailbox, location, new PageFetcher.Listener() {

@@ -87,7 +87,7 @@ public final class SendChannel extends MailboxTracker
     /** The clock of {@link #client}, if that is another process and stamps its messages. */
     private @Nullable RemoteClock remoteClock;
 
-    /** When a gateway got the request whose messages the channel sends. */
+    /** When a gateway got the request with the first buffered message. */
     private long arrivalMs;
 
     private long lastSendMs = Long.MIN_VALUE / 2;
@@ -217,13 +217,13 @@ public final class SendChannel extends MailboxTracker
     }
 
     public void send(byte[] body, int offset, int length) {
-        send(isStamping ? context.clock.getProducer() : null, body, offset, length);
+        send(null, body, offset, length);
     }
 
     /**
      * Copies one encoded body into the buffer. Does nothing after the channel has failed or been cancelled.
      *
-     * @param producer the thread that has sent it, or null if the channel has no stamps
+     * @param producer the thread that has sent it, or null for the current one
      */
     public void send(@Nullable Producer producer, byte[] body, int offset, int length) {
         if (closed) {
@@ -233,9 +233,16 @@ public final class SendChannel extends MailboxTracker
             measureSilence();
         }
         int previousBytes = buffer.getByteCount();
-        if (producer != null) {
-            buffer.addStampedMessage((int) stampMessage(producer), body, offset, length);
+        if (isStamping) {
+            buffer.addStampedMessage(
+                    (int) stampMessage(producer == null ? context.clock.getProducer() : producer),
+                    body,
+                    offset,
+                    length);
         } else {
+            arrivalMs = previousBytes == 0 && context.reporter.isGateway
+                    ? context.clock.readTime(context.loop.getMonotonicMs())
+                    : arrivalMs;
             buffer.addMessage(body, offset, length);
         }
         if (queuedShardId == NOT_QUEUED) {
@@ -287,7 +294,9 @@ public final class SendChannel extends MailboxTracker
 
     /** Returns the lower of {@code promiseMs} and the stamp of the first unacknowledged message. */
     long limitPromise(long promiseMs) {
-        return buffer.isEmpty() ? promiseMs : Math.min(promiseMs, context.clock.expandStamp(buffer.getFirstStamp()));
+        return buffer.isEmpty()
+                ? promiseMs
+                : Math.min(promiseMs, isStamping ? context.clock.expandStamp(buffer.getFirstStamp()) : arrivalMs);
     }
 
     /** Answers the shard {@code askingShardId}, whose stream's promises cover this channel from now on. {@code presentMs} is the client's time. */
@@ -353,7 +362,6 @@ public final class SendChannel extends MailboxTracker
 
     /** Makes the mailbox's timers wait for the messages that this gateway has just received. */
     public void registerGateway() {
-        arrivalMs = context.clock.readTime(context.loop.getMonotonicMs());
         needsRegistration = true;
         context.reporter.addRequest(this);
     }

@@ -33,12 +33,12 @@ class ClientStallTest {
 
     @Test
     void flushAfterSeveralSendsRaisesNoAlarm() {
-        device.sender.assumeAcknowledgementWaits();
         scenario.cluster.getNetwork().addFilter(archiveOutage);
         archive.sendMessage(20);
         device.startSilence(300);
         scheduler.runFor(500);
         device.isSending = false;
+        archive.startFlush();
         scheduler.runFor(3000);
         scenario.cluster.getNetwork().removeFilter(archiveOutage);
         scenario.waitUntilAnswered(archive);
