@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.MessageRun;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -33,15 +34,16 @@ public record SenderClock(
 
     /** Returns the blocked time that precedes the run at {@code position}. */
     public long findBlockedMs(byte[] array, int position) {
-        for (int index = 0; index < blocks.size(); index++) {
-            ClientTime.Block block = blocks.get(index);
-            if (block.mailboxId() == LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID)
-                    && block.channelId() == LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID)
-                    && block.sequence() == LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE)) {
-                return block.blockedMs();
-            }
+        if (blocks.isEmpty()) {
+            return 0;
         }
-        return 0;
+        ClientTime.Block key = new ClientTime.Block(
+                LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID),
+                LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID),
+                LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE),
+                0);
+        int index = Collections.binarySearch(blocks, key, ClientTime.Block.ORDER);
+        return index < 0 ? 0 : blocks.get(index).blockedMs();
     }
 
     /** Gives {@code times} the event time of the message whose stamp is at {@code position}. */

@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param promiseMs all messages with an earlier stamp are acknowledged, if the client sends them to this shard; 0 promises nothing
  * @param delayedMailboxIds the exceptions to the promise
  * @param lastBlockMs the promise does not cover a channel whose last stamp is below this, because it may have been blocked since
- * @param blocks the messages of the batch that follow blocked time
+ * @param blocks the messages of the batch that follow blocked time, in {@link Block#ORDER}
  */
 public record ClientTime(
         long clientKey,
@@ -24,7 +25,11 @@ public record ClientTime(
     public static final int STAMP_BYTES = Integer.BYTES;
 
     /** The cluster has blocked the application for {@code blockedMs} between the message {@code sequence}, which starts a run, and the one before. */
-    public record Block(long mailboxId, int channelId, long sequence, long blockedMs) {}
+    public record Block(long mailboxId, int channelId, long sequence, long blockedMs) {
+        public static final Comparator<Block> ORDER = Comparator.comparingLong(Block::mailboxId)
+                .thenComparingInt(Block::channelId)
+                .thenComparingLong(Block::sequence);
+    }
 
     /** Returns the time with the low bits of {@code stamp} that is at most {@code nowMs}. */
     public static long expandStamp(int stamp, long nowMs) {

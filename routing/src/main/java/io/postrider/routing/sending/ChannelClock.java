@@ -26,8 +26,8 @@ final class ChannelClock {
     private int handlerWaitCount;
     private boolean isUnacknowledged;
 
-    /** The thread that may await the acknowledgement outside a call. */
-    private @Nullable Producer waiter;
+    /** Whether {@link #producer} may await the acknowledgement outside a call. */
+    private boolean hasWaiter;
 
     private int waiterGeneration;
 
@@ -39,11 +39,17 @@ final class ChannelClock {
         return lastSendMs;
     }
 
+    /** Reads the first and the last field. The result has no meaning. */
+    long prefetchFields() {
+        return producerBaseMs + (producer == null ? 0 : 1);
+    }
+
     /** Returns the blocked time since the previous message. {@code sendMs} is on the loop's clock. */
     long recordSend(Producer sender, long sendMs) {
         addProducerTime(0);
         long resultMs = Math.min(blockedMs, Math.max(0, sendMs - lastSendMs));
         if (producer != sender) {
+            endProducerWait();
             producer = sender;
         }
         sender.recordSend(sendMs, sendMs - client.getThresholdMs());
@@ -55,7 +61,7 @@ final class ChannelClock {
             isUnacknowledged = true;
             client.addWaitingChannels(1);
             if (client.mayAwaitAcknowledgements()) {
-                waiter = sender;
+                hasWaiter = true;
                 waiterGeneration = client.addWait(sender, sendMs);
             }
         }
@@ -88,8 +94,8 @@ final class ChannelClock {
     }
 
     void recordAcknowledgement(boolean isLast) {
-        if (waiter != null && waiter.hasWait(waiterGeneration)) {
-            client.confirmBlock(waiter);
+        if (hasWaiter && producer != null && producer.hasWait(waiterGeneration)) {
+            client.confirmBlock(producer);
         }
         confirmBlock();
         if (isLast) {
@@ -104,9 +110,13 @@ final class ChannelClock {
             client.addWaitingChannels(-1);
             waitStartMs = handlerWaitCount == 0 ? NOT_WAITING : waitStartMs;
         }
-        if (waiter != null) {
-            client.removeWait(waiter, waiterGeneration);
-            waiter = null;
+        endProducerWait();
+    }
+
+    private void endProducerWait() {
+        if (hasWaiter && producer != null) {
+            client.removeWait(producer, waiterGeneration);
+            hasWaiter = false;
         }
     }
 

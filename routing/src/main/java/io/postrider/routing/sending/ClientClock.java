@@ -3,7 +3,6 @@ package io.postrider.routing.sending;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,7 +36,7 @@ public final class ClientClock {
     private final List<Producer> waitingProducers = new ArrayList<>();
 
     /** The latest pauses of this process. They are silences, even if the application was waiting. */
-    private final ArrayDeque<Pause> pauses = new ArrayDeque<>();
+    private final List<Pause> pauses = new ArrayList<>();
 
     private volatile boolean mayAwaitAcknowledgements;
 
@@ -202,8 +201,9 @@ public final class ClientClock {
         }
         detectPause(nowMs);
         long activeMs = nowMs - startMs;
-        for (Pause pause : pauses) {
-            activeMs -= Math.max(0, pause.endMs() - Math.max(startMs, pause.startMs()));
+        for (int index = pauses.size() - 1; index >= 0 && pauses.get(index).endMs() > startMs; index--) {
+            Pause pause = pauses.get(index);
+            activeMs -= pause.endMs() - Math.max(startMs, pause.startMs());
         }
         return activeMs;
     }

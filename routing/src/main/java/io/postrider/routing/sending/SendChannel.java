@@ -494,7 +494,7 @@ public final class SendChannel extends MailboxTracker
     public long prefetchState(int depth) {
         return depth == 0
                 ? getMailboxId() + lastSendMs + (closed ? 1 : 0) + (stallReason == null ? 0 : 1)
-                : buffer.prefetchFields() + clock.getLastSendMs();
+                : buffer.prefetchFields() + clock.prefetchFields();
     }
 
     /** Reads what {@link #writeRun} needs, for a depth from 0 to 2. */

@@ -255,6 +255,7 @@ final class ShardSender {
     }
 
     private @Nullable ClientTime createBatchTime(long nowMs, List<ClientTime.Block> blocks) {
+        blocks.sort(ClientTime.Block.ORDER);
         if (remoteClock != null) {
             return remoteClock.createTime(blocks);
         }
