@@ -5,6 +5,7 @@ import io.postrider.cli.io.ProgressBar;
 import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.model.Target;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code postrider drain}. */
-@Command(name = "drain", description = "Move all replicas off a node or machine, and retire it.")
+@Command(name = "drain", description = "Move all replicas off a node, machine or site, and retire it.")
 public final class DrainCommand implements Runnable {
     private static final class Selection {
         @Parameters(paramLabel = "NAME", description = "A node id or a machine name.")
@@ -24,6 +25,9 @@ public final class DrainCommand implements Runnable {
 
         @Option(names = "--machine", paramLabel = "MACHINE", description = "The machine whose nodes to drain.")
         private @Nullable String machine;
+
+        @Option(names = "--site", paramLabel = "SITE", description = "The site whose nodes to drain.")
+        private @Nullable String site;
     }
 
     @Mixin
@@ -44,7 +48,7 @@ public final class DrainCommand implements Runnable {
             connection
                     .getOutput()
                     .out()
-                    .println((target.node() == null ? target.machine() : target.node())
+                    .println(Objects.toString(target.site(), Objects.toString(target.node(), target.machine()))
                             + " is drained and can be stopped");
         }
     }
@@ -52,7 +56,7 @@ public final class DrainCommand implements Runnable {
     private Target selectTarget(ClusterClient client) {
         String name = selection.name;
         if (name == null) {
-            return new Target(null, selection.machine, selection.node);
+            return new Target(selection.site, selection.machine, selection.node);
         }
         boolean isNodeId = client.listNodes().join().stream()
                 .anyMatch(node -> node.info().getName().equals(name));

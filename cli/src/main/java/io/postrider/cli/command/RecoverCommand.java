@@ -6,14 +6,20 @@ import io.postrider.protocol.cluster.ClusterStatus.DegradedShard;
 import io.postrider.protocol.cluster.RecoveryMode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** {@code postrider recover}. */
 @Command(name = "recover", description = "Revive the shards that have lost their quorum for good.")
@@ -42,15 +48,28 @@ public final class RecoverCommand implements Runnable {
     @ArgGroup(multiplicity = "1")
     private Selection selection = new Selection();
 
+    @Option(
+            names = "--abandon-site",
+            paramLabel = "SITE",
+            description =
+                    "With --accept-data-loss: retire a site that is permanently off, and delete and list the mailboxes that had all replicas there.")
+    private @Nullable String abandonedSite;
+
+    @Spec
+    private @Nullable CommandSpec spec;
+
     @Override
     public void run() {
+        if (abandonedSite != null && !selection.acceptsDataLoss) {
+            throw new ParameterException(
+                    Objects.requireNonNull(spec).commandLine(), "--abandon-site needs --accept-data-loss");
+        }
         try (connection) {
-            RecoveryMode mode = selection.acceptsDataLoss ? RecoveryMode.ACCEPT_DATA_LOSS : RecoveryMode.TRUST_DISKS;
-            List<Integer> shardIds = connection.getClient().recover(mode).join();
-            connection
-                    .getOutput()
-                    .out()
-                    .println(shardIds.isEmpty() ? "No shard was recovered" : "Recovered shards " + shardIds);
+            if (abandonedSite == null) {
+                recoverShards();
+            } else {
+                abandonSite(abandonedSite);
+            }
             List<String> waitingShards =
                     listLeaderlessShards(
                                     () -> connection
@@ -71,6 +90,29 @@ public final class RecoverCommand implements Runnable {
                                         : "\nBring a missing machine back, or use --accept-data-loss to continue from the longest reachable log."));
             }
         }
+    }
+
+    private void recoverShards() {
+        RecoveryMode mode = selection.acceptsDataLoss ? RecoveryMode.ACCEPT_DATA_LOSS : RecoveryMode.TRUST_DISKS;
+        List<Integer> shardIds = connection.getClient().recover(mode).join();
+        connection
+                .getOutput()
+                .out()
+                .println(shardIds.isEmpty() ? "No shard was recovered" : "Recovered shards " + shardIds);
+    }
+
+    private void abandonSite(String site) {
+        var out = connection.getOutput().out();
+        AtomicInteger lostCount = new AtomicInteger();
+        connection
+                .getClient()
+                .abandonSite(site, names -> {
+                    names.forEach(name -> out.println("Lost mailbox " + Output.escapeControlCharacters(name)));
+                    out.flush();
+                    lostCount.addAndGet(names.size());
+                })
+                .join();
+        out.println("Abandoned site " + site + ", and deleted " + lostCount + " lost mailboxes");
     }
 
     /** Returns the shards that have no leader in any poll, because a busy leader can miss a single poll. */

@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class AssignmentPublisher {
     private static final int MAX_CONCURRENT_CALLS = 64;
 
-    /** Each costs a TLS handshake, which delays the leader's heartbeats and responses. */
-    private static final int MAX_CONCURRENT_FIRST_CALLS = 12;
+    /** The first call to a node costs a TLS handshake, so their window shrinks while the leader's commits are slow. */
+    private static final int MIN_FIRST_CALL_WINDOW = 12;
+
+    private static final int MAX_FIRST_CALL_WINDOW = 128;
+    private static final int MAX_COMMIT_DELAY_MS = 150;
 
     private static final int CALL_TIMEOUT_MS = 2000;
     private static final int MAX_RETRY_DELAY_MS = 8000;
@@ -57,6 +60,7 @@ final class AssignmentPublisher {
     private Cancellable confirmationTimer = Cancellable.NONE;
     private int callCount;
     private int firstCallCount;
+    private int firstCallWindow = 3 * MIN_FIRST_CALL_WINDOW;
     private boolean isStopped;
 
     private static final class Attempt {
@@ -75,9 +79,10 @@ final class AssignmentPublisher {
     }
 
     void start() {
-        state.listNodes().stream()
+        enqueueNewNodes(state.listNodes().stream()
                 .filter(node -> !node.isDelivered())
-                .forEach(node -> enqueueNode(node.getInfo().id()));
+                .map(node -> node.getInfo().id())
+                .toList());
         sendQueued();
     }
 
@@ -113,7 +118,7 @@ final class AssignmentPublisher {
         }
     }
 
-    /** Queues nodes that have just joined. Neighbors get their assignments together, because a new shard waits for all its voters. */
+    /** Queues nodes that this leader has no connection to yet. Neighbors get their assignments together, because a new shard waits for all its voters. */
     void enqueueNewNodes(List<Long> nodeIds) {
         state.resolveNodes(nodeIds).stream()
                 .sorted(Comparator.comparing(NodeInfo::region)
@@ -121,6 +126,14 @@ final class AssignmentPublisher {
                         .thenComparing(NodeInfo::machine))
                 .filter(node -> attempts.putIfAbsent(node.id(), new Attempt()) == null)
                 .forEach(node -> newNodeIds.add(node.id()));
+    }
+
+    void recordCommitDelay(long delayMs) {
+        int step = newNodeIds.isEmpty() ? 0 : MIN_FIRST_CALL_WINDOW / 2;
+        firstCallWindow = Math.clamp(
+                delayMs > MAX_COMMIT_DELAY_MS ? firstCallWindow * 3 / 4 : firstCallWindow + step,
+                MIN_FIRST_CALL_WINDOW,
+                MAX_FIRST_CALL_WINDOW);
     }
 
     /** Ends the retry delay of a node that has shown that it is up. */
@@ -136,10 +149,8 @@ final class AssignmentPublisher {
     }
 
     void sendQueued() {
-        while (callCount < MAX_CONCURRENT_CALLS
-                && (!queuedNodeIds.isEmpty()
-                        || (!newNodeIds.isEmpty() && firstCallCount < MAX_CONCURRENT_FIRST_CALLS))) {
-            boolean isFirstCall = queuedNodeIds.isEmpty();
+        while (canCallQueuedNode() || (!newNodeIds.isEmpty() && firstCallCount < firstCallWindow)) {
+            boolean isFirstCall = !canCallQueuedNode();
             long nodeId = (isFirstCall ? newNodeIds : queuedNodeIds).removeFirstLong();
             firstCallCount += isFirstCall ? 1 : 0;
             Attempt attempt = Objects.requireNonNull(attempts.get(nodeId));
@@ -161,6 +172,10 @@ final class AssignmentPublisher {
                         sendQueued();
                     });
         }
+    }
+
+    private boolean canCallQueuedNode() {
+        return !queuedNodeIds.isEmpty() && callCount - firstCallCount < MAX_CONCURRENT_CALLS;
     }
 
     private @Nullable NodeInfo chooseRelay(Assignment assignment) {

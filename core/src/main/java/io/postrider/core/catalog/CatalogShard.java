@@ -137,6 +137,7 @@ public final class CatalogShard implements ShardService {
             case ClusterRequest.PutLimits put -> putLimits(put, responder);
             case ClusterRequest.PutRebalancing put -> putRebalancing(put, responder);
             case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
+            case ClusterRequest.AbandonNodes abandonment -> abandonNodes(abandonment, responder);
             case ClusterRequest.ReportMembership report
             when report.membership().voters().isEmpty() ->
                 responder.accept(new Failure(
@@ -326,6 +327,18 @@ public final class CatalogShard implements ShardService {
         }
     }
 
+    private void abandonNodes(ClusterRequest.AbandonNodes request, Consumer<Response> responder) {
+        AssignmentPublisher termPublisher = Objects.requireNonNull(publisher);
+        enqueueUpdate(request, () -> {
+            Failure refusal = CatalogUpdater.checkDrain(state, request.nodeIds());
+            if (refusal != null) {
+                responder.accept(refusal);
+            } else {
+                new NodeRollout(context.loop(), state, termPublisher, _ -> responder.accept(Response.DONE)).start();
+            }
+        });
+    }
+
     private void enqueueUpdate(CatalogRequest request, Runnable onApplied) {
         queuedUpdates.add(new Update(request, onApplied));
         if (!isBatchPending) {
@@ -358,15 +371,19 @@ public final class CatalogShard implements ShardService {
             // The log orders the placement after this entry.
             if (update.request() instanceof ClusterRequest.Join join
                     && state.findNode(join.node().id()) == null) {
-                joinBatch.addNode(join.node().id());
+                joinBatch.addNode(join.node());
             }
         }
+        long startNs = context.loop().getNanoTime();
         proposeCommand(
                 new CatalogCommand.ApplyRequests(
                         batch.stream().map(Update::request).toList()),
                 () -> {
                     scheduleBatch((long) BATCH_INTERVAL_MICROS_PER_NODE
                             * state.listNodes().size());
+                    Objects.requireNonNull(publisher)
+                            .recordCommitDelay(
+                                    TimeUnit.NANOSECONDS.toMillis(context.loop().getNanoTime() - startNs));
                     batch.forEach(update -> update.onApplied().run());
                 });
     }

@@ -5,6 +5,7 @@ import io.postrider.core.log.StateSampler;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.model.Limits;
@@ -14,6 +15,7 @@ import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.topology.ControllerSet;
 import io.postrider.protocol.topology.ControllerSet.Controller;
 import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.Topology.NodeEntry;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,6 +48,7 @@ final class CatalogState {
     private final Map<String, Controller> controllers = new TreeMap<>();
     private final Map<Long, Set<Integer>> shardIdsByNode = new HashMap<>();
     private final Set<Integer> abandonedShardIds = new TreeSet<>();
+    private final Set<Long> abandonedNodeIds = new TreeSet<>();
     private final TokenTable tokens = new TokenTable();
     private final ReconciliationTable reconciliations = new ReconciliationTable();
     private final LongConsumer assignmentListener;
@@ -81,7 +84,8 @@ final class CatalogState {
             List<Integer> abandonedShardIds,
             int recoveryCount,
             List<Integer> unreconciledShardIds,
-            List<Integer> reconciledUnlistedShardIds)
+            List<Integer> reconciledUnlistedShardIds,
+            @Field(9) List<Long> abandonedNodeIds)
             implements Part {}
 
     @Tag(2)
@@ -278,6 +282,19 @@ final class CatalogState {
         abandonedShardIds.add(shardId);
     }
 
+    void abandonNode(long nodeId) {
+        if (abandonedNodeIds.add(nodeId)) {
+            putNode(getNode(nodeId).entry().withState(Topology.NodeState.RETIRED));
+            // Nodes confirm this version with their assignment.
+            controllerVersion = version;
+            invalidateAllAssignments();
+        }
+    }
+
+    List<Long> listAbandonedNodeIds() {
+        return List.copyOf(abandonedNodeIds);
+    }
+
     boolean isAbandoned(int shardId) {
         return abandonedShardIds.contains(shardId);
     }
@@ -416,7 +433,8 @@ final class CatalogState {
                 List.copyOf(abandonedShardIds),
                 recoveryCount,
                 List.copyOf(reconciliations.pendingShardIds),
-                List.copyOf(reconciliations.unlistedShardIds));
+                List.copyOf(reconciliations.unlistedShardIds),
+                listAbandonedNodeIds());
     }
 
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
@@ -461,6 +479,7 @@ final class CatalogState {
                     reconciliations.pendingShardIds.addAll(header.unreconciledShardIds());
                     reconciliations.unlistedShardIds.addAll(header.reconciledUnlistedShardIds());
                     abandonedShardIds.addAll(header.abandonedShardIds());
+                    abandonedNodeIds.addAll(header.abandonedNodeIds());
                 }
             }
         });

@@ -75,7 +75,7 @@ final class CatalogUpdater {
         String unit = state.getFailureDomain().name().toLowerCase(Locale.ROOT);
         return new Failure(
                 ErrorCode.INVALID_ARGUMENT,
-                "draining would leave " + domainCount + " of the " + Membership.REPLICA_COUNT + " " + unit
+                "removing these nodes would leave " + domainCount + " of the " + Membership.REPLICA_COUNT + " " + unit
                         + "s that a shard needs; add a " + unit + " first");
     }
 
@@ -113,6 +113,7 @@ final class CatalogUpdater {
             case ClusterRequest.PutController put ->
                 state.putController(put.site(), put.source(), put.baseVersion(), put.ticket());
             case ClusterRequest.DrainNodes drain -> drainNodes(drain.nodeIds());
+            case ClusterRequest.AbandonNodes abandonment -> abandonNodes(abandonment);
             case ClusterRequest.PutRebalancing put ->
                 state.putRebalancing(put.policy(), put.baseVersion(), put.ticket());
             case ClusterRequest.PutLimits put -> state.putLimits(put.limits(), put.baseVersion());
@@ -240,6 +241,15 @@ final class CatalogUpdater {
                 allocator.retireIfDrained(nodeId);
                 needsPlacement = true;
             }
+        }
+    }
+
+    private void abandonNodes(ClusterRequest.AbandonNodes request) {
+        if (checkDrain(state, request.nodeIds()) == null) {
+            request.nodeIds().forEach(state::abandonNode);
+            request.replacements()
+                    .forEach(replacement -> allocator.replaceLostShard(replacement, request.wallClockMs()));
+            needsPlacement = true;
         }
     }
 

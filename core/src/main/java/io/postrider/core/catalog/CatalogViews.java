@@ -46,7 +46,8 @@ final class CatalogViews {
                         .toList(),
                 state.isMirror(nodeId) ? state.getTopologyVersion() : 0,
                 state.getControllerVersion(),
-                state.findLimits());
+                state.findLimits(),
+                state.listAbandonedNodeIds());
     }
 
     static ShardPlan buildPlan(CatalogState state, ShardRecord shard) {

@@ -1,5 +1,6 @@
 package io.postrider.core.catalog;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.HashSet;
@@ -15,8 +16,8 @@ import java.util.function.Consumer;
  */
 final class JoinBatch {
     private static final int IDLE_TIMEOUT_MS_PER_NODE = 100;
-    private static final int MAX_IDLE_TIMEOUT_MS = 1500;
-    private static final long MAX_AGE_NS = TimeUnit.SECONDS.toNanos(20);
+    private static final int MAX_IDLE_TIMEOUT_MS = 750;
+    private static final long MAX_AGE_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final EventLoop loop;
     private final Consumer<List<Long>> onComplete;
@@ -40,12 +41,14 @@ final class JoinBatch {
         placedIds.forEach(unplacedIds::remove);
     }
 
-    void addNode(long nodeId) {
-        unplacedIds.add(nodeId);
-        if (nodeIds.isEmpty()) {
+    /** A secondary node is nobody's follower, so it does not extend the batch. */
+    void addNode(NodeInfo node) {
+        boolean isFirst = nodeIds.isEmpty();
+        unplacedIds.add(node.id());
+        if (isFirst) {
             startNs = loop.getNanoTime();
         }
-        if (nodeIds.add(nodeId) && loop.getNanoTime() - startNs < MAX_AGE_NS) {
+        if (nodeIds.add(node.id()) && (isFirst || (!node.isSecondary() && loop.getNanoTime() - startNs < MAX_AGE_NS))) {
             timer.cancel();
             timer = loop.schedule(
                     Math.min(MAX_IDLE_TIMEOUT_MS, (long) IDLE_TIMEOUT_MS_PER_NODE * nodeIds.size()),

@@ -3,6 +3,8 @@ package io.postrider.core.catalog;
 import io.postrider.core.catalog.ShardRecord.Goal;
 import io.postrider.core.catalog.ShardRecord.Members;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ final class ShardAllocator {
             NodeInfo info = owner.getInfo();
             if (owner.isActive()) {
                 usedLoopsByNode.computeIfAbsent(info.id(), _ -> new BitSet()).set(info.getLoopIndex(shard.shardId()));
-            } else if (shard.members().isEstablished()) {
+            } else if (shard.isInTopology()) {
                 orphansBySite
                         .computeIfAbsent(info.site(), _ -> new ArrayList<>())
                         .add(shard);
@@ -83,6 +85,27 @@ final class ShardAllocator {
         state.putShard(newShardId, Members.createInitial(voterIds), shard.goal());
         abandonShard(shard);
         return true;
+    }
+
+    /** Continues a shard whose members are all abandoned like a forced recovery from an empty replica. */
+    void replaceLostShard(ClusterRequest.Replacement replacement, long wallClockMs) {
+        ShardRecord shard = state.findShard(replacement.shardId());
+        NodeRecord host = state.findNode(replacement.nodeId());
+        if (shard != null
+                && host != null
+                && host.isActive()
+                && ShardIds.isDataShard(shard.shardId())
+                && shard.isInTopology()
+                && (shard.isBeingReplaced()
+                        ? !shard.members().voterIds().contains(replacement.nodeId())
+                        : state.listAbandonedNodeIds()
+                                .containsAll(shard.members().listIds()))) {
+            long version = Membership.computeRecoveryVersion(shard.members().version(), wallClockMs);
+            state.putShard(
+                    shard.shardId(),
+                    new Members(version, List.of(replacement.nodeId()), List.of(), false),
+                    shard.goal());
+        }
     }
 
     void retireIfDrained(long nodeId) {

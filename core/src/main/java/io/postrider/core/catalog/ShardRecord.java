@@ -41,6 +41,11 @@ record ShardRecord(int shardId, Members members, Goal goal, long planVersion, lo
     }
 
     boolean isInTopology() {
-        return members.isEstablished() || !ShardIds.isDataShard(shardId);
+        return members.isEstablished() || !ShardIds.isDataShard(shardId) || isBeingReplaced();
+    }
+
+    /** Returns whether the shard was lost with its site, and its empty replacement has yet to report. */
+    boolean isBeingReplaced() {
+        return !members.isEstablished() && members.version() > Membership.INITIAL_VERSION;
     }
 }

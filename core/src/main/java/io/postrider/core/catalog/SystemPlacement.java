@@ -48,7 +48,8 @@ final class SystemPlacement {
         voterCount = !isLegacy && hasEnoughDomains && (!spansSites || canSpreadMaxVoters())
                 ? Membership.MAX_SYSTEM_VOTER_COUNT
                 : Membership.REPLICA_COUNT;
-        maxVotersPerSite = spansSites ? voterCount / 2 : voterCount;
+        // With two sites, a voter at the second lets a forced recovery survive the loss of the first.
+        maxVotersPerSite = spansSites ? voterCount / 2 : isLegacy ? voterCount : voterCount - 1;
     }
 
     private boolean canSpreadMaxVoters() {

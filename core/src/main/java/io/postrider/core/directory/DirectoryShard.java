@@ -118,8 +118,25 @@ public final class DirectoryShard implements ShardService {
                 releaseIfLost(release.name());
                 responder.accept(Response.DONE);
             }
-            case DirectoryRequest.FindLostNames _ ->
-                Objects.requireNonNull(lostNameScan).scanNames(responder);
+            case DirectoryRequest.FindLostNames find ->
+                Objects.requireNonNull(lostNameScan).scanNames(find.skippedShardIds(), responder);
+            case DirectoryRequest.ListLostNames _ ->
+                getLog().confirmLeadership(() -> responder.accept(new DirectoryResponse.Names(
+                        state.listLostNames().stream()
+                                .limit(MAX_LOSS_QUERIES)
+                                .map(name -> new DirectoryRequest.NamedLocation(
+                                        name,
+                                        Objects.requireNonNull(state.getNames().getLocation(name))))
+                                .toList(),
+                        null)));
+            case DirectoryRequest.ReleaseLostNames release ->
+                proposeCommand(
+                        new DirectoryCommand.ChangeLocations(
+                                List.of(),
+                                release.entries().stream()
+                                        .filter(entry -> state.isLost(entry.name()))
+                                        .toList()),
+                        () -> responder.accept(Response.DONE));
             case DirectoryRequest.SkipMailboxIds skip ->
                 proposeCommand(
                         new DirectoryCommand.RaiseCounter(

@@ -10,6 +10,7 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.TopologySource;
 import io.postrider.routing.ClusterAccess;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,7 @@ final class LostNameScan {
     private final Set<Consumer<Response>> responders = new LinkedHashSet<>();
     private final List<Cancellable> queries = new ArrayList<>();
     private final List<NamedLocation> lostEntries = new ArrayList<>();
+    private Set<Integer> skippedShardIds = Set.of();
     private int pendingQueryCount;
 
     LostNameScan(
@@ -38,9 +40,12 @@ final class LostNameScan {
         this.proposer = proposer;
     }
 
-    /** A request that arrives during a scan, such as a retransmission, shares that scan. */
-    void scanNames(Consumer<Response> responder) {
-        if (responders.add(responder) && responders.size() == 1) {
+    /** A request that arrives during a scan shares it. The scan restarts if it may be waiting for one of {@code shardIdsToSkip}. */
+    void scanNames(List<Integer> shardIdsToSkip, Consumer<Response> responder) {
+        if (responders.add(responder) && (responders.size() == 1 || !skippedShardIds.containsAll(shardIdsToSkip))) {
+            stop();
+            lostEntries.clear();
+            skippedShardIds = new HashSet<>(shardIdsToSkip);
             queryPage("");
         }
     }
@@ -56,6 +61,7 @@ final class LostNameScan {
         pendingQueryCount = 1;
         for (NamedLocation entry : page.entries()) {
             if (state.isInstalled(entry.location())
+                    && !skippedShardIds.contains(entry.location().shardId())
                     && topology.getSnapshot().getShard(entry.location().shardId()) != null) {
                 pendingQueryCount++;
                 queries.add(cluster.callShard(

@@ -28,7 +28,7 @@ public sealed interface ClusterRequest extends Request {
                 Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _, AllocateVersion _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
-            case GetLimits _, PutLimits _ -> Role.OPERATOR;
+            case GetLimits _, PutLimits _, AbandonNodes _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
     }
@@ -151,6 +151,23 @@ public sealed interface ClusterRequest extends Request {
     /** Starts to drain the nodes unless it has started, and is answered with {@code DrainProgress}. */
     @Tag(89)
     record DrainNodes(List<Long> nodeIds) implements CatalogRequest {}
+
+    /**
+     * Retires and fences the nodes of a lost site, and is answered with {@code Done} once the reachable nodes know that.
+     *
+     * @param replacements applied to the shards whose members are all abandoned
+     * @param wallClockMs numbers the recovery of the replaced shards
+     */
+    @Tag(161)
+    record AbandonNodes(List<Long> nodeIds, List<Replacement> replacements, long wallClockMs)
+            implements CatalogRequest {}
+
+    /** The node that starts an empty replica of a lost shard. */
+    record Replacement(int shardId, long nodeId) {}
+
+    /** Ends the process of an abandoned node. It has no response. */
+    @Tag(162)
+    record FenceNode(long nodeId) implements ClusterRequest {}
 
     /** Answered with {@code Rebalancing}. */
     @Tag(123)

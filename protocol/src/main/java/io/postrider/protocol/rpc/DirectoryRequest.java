@@ -23,6 +23,8 @@ public sealed interface DirectoryRequest extends Request {
                     Create _,
                     ReleaseLostName _,
                     FindLostNames _,
+                    ListLostNames _,
+                    ReleaseLostNames _,
                     ResumeDirectory _,
                     FenceNames _,
                     FenceGlob _ -> Role.OPERATOR;
@@ -116,7 +118,15 @@ public sealed interface DirectoryRequest extends Request {
 
     /** Records the names whose shards lack their mailboxes, and is then answered with {@code Done}. */
     @Tag(131)
-    record FindLostNames() implements DirectoryRequest {}
+    record FindLostNames(List<Integer> skippedShardIds) implements DirectoryRequest {}
+
+    /** Answered with {@code Names}: some of those that {@link FindLostNames} has recorded, or none if all are released. */
+    @Tag(163)
+    record ListLostNames() implements DirectoryRequest {}
+
+    /** Removes those of {@code entries} that are lost. Answered with {@code Done}. */
+    @Tag(164)
+    record ReleaseLostNames(List<NamedLocation> entries) implements DirectoryRequest {}
 
     /** Nodes only. Makes later mailbox ids exceed {@code lastMailboxId}. Answered with {@code Done}. */
     @Tag(132)

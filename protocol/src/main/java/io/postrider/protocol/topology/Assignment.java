@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param plans the shards of which the node is a member or a desired member
  * @param systemShards the catalog, then the directory shards
  * @param mirrorVersion the topology version that the node must cache even without using it, or 0
+ * @param abandonedNodeIds the nodes of abandoned sites, whose frames the node must discard
  */
 public record Assignment(
         long version,
@@ -21,4 +22,5 @@ public record Assignment(
         List<Membership> systemShards,
         long mirrorVersion,
         long controllerVersion,
-        @Field(7) @Nullable LimitsRevision limits) {}
+        @Field(7) @Nullable LimitsRevision limits,
+        @Field(8) List<Long> abandonedNodeIds) {}

@@ -106,7 +106,9 @@ public final class ReplicaHost {
             throw new IllegalArgumentException(
                     "initialMembership has " + voterCount + " voters, not 1 to " + Memberships.MAX_VOTER_COUNT);
         }
-        if (store.findLog(initialMembership.shardId()) == null) {
+        ShardLog log = store.findLog(initialMembership.shardId());
+        // The replacement of a lost shard may start on a node that was a member long ago.
+        if (log == null || !isSameEpoch(log, initialMembership)) {
             adoptMembership(initialMembership);
         }
         ShardReplica replica = replicas.get(initialMembership.shardId());

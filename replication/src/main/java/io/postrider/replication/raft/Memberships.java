@@ -1,7 +1,6 @@
 package io.postrider.replication.raft;
 
 import io.postrider.protocol.cluster.NodeInfo;
-import io.postrider.protocol.runtime.CounterFloors;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import java.util.ArrayList;
@@ -15,8 +14,6 @@ public final class Memberships {
     public static final int MAX_VOTER_COUNT = Membership.MAX_SYSTEM_VOTER_COUNT + 1;
 
     private static final int JOINT_VOTER_COUNT = Membership.REPLICA_COUNT + 1;
-
-    private static final int EPOCH_SHIFT = 32;
 
     private Memberships() {}
 
@@ -95,12 +92,12 @@ public final class Memberships {
 
     /** Returns the number of the latest forced recovery, or 0. It is the upper half of the version. */
     public static int getEpoch(Membership membership) {
-        return (int) (membership.version() >>> EPOCH_SHIFT);
+        return (int) (membership.version() >>> Membership.EPOCH_SHIFT);
     }
 
     public static Membership startEpoch(Membership membership, NodeInfo onlyVoter, long wallClockMs) {
-        long epoch = Math.max(getEpoch(membership) + 1L, CounterFloors.computeCoarseFloor(wallClockMs));
-        return new Membership(membership.shardId(), epoch << EPOCH_SHIFT, List.of(onlyVoter), List.of());
+        long version = Membership.computeRecoveryVersion(membership.version(), wallClockMs);
+        return new Membership(membership.shardId(), version, List.of(onlyVoter), List.of());
     }
 
     public static Membership addLearner(Membership membership, NodeInfo node) {

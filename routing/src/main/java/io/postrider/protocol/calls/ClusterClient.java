@@ -504,6 +504,18 @@ public class ClusterClient {
         });
     }
 
+    /**
+     * Gives up a site that is permanently off, and deletes the mailboxes that have no replica elsewhere. Repeat it after a failure.
+     *
+     * @param lostNameListener receives the names of those mailboxes in batches, before they are deleted, and must not block
+     */
+    public final CompletableFuture<Void> abandonSite(String site, Consumer<List<String>> lostNameListener) {
+        return runner.runCall("abandonSite", options, call -> {
+            call.setAbortHandler(failure -> new PostriderException(failure, true));
+            call.setStep(new ClusterAdmin(router, call::finish).abandonSite(site, lostNameListener, call::finish));
+        });
+    }
+
     protected final CallRunner getRunner() {
         return runner;
     }

@@ -123,11 +123,27 @@ public final class ClusterAdmin {
 
     /** Revives the shards without a leader that {@code mode} permits, and reports the ids of those that got one. */
     public Cancellable recover(RecoveryMode mode, Consumer<List<Integer>> callback) {
-        return new ShardRecovery(this, router, mode, callback).start();
+        CancellableSlot slot = new CancellableSlot();
+        ShardRecovery.Listener listener = (reports, leaderlessIds, recoveredIds) -> {
+            Runnable onFinished = () -> callback.accept(recoveredIds);
+            // Also if no shard was recovered, so that a repetition completes an interrupted run.
+            if (mode == RecoveryMode.ACCEPT_DATA_LOSS) {
+                // A shard without a leader may have a mailbox that seems lost.
+                slot.setStep(new ClusterReconciliation(
+                                router, reports, leaderlessIds, leaderlessIds.isEmpty(), onFinished, refusalListener)
+                        .start());
+            } else {
+                onFinished.run();
+            }
+        };
+        slot.setStep(new ShardRecovery(this, router, mode, _ -> true, (_, _) -> true, listener).start());
+        return slot;
     }
 
-    Cancellable reconcileMailboxes(StatusBuilder reports, Set<Integer> leaderlessIds, Runnable onReconciled) {
-        return new ClusterReconciliation(router, reports, leaderlessIds, onReconciled, refusalListener).start();
+    /** Gives up {@code site}, which must be off. {@code lostNameListener} receives the names of its mailboxes before they are freed. */
+    public Cancellable abandonSite(
+            String site, Consumer<List<String>> lostNameListener, Consumer<@Nullable Failure> callback) {
+        return new SiteAbandonment(this, router, site, lostNameListener, callback).start();
     }
 
     Cancellable collectReports(boolean isDetailed, Consumer<StatusBuilder> callback) {

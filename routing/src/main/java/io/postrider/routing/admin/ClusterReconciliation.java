@@ -24,6 +24,7 @@ final class ClusterReconciliation implements Cancellable {
     private final Router router;
     private final StatusBuilder reports;
     private final Set<Integer> leaderlessIds;
+    private final boolean findsLostNames;
     private final Runnable onReconciled;
     private final Consumer<Failure> onFailed;
     private final List<Cancellable> calls = new ArrayList<>();
@@ -33,11 +34,13 @@ final class ClusterReconciliation implements Cancellable {
             Router router,
             StatusBuilder reports,
             Set<Integer> leaderlessIds,
+            boolean findsLostNames,
             Runnable onReconciled,
             Consumer<Failure> onFailed) {
         this.router = router;
         this.reports = reports;
         this.leaderlessIds = leaderlessIds;
+        this.findsLostNames = findsLostNames;
         this.onReconciled = onReconciled;
         this.onFailed = onFailed;
     }
@@ -56,9 +59,8 @@ final class ClusterReconciliation implements Cancellable {
                 announce,
                 new DirectoryRequest.ResumeDirectory(),
                 resolve));
-        // This scan would wait for the shards without a leader.
-        if (leaderlessIds.isEmpty()) {
-            rounds.add(new DirectoryRequest.FindLostNames());
+        if (findsLostNames) {
+            rounds.add(new DirectoryRequest.FindLostNames(skippedIds));
         }
         rounds.add(new ClusterRequest.RecordReconciliation(List.copyOf(reports.listShardIds()), skippedIds));
         runRounds(rounds);

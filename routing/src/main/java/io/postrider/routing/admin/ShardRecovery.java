@@ -19,13 +19,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One run of {@code recover}. It escalates in stages, and each stage touches only the shards that have had no leader
- * with a majority throughout the first: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica and
- * reconcile the mailboxes with the directory.
+ * with a majority throughout the first: wait for elections, trust the disks, and then, if the operator allows it, continue from one replica.
  */
 final class ShardRecovery {
     private static final int POLL_INTERVAL_MS = 250;
@@ -35,7 +35,9 @@ final class ShardRecovery {
     private final ClusterAdmin admin;
     private final Router router;
     private final boolean acceptsDataLoss;
-    private final Consumer<List<Integer>> callback;
+    private final IntPredicate isAwaited;
+    private final BiPredicate<Integer, RecoveryMode> isPermitted;
+    private final Listener listener;
     private final ArrayDeque<RecoveryMode> remainingStages = new ArrayDeque<>();
     private final CancellableSlot slot = new CancellableSlot();
     private final List<Cancellable> replicaCalls = new ArrayList<>();
@@ -46,10 +48,23 @@ final class ShardRecovery {
     private long startedAtNs;
     private long stageStartedAtNs;
 
-    ShardRecovery(ClusterAdmin admin, Router router, RecoveryMode mode, Consumer<List<Integer>> callback) {
+    interface Listener {
+        void onFinished(StatusBuilder reports, Set<Integer> leaderlessIds, List<Integer> recoveredIds);
+    }
+
+    /** {@code isAwaited} selects the shards to examine, and {@code isPermitted} the stages that may touch each. */
+    ShardRecovery(
+            ClusterAdmin admin,
+            Router router,
+            RecoveryMode mode,
+            IntPredicate isAwaited,
+            BiPredicate<Integer, RecoveryMode> isPermitted,
+            Listener listener) {
         this.admin = admin;
         this.router = router;
-        this.callback = callback;
+        this.isAwaited = isAwaited;
+        this.isPermitted = isPermitted;
+        this.listener = listener;
         acceptsDataLoss = mode == RecoveryMode.ACCEPT_DATA_LOSS;
     }
 
@@ -80,7 +95,7 @@ final class ShardRecovery {
         // A leader that has just lost its quorum may step down only after the last poll of the first stage.
         if (nowNs - startedAtNs < TimeUnit.MILLISECONDS.toNanos(STAGE_TIMEOUT_MS)
                 && leaderlessIds.addAll(reports.listShardIds().stream()
-                        .filter(shardId -> !hasLeaderWithMajority(reports, shardId))
+                        .filter(shardId -> isAwaited.test(shardId) && !hasLeaderWithMajority(reports, shardId))
                         .toList())) {
             stageStartedAtNs = nowNs;
         }
@@ -97,20 +112,16 @@ final class ShardRecovery {
         if (leaderlessIds.isEmpty() || (isStageOver && remainingStages.isEmpty())) {
             replicaCalls.forEach(Cancellable::cancel);
             attemptedIds.removeAll(leaderlessIds);
-            Runnable onFinished = () -> callback.accept(List.copyOf(attemptedIds));
-            // Also if no shard was recovered, so that a repetition completes an interrupted run.
-            if (acceptsDataLoss) {
-                slot.setStep(admin.reconcileMailboxes(reports, leaderlessIds, onFinished));
-            } else {
-                onFinished.run();
-            }
+            listener.onFinished(reports, leaderlessIds, List.copyOf(attemptedIds));
             return;
         }
         if (isStageOver) {
             stageStartedAtNs = nowNs;
             relay = reports.findFirstResponder();
             RecoveryMode mode = remainingStages.remove();
-            leaderlessIds.forEach(shardId -> recoverShard(reports.listReplicas(shardId), mode));
+            leaderlessIds.stream()
+                    .filter(shardId -> isPermitted.test(shardId, mode))
+                    .forEach(shardId -> recoverShard(reports.listReplicas(shardId), mode));
         }
         slot.setStep(router.getLoop()
                 .schedule(

@@ -56,6 +56,10 @@ final class StatusBuilder {
                 .orElse(null);
     }
 
+    boolean hasReport(long nodeId) {
+        return reportsByNode.containsKey(nodeId);
+    }
+
     List<NodeStatus> listNodes() {
         Long2IntOpenHashMap mailboxCounts = new Long2IntOpenHashMap();
         listShardReports().forEach(report -> mailboxCounts.addTo(report.leaderId(), report.mailboxCount()));

@@ -6,6 +6,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.Topology;
+import io.postrider.server.node.agent.AbandonmentFence;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.config.LoopEnvironment;
 import io.postrider.server.node.config.NodeConfig;
@@ -47,16 +48,18 @@ public final class NodeRuntime {
     /** {@code onFatalError} runs on a loop whose disk has failed. The process should then exit. */
     public void start(Consumer<IOException> onFatalError) {
         loops.executeOnFirst(() -> {
+            AbandonmentFence fence = new AbandonmentFence(config.node(), onFatalError);
+            List<LoopEnvironment> fenced =
+                    environments.stream().map(fence::wrapEnvironment).toList();
             NodeAgent newAgent;
             try {
-                newAgent = new NodeAgent(config, environments.getFirst(), loops);
+                newAgent = new NodeAgent(config, fenced.getFirst(), loops, fence);
             } catch (UncheckedIOException exception) {
                 onFatalError.accept(Objects.requireNonNull(exception.getCause()));
                 return;
             }
             loops.openLoops(
-                    index -> NodeLoop.open(newAgent, index, environments.get(index), factory, onFatalError),
-                    onFatalError);
+                    index -> NodeLoop.open(newAgent, index, fenced.get(index), factory, onFatalError), onFatalError);
             newAgent.start();
             agent = newAgent;
         });

@@ -7,6 +7,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.replication.api.SupersededException;
 import io.postrider.routing.access.Router;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.JsonFiles;
@@ -29,6 +30,7 @@ final class DuplicateNodeCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(DuplicateNodeCheck.class);
     private static final String ADDRESS_FILE = "address.json";
     private static final String SUPERSEDED_FILE = "superseded";
+    private static final String ABANDONED_FILE = "abandoned";
     private static final int PROBE_TIMEOUT_MS = 3000;
 
     /** The address that the node last advertised. */
@@ -36,10 +38,10 @@ final class DuplicateNodeCheck {
 
     private DuplicateNodeCheck() {}
 
-    /** Keeps a service manager's restart of this process from superseding its successor in turn. */
-    static void markSuperseded(Path directory) {
+    /** Keeps a service manager's restart of this process from superseding its successor in turn, or from serving abandoned data. */
+    static void markSuperseded(Path directory, SupersededException cause) {
         try {
-            Files.write(directory.resolve(SUPERSEDED_FILE), new byte[0]);
+            Files.write(directory.resolve(cause.isAbandoned() ? ABANDONED_FILE : SUPERSEDED_FILE), new byte[0]);
         } catch (IOException exception) {
             LOGGER.warn("Cannot mark {} as superseded: {}", directory, exception.toString());
         }
@@ -48,6 +50,10 @@ final class DuplicateNodeCheck {
     /** Throws if the directory is superseded, or the node answers at its previous address. Call it before this process listens. */
     static void requireOriginalStopped(ClusterFile cluster, Path directory, NodeInfo self) {
         Path marker = directory.resolve(SUPERSEDED_FILE);
+        if (Files.exists(directory.resolve(ABANDONED_FILE))) {
+            throw new IllegalStateException(
+                    SupersededException.ofAbandonedSite(self).getMessage());
+        }
         if (Files.exists(marker)) {
             throw new IllegalStateException("another process has started as " + self.getName() + " on a copy of "
                     + directory + "; use an empty directory to join as a new node, or stop that process and delete "

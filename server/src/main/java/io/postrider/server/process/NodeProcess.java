@@ -113,8 +113,8 @@ final class NodeProcess implements NodeMonitor {
         transport.listen(
                 new InetSocketAddress(bind.getHostString(), bind.getPort()), self, new HttpServer(cluster, self, this));
         runtime.start(failure -> {
-            if (failure instanceof SupersededException) {
-                DuplicateNodeCheck.markSuperseded(directory.getPath());
+            if (failure instanceof SupersededException superseded) {
+                DuplicateNodeCheck.markSuperseded(directory.getPath(), superseded);
             }
             failureHandler.accept(failure);
         });

@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 public final class NodeAgent {
     private final NodeConfig config;
     private final Replicas replicas;
+    private final AbandonmentFence fence;
     private final Router router;
     private final CatalogClient catalog;
     private final AddressBook addresses;
@@ -53,7 +54,8 @@ public final class NodeAgent {
         void collectReports(boolean probesDisk, Consumer<List<NodeReport>> callback);
     }
 
-    public NodeAgent(NodeConfig config, LoopEnvironment environment, Replicas replicas) {
+    public NodeAgent(NodeConfig config, LoopEnvironment environment, Replicas replicas, AbandonmentFence fence) {
+        this.fence = fence;
         this.config = config;
         this.replicas = replicas;
         router = createRouter(environment);
@@ -148,6 +150,7 @@ public final class NodeAgent {
 
     private void onAssignmentChanged(Assignment assignment) {
         config.validator().nodeLimits().adoptRevision(assignment.limits());
+        fence.setAbandonedIds(assignment.abandonedNodeIds());
         topology.requireVersion(assignment.mirrorVersion());
         topology.requireShards(assignment.plans());
         Membership catalogMembership = assignment.systemShards().getFirst();
@@ -185,6 +188,9 @@ public final class NodeAgent {
             case ClusterRequest.ProposeFounders proposal ->
                 discovery.getFormation().onProposal(proposal, responder);
             case ClusterRequest.ForwardJoin forward -> catalog.callCatalog(forward.join(), responder);
+            case ClusterRequest.FenceNode fenced -> fence.exitIfAbandoned(List.of(fenced.nodeId()));
+            case ClusterRequest.Assign assign
+            when fence.exitIfAbandoned(assign.assignment().abandonedNodeIds()) -> {}
             case ClusterRequest.Assign assign -> {
                 discovery.setCatalogLeaderId(assign.leaderId());
                 responder.accept(onAssign(assign.assignment()));

@@ -23,4 +23,8 @@ public record LoopEnvironment(
         HandlerEngine engine,
         ControllerEvaluator evaluator,
         PageAllocator pages,
-        Consumer<Runnable> warmUp) {}
+        Consumer<Runnable> warmUp) {
+    public LoopEnvironment withNetwork(Network newNetwork) {
+        return new LoopEnvironment(loop, newNetwork, disk, logExecutor, bulkExecutor, engine, evaluator, pages, warmUp);
+    }
+}
