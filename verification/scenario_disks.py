@@ -109,8 +109,9 @@ class DataLossTestCase(ClusterTestCase):
 
 
 class LostCreationScenario(DataLossTestCase):
-    # With four machines, some directory shard has its replicas on machine-1 and the lost machines.
+    # Some directory shard has its replicas on machine-1 and the lost machines, which are at three sites.
     MACHINE_COUNT = 4
+    LOST_MACHINES = ["machine-0", "machine-2"]
     DIRECTORY_SHARD_IDS = range(1, 9)
 
     def has_leaderless_directory_shard(self):
@@ -134,7 +135,7 @@ class LostCreationScenario(DataLossTestCase):
         script = f"waitUntilHandled({intact_names}); getBriefcases({intact_names}, 'counter')"
         briefcases = self.open_console(self.cluster.operator_file).run_script(script)
         self.assertEqual(briefcases, dict.fromkeys(intact_names, {"count": 10, "wrongCount": 0}))
-        self.run_script(f"moveMailbox({intact_names}, {{ machine: 'machine-2' }}); sendNumbered({intact_names}, 10)")
+        self.run_script(f"moveMailbox({intact_names}, {{ machine: 'machine-3' }}); sendNumbered({intact_names}, 10)")
         briefcases = self.open_console(self.cluster.operator_file).run_script(script)
         self.assertEqual(briefcases, dict.fromkeys(intact_names, {"count": 20, "wrongCount": 0}))
         self.run_script("deleteMailbox('late/*', { force: true })")
