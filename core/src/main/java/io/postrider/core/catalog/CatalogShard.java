@@ -6,6 +6,7 @@ import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.log.DigestTimer;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.log.StateSampler;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.ReplicatedLog;
@@ -25,6 +26,7 @@ import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.topology.ControllerSet;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.admin.ReportCollector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -329,12 +331,29 @@ public final class CatalogShard implements ShardService {
 
     private void abandonNodes(ClusterRequest.AbandonNodes request, Consumer<Response> responder) {
         AssignmentPublisher termPublisher = Objects.requireNonNull(publisher);
-        enqueueUpdate(request, () -> {
+        Runnable onApplied = () -> {
             Failure refusal = CatalogUpdater.checkDrain(state, request.nodeIds());
             if (refusal != null) {
                 responder.accept(refusal);
             } else {
                 new NodeRollout(context.loop(), state, termPublisher, _ -> responder.accept(Response.DONE)).start();
+            }
+        };
+        // The operator's client may be the only one that cannot reach the site.
+        List<NodeInfo> nodes = state.resolveNodes(request.nodeIds().stream()
+                .filter(nodeId -> state.findNode(nodeId) != null)
+                .distinct()
+                .toList());
+        if (nodes.isEmpty()) {
+            responder.accept(new Failure(ErrorCode.NO_MATCH, "the catalog has none of the nodes to abandon"));
+            return;
+        }
+        var _ = ReportCollector.collectDirectly(router, nodes, false, reports -> {
+            if (!reports.isEmpty()) {
+                responder.accept(Refusals.describeLiveSite(
+                        state.getNode(reports.getFirst().nodeId()).getInfo()));
+            } else if (publisher == termPublisher) {
+                enqueueUpdate(request, onApplied);
             }
         });
     }

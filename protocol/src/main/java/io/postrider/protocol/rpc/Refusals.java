@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.history.OffsetRange;
 import io.postrider.protocol.history.Retention;
@@ -17,6 +18,14 @@ public final class Refusals {
             new Failure(ErrorCode.UNAVAILABLE, "the name was deleted while this creation request was in progress");
 
     private Refusals() {}
+
+    /** Refuses to abandon the site of {@code node}, which responds. */
+    public static Failure describeLiveSite(NodeInfo node) {
+        return new Failure(
+                ErrorCode.INVALID_ARGUMENT,
+                "site '" + node.site() + "' is not lost: " + node.getName() + " on " + node.machine()
+                        + " responds; drain the site, or recover its shards from the machines that remain");
+    }
 
     /** Returns null if {@code role} includes the rights of {@code requiredRole}. */
     public static @Nullable Failure checkRole(Object request, Role role, Role requiredRole) {

@@ -9,6 +9,7 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
@@ -84,10 +85,7 @@ final class SiteAbandonment {
         if (nodes.isEmpty()) {
             callback.accept(new Failure(ErrorCode.NO_MATCH, "no node is at site '" + site + "'"));
         } else if (live != null) {
-            callback.accept(new Failure(
-                    ErrorCode.INVALID_ARGUMENT,
-                    "site '" + site + "' is not lost: " + live.getName() + " on " + live.machine()
-                            + " responds; drain the site, or recover its shards from the machines that remain"));
+            callback.accept(Refusals.describeLiveSite(live));
         }
         return nodes.isEmpty() || live != null;
     }
@@ -159,7 +157,7 @@ final class SiteAbandonment {
                         leaderlessIds,
                         true,
                         () -> releaseNames(ShardIds.CATALOG + 1, leaderlessIds),
-                        callback::accept)
+                        callback)
                 .start());
     }
 

@@ -24,7 +24,7 @@ class CatalogOutageTest {
 
     /** Nodes of the larger cluster do not mirror the topology. */
     @ParameterizedTest
-    @ValueSource(ints = {27, 66})
+    @ValueSource(ints = {45, 66})
     void sendsMovesFailoverRestartAndRepairContinueWithoutTheCatalog(int otherMachineCount) {
         List<SimulatedMachine> site = startRemoteSite(otherMachineCount);
         fixture.await(fixture.getOperator().setController(ControllerScope.ofSite("remote"), "allowAttach"));
@@ -34,7 +34,7 @@ class CatalogOutageTest {
                 .filter(shardId -> fixture.listReplicaMachines(shardId).stream()
                                 .filter(catalogMachines::contains)
                                 .count()
-                        >= 2)
+                        > fixture.listReplicaMachines(shardId).size() / 2)
                 .toList();
         catalogMachines.forEach(SimulatedMachine::pause);
 

@@ -167,6 +167,10 @@ class FormationTest {
         fixture.waitUntilSettled();
         fixture.createMailboxes(lostSite);
         lostSite.forEach(SimulatedMachine::destroy);
+        fixture.assertMessagesRetained();
+        fixture.cluster.waitUntilReplicated();
+        fixture.await(fixture.getOperator()
+                .abandonSite("site-0", names -> assertThat(names).isEmpty()));
         fixture.waitUntilSettled();
         fixture.assertMessagesRetained();
     }

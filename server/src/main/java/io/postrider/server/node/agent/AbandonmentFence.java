@@ -34,7 +34,10 @@ public final class AbandonmentFence {
     }
 
     void setAbandonedIds(List<Long> nodeIds) {
-        abandonedIds = new LongOpenHashSet(nodeIds);
+        LongSet copy = new LongOpenHashSet(nodeIds);
+        // Clients have this id.
+        copy.remove(0);
+        abandonedIds = copy;
     }
 
     /** Ends this process, and returns true, if it is one of {@code nodeIds}. */
