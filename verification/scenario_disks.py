@@ -119,7 +119,7 @@ class LostCreationScenario(DataLossTestCase):
 
     def test_mailboxes_get_their_names_back_after_the_directory_lost_creations(self):
         self.cluster.stop_machines(["machine-1"])
-        self.run_script("createMailboxes(listNames('late', 200), { groups: counter })")
+        self.run_script("createMailboxes(listNames('late', 200), { groups: counter, machine: 'machine-3' })")
         self.run_script("sendNumbered(listNames('late', 200), 10)")
         intact_names = [
             mailbox["name"]
@@ -135,7 +135,7 @@ class LostCreationScenario(DataLossTestCase):
         script = f"waitUntilHandled({intact_names}); getBriefcases({intact_names}, 'counter')"
         briefcases = self.open_console(self.cluster.operator_file).run_script(script)
         self.assertEqual(briefcases, dict.fromkeys(intact_names, {"count": 10, "wrongCount": 0}))
-        self.run_script(f"moveMailbox({intact_names}, {{ machine: 'machine-3' }}); sendNumbered({intact_names}, 10)")
+        self.run_script(f"moveMailbox({intact_names}, {{ machine: 'machine-1' }}); sendNumbered({intact_names}, 10)")
         briefcases = self.open_console(self.cluster.operator_file).run_script(script)
         self.assertEqual(briefcases, dict.fromkeys(intact_names, {"count": 20, "wrongCount": 0}))
         self.run_script("deleteMailbox('late/*', { force: true })")
