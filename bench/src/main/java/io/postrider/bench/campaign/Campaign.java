@@ -53,6 +53,10 @@ public final class Campaign implements AutoCloseable {
         return new Campaign(context, plan, SiteRange.ofCount(plan.layout().siteCount()));
     }
 
+    public CampaignPlan getPlan() {
+        return plan;
+    }
+
     public MailboxLoad<DeviceChannel> getLoad() {
         return load;
     }
@@ -79,7 +83,12 @@ public final class Campaign implements AutoCloseable {
     public Verdicts checkVerdicts() {
         load.waitUntilHandled();
         awaitSilenceAlarms();
-        return new VerdictChecker(plan, maxLatencyMicros).checkRigs(reader, listTallies(false), lastSendMicros);
+        List<DeviceTally> tallies = listTallies(false);
+        Verdicts verdicts = new VerdictChecker(plan, maxLatencyMicros).checkRigs(reader, tallies, lastSendMicros);
+        if (plan.lab().hasRetention()) {
+            new RetentionCheck(load.getContext(), plan).checkSample(tallies);
+        }
+        return verdicts;
     }
 
     /** Checks the verdicts, and returns them with what the coordinator needs to check the remaining rigs. */

@@ -86,7 +86,11 @@ public record CampaignPlan(
                         layout.getOutputPrefix())));
         listAuditGroupNames().forEach(name -> groups.add(defineAuditGroup(name)));
         groups.addAll(additionalGroups);
-        layout.createMailboxes(client, _ -> groups, new RelocationPlan(this)::getInitialSite);
+        layout.createMailboxes(
+                client,
+                _ -> groups,
+                new RelocationPlan(this)::getInitialSite,
+                lab.hasRetention() ? RetentionCheck.RETENTION : null);
     }
 
     /** Returns the fraction of a sample of mailboxes that the cluster has at another location than their devices' last one. */

@@ -10,7 +10,10 @@ import io.postrider.protocol.value.ValueWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 
 /** One simulated device, with the digest and verdict that its messages must produce. */
 public final class DeviceChannel extends MailboxChannel {
@@ -97,17 +100,40 @@ public final class DeviceChannel extends MailboxChannel {
             detailDigest = fullDigest ? DETAIL_DIGESTS[kind.ordinal()] : KIND_DETAILS[kind.ordinal()].length();
         }
         if (fullDigest) {
-            digest = extendDigest(
-                    digest, isFinished() ? Digests.digestText(FINAL_LABEL) : LABEL_DIGESTS[kind.ordinal()]);
-            digest = extendDigest(digest, getId());
-            digest = extendDigest(digest, Digests.digestNumber(value));
-            digest = extendDigest(digest, Digests.digestNumber((double) intendedMicros));
-            digest = extendDigest(digest, outputField);
+            int labelDigest = isFinished() ? Digests.digestText(FINAL_LABEL) : LABEL_DIGESTS[kind.ordinal()];
+            digest = digestHeader(digest, labelDigest, getId(), value, intendedMicros, outputField);
         }
-        digest = extendDigest(
-                digest, (int) sequence * 4099 + (int) (value * DeviceModel.STEPS_PER_DEGREE) + detailDigest);
+        digest = digestReading(digest, sequence, value, detailDigest);
         alarmCount += kind == DeviceModel.Kind.ALARM ? 1 : 0;
         violationCount += DeviceModel.isViolation(kind, value) ? 1 : 0;
+    }
+
+    /** Extends {@code digest} as {@link #writeBody} has with a full digest when it wrote the decoded {@code body}. */
+    static int digestBody(int digest, Map<?, ?> body) {
+        Function<String, Number> numbers = key -> (Number) Objects.requireNonNull(body.get(key));
+        double value = numbers.apply("value").doubleValue();
+        int headerDigest = digestHeader(
+                digest,
+                Digests.digestText(String.valueOf(body.get("kind"))),
+                numbers.apply("device").intValue(),
+                value,
+                numbers.apply("sentAt").longValue(),
+                numbers.apply("output").intValue());
+        int detailDigest = body.get("detail") instanceof byte[] bytes
+                ? Digests.digestBytes(bytes, 0, bytes.length)
+                : Digests.digestText(String.valueOf(body.get("detail")));
+        return digestReading(headerDigest, numbers.apply("sequence").longValue(), value, detailDigest);
+    }
+
+    private static int digestHeader(int digest, int labelDigest, int device, double value, long sentAt, int output) {
+        int result = extendDigest(extendDigest(digest, labelDigest), device);
+        result = extendDigest(result, Digests.digestNumber(value));
+        return extendDigest(extendDigest(result, Digests.digestNumber((double) sentAt)), output);
+    }
+
+    private static int digestReading(int digest, long sequence, double value, int detailDigest) {
+        return extendDigest(
+                digest, (int) sequence * 4099 + (int) (value * DeviceModel.STEPS_PER_DEGREE) + detailDigest);
     }
 
     /** Mixed sizes: one message in 2^10 has 1 KiB, one in 2^15 has 32 KiB, and one in 2^20 has 1 MiB. */

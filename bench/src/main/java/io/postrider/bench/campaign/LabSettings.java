@@ -10,6 +10,7 @@ import io.postrider.bench.load.RunClock;
  * @param relocation whether devices change sites and mailboxes follow them, instead of moving at random
  * @param runSeconds the length of the only phase, over which relocations and silences are planned
  * @param hotCount the number of mailboxes, from index 0, that each get {@code hotShare} of the traffic from {@code hotSenderCount} devices
+ * @param hasRetention whether the rigs keep their history
  */
 public record LabSettings(
         boolean fullDigest,
@@ -18,9 +19,10 @@ public record LabSettings(
         int runSeconds,
         int hotCount,
         double hotShare,
-        int hotSenderCount) {
-    public static final LabSettings NONE = new LabSettings(false, 0, false, 0, 0, 0, 0);
-    public static final LabSettings FULL_DIGEST_ONLY = new LabSettings(true, 0, false, 0, 0, 0, 0);
+        int hotSenderCount,
+        boolean hasRetention) {
+    public static final LabSettings NONE = new LabSettings(false, 0, false, 0, 0, 0, 0, false);
+    public static final LabSettings FULL_DIGEST_ONLY = new LabSettings(true, 0, false, 0, 0, 0, 0, false);
 
     private static final int HEARTBEATS_PER_TIMEOUT = 8;
 

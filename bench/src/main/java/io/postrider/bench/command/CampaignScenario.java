@@ -6,6 +6,7 @@ import io.postrider.bench.campaign.CampaignResult;
 import io.postrider.bench.campaign.ChurnDriver;
 import io.postrider.bench.campaign.LabSettings;
 import io.postrider.bench.campaign.PhaseRecord;
+import io.postrider.bench.campaign.RetentionCheck;
 import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.cluster.CpuMeter;
 import io.postrider.bench.cluster.OwnedCluster;
@@ -238,6 +239,10 @@ final class CampaignScenario extends Scenario {
         List<BackgroundTask> tasks = new ArrayList<>();
         if (crashCount > 0) {
             tasks.add(BackgroundTask.start("crashes", gate, task -> crashMachines(cluster, running, task, report)));
+        }
+        if (labOptions.hasRetention) {
+            RetentionCheck check = new RetentionCheck(campaign.getLoad().getContext(), campaign.getPlan());
+            tasks.add(BackgroundTask.start("history reads", gate, task -> check.timeReads(running, task, report)));
         }
         if (churn) {
             ChurnDriver driver = new ChurnDriver(

@@ -6,7 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The flags of {@code campaign} for timers and hot mailboxes. */
+/** The flags of {@code campaign} for timers, hot mailboxes and history. */
 final class LabOptions {
     private static final int FULL_HOT_RATE = 50_000;
     /** The main job of 2,000,000 messages per second has three hot mailboxes. */
@@ -52,11 +52,14 @@ final class LabOptions {
             description = "Devices that send to each (default: ${DEFAULT-VALUE}).")
     int hotSenderCount = 100;
 
+    @Option(names = "--retention", description = "Keep the history of every rig, time reads of it, and check a sample.")
+    boolean hasRetention;
+
     LabSettings createSettings(Scenario scenario, LoadPhase phase, int maxMailboxRate) {
         if (baseline) {
             scenario.checkUsage(
-                    watchdogSeconds == null && hotCount == null && hotRate == null,
-                    "--baseline excludes --watchdog-seconds, --hot-mailboxes and --hot-rate");
+                    watchdogSeconds == null && hotCount == null && hotRate == null && !hasRetention,
+                    "--baseline excludes --watchdog-seconds, --hot-mailboxes, --hot-rate and --retention");
             return LabSettings.NONE;
         }
         int mailboxCount = scenario.getMailboxCount();
@@ -80,6 +83,7 @@ final class LabOptions {
                 phase.getWarmUpSeconds() + phase.measuredSeconds(),
                 count,
                 (double) rate / phase.rate(),
-                hotSenderCount);
+                hotSenderCount,
+                hasRetention);
     }
 }

@@ -3,6 +3,7 @@ package io.postrider.bench.mailbox;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.RunClock;
 import io.postrider.client.PostriderClient;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names and home locations of a workload's mailboxes. Mailbox {@code i} belongs to simulated site
@@ -76,13 +78,17 @@ public record Layout(
 
     /** Creates the output mailboxes, the relays, and the rigs' mailboxes with {@code groups}. */
     public void createMailboxes(PostriderClient client, List<GroupSpec> groups) {
-        createMailboxes(client, _ -> groups, this::getSiteIndex);
+        createMailboxes(client, _ -> groups, this::getSiteIndex, null);
     }
 
     /** The functions map the index of a rig's mailbox to its groups, and to the simulated site at which it starts. */
     public void createMailboxes(
-            PostriderClient client, IntFunction<List<GroupSpec>> listGroups, IntUnaryOperator getInitialSite) {
+            PostriderClient client,
+            IntFunction<List<GroupSpec>> listGroups,
+            IntUnaryOperator getInitialSite,
+            @Nullable Retention retention) {
         List<MailboxSpec> specs = listStageSpecs(chainLength, listGroups, getInitialSite);
+        specs.replaceAll(spec -> spec.withRetention(retention));
         for (int index = 0; index < outputCount; index++) {
             specs.add(new MailboxSpec(getOutputPrefix() + index, getLocation(index, 0), List.of(), null));
         }

@@ -30,7 +30,7 @@ record ShapeMailboxes(Shape shape, Layout layout) {
     }
 
     void createMailboxes(PostriderClient client) {
-        layout.createMailboxes(client, defineGroups(0), layout::getSiteIndex);
+        layout.createMailboxes(client, defineGroups(0), layout::getSiteIndex, null);
         for (int stage = 1; stage <= shape.chainLength(); stage++) {
             IntFunction<List<GroupSpec>> listGroups = defineGroups(stage);
             List<MailboxSpec> specs = new ArrayList<>();

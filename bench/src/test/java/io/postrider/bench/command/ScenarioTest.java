@@ -94,7 +94,7 @@ class ScenarioTest {
         @Test
         void runsCampaignWithChainsAndSeveralSenders() throws IOException {
             JsonNode result = runOnCluster(
-                    "campaign --moves-per-minute 1200 --chain-length 1 --senders-per-mailbox 3 --groups 3");
+                    "campaign --moves-per-minute 1200 --chain-length 1 --senders-per-mailbox 3 --groups 3 --retention");
             assertThat(result.get("messageCount").asInt()).isPositive();
             assertHasEveryStage(result);
             assertThat(result.fieldNames())
@@ -151,7 +151,7 @@ class ScenarioTest {
         @Test
         void failsGateWhenWatchdogOfSendingDeviceExpires() {
             Layout layout = Layout.of("false-alarm/", 1, 1, 1, List.of(Target.ANY));
-            LabSettings lab = new LabSettings(true, 32_000, false, 1, 0, 0, 0);
+            LabSettings lab = new LabSettings(true, 32_000, false, 1, 0, 0, 0, false);
             CampaignPlan plan = new CampaignPlan(layout, 1, 2, 0, 0, CampaignPlan.Attachment.NONE, 1, lab);
             // The final message follows the others after most of a heartbeat period of 4 s.
             String source = TextResources.readText("/io/postrider/bench/groups/verdict.js")
