@@ -10,23 +10,20 @@ import io.postrider.core.policy.RequestValidator;
 import io.postrider.core.shard.DataShard;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.EventLoop;
-import io.postrider.protocol.runtime.FrameType;
-import io.postrider.protocol.runtime.Network;
-import io.postrider.protocol.runtime.Peer;
 import io.postrider.protocol.runtime.Principal;
-import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.TopologySnapshot;
@@ -42,8 +39,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Two data shards and a router on one event loop. They share no state or connection with the node's own shards. */
-final class LoopbackCluster implements Network, Peer, TopologySource, PageAllocator {
+/** Two data shards and a client on one event loop. They share no state or connection with the node's own shards. */
+final class LoopbackCluster implements TopologySource, PageAllocator {
     static final int SHARD_COUNT = 2;
 
     private static final int PAGE_BYTES = 64 << 10;
@@ -51,26 +48,27 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
     private static final ShardSettings SETTINGS = new ShardSettings(100, 64, 512, 60_000, 0, Integer.MAX_VALUE);
 
     final Router router;
+    final Router client;
 
     private final EventLoop loop;
-    private final NodeInfo node;
+    private final Topology catalog;
     private final TopologySnapshot topology;
     private final List<DataShard> leaders = new ArrayList<>();
     private final List<LoopbackLog> logs = new ArrayList<>();
     private final Map<String, MailboxLocation> locations = new HashMap<>();
-    private Receiver responseReceiver = (_, _) -> {};
     private boolean closed;
 
     LoopbackCluster(EventLoop loop, HandlerEngine engine, NodeInfo node) {
         this.loop = loop;
-        this.node = node;
         List<Topology.ShardEntry> entries = new ArrayList<>();
         for (int shardId = 0; shardId < ShardIds.FIRST_DATA_SHARD + SHARD_COUNT; shardId++) {
             entries.add(new Topology.ShardEntry(
                     new Membership(shardId, Membership.INITIAL_VERSION, List.of(node), List.of()), node.id()));
         }
-        topology = TopologySnapshot.EMPTY.merge(new Topology(1, Limits.DEFAULT, List.of(), entries));
-        router = new Router(loop, this, this, node);
+        catalog = new Topology(1, Limits.DEFAULT, List.of(), entries);
+        topology = TopologySnapshot.EMPTY.merge(catalog);
+        router = new Router(loop, createLink(node, Principal.NODE), this, node);
+        client = Router.createForClient(loop, createLink(node, Principal.SHARED_DEVICE), List.of(node));
         for (int index = 0; index < SHARD_COUNT; index++) {
             startShard(new ShardContext(
                     ShardIds.FIRST_DATA_SHARD + index,
@@ -101,43 +99,6 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
         closed = true;
         logs.forEach(LoopbackLog::close);
     }
-
-    @Override
-    public void send(FrameType type, Slice... parts) {
-        RequestFrame frame = RequestFrame.CODEC.decode(parts[0]);
-        loop.execute(() -> dispatchRequest(frame, response -> {
-            Slice encoded = ResponseFrame.CODEC.encode(new ResponseFrame(frame.callId(), response));
-            loop.execute(() -> responseReceiver.onFrame(this, encoded));
-        }));
-    }
-
-    @Override
-    public boolean isWritable() {
-        return true;
-    }
-
-    @Override
-    public Role getRole() {
-        return Role.NODE;
-    }
-
-    @Override
-    public long getNodeId() {
-        return node.id();
-    }
-
-    @Override
-    public Peer getPeer(NodeInfo target, int shardId) {
-        return this;
-    }
-
-    @Override
-    public void setReceiver(FrameType type, Receiver receiver) {
-        responseReceiver = receiver;
-    }
-
-    @Override
-    public void addDisconnectListener(Consumer<Peer> listener) {}
 
     @Override
     public TopologySnapshot getSnapshot() {
@@ -184,18 +145,24 @@ final class LoopbackCluster implements Network, Peer, TopologySource, PageAlloca
         logs.add(log);
     }
 
-    private void dispatchRequest(RequestFrame frame, Consumer<Response> responder) {
+    private LoopbackLink createLink(NodeInfo node, Principal principal) {
+        return new LoopbackLink(loop, node.id(), (frame, responder) -> dispatchRequest(frame, principal, responder));
+    }
+
+    private void dispatchRequest(RequestFrame frame, Principal principal, Consumer<Response> responder) {
         switch (frame.request()) {
             case DataRequest request -> {
                 if (!closed) {
-                    leaders.get(frame.shardId() - ShardIds.FIRST_DATA_SHARD)
-                            .onRequest(request, Principal.NODE, responder);
+                    leaders.get(frame.shardId() - ShardIds.FIRST_DATA_SHARD).onRequest(request, principal, responder);
                 }
             }
             case DirectoryRequest.LookUp lookUp ->
                 responder.accept(new DirectoryResponse.Locations(lookUp.names().stream()
                         .map(name -> new DirectoryResponse.NameResult(locations.get(name), null))
                         .toList()));
+            case ClusterRequest.GetTopology _ -> responder.accept(new ClusterResponse.TopologyChanges(catalog));
+            case ClusterRequest.Ping _ ->
+                responder.accept(new Response.Leading(ShardLoad.createUnknown(frame.shardId())));
             default -> responder.accept(Response.DONE);
         }
     }

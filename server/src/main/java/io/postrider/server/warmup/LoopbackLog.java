@@ -4,11 +4,15 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.log.StateMachine;
 import io.postrider.protocol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A log without replicas or a disk, which applies each entry in the next loop iteration. */
+/** A log without replicas or a disk, which applies each entry after the time that replication might take. */
 final class LoopbackLog implements ReplicatedLog {
     static final long TERM = 1;
+
+    /** Batches then arrive during the steps of a move, as they do on a network. */
+    private static final int COMMIT_DELAY_MS = 1;
 
     private final EventLoop loop;
     private final StateMachine leader;
@@ -37,7 +41,7 @@ final class LoopbackLog implements ReplicatedLog {
 
     @Override
     public void confirmLeadership(Runnable callback) {
-        loop.execute(() -> {
+        loop.schedule(COMMIT_DELAY_MS, TimeUnit.MILLISECONDS, () -> {
             if (!closed) {
                 callback.run();
             }

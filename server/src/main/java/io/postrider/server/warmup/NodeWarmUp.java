@@ -4,7 +4,8 @@ import io.postrider.core.handler.HandlerEngine;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.EventLoop;
-import java.util.List;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,7 +22,10 @@ public final class NodeWarmUp {
     /** These link the code, which must precede a leadership. The other hops only let the compilers finish. */
     private static final int LINKING_HOP_COUNT = 2;
 
-    private static final int HOP_COUNT = 8;
+    private static final int HOP_COUNT = 12;
+
+    private static final int COMPILER_POLL_INTERVAL_MS = 25;
+    private static final int MAX_COMPILER_POLL_COUNT = 20;
 
     /** Ends a warm-up whose worker cannot start. */
     private static final int TIMEOUT_SECONDS = 30;
@@ -53,7 +57,7 @@ public final class NodeWarmUp {
 
     private void startLoad() {
         // This worker is never closed, because a process without workers exits.
-        engine.openWorker(true).loadCode(List.of(SyntheticLoad.createDefinition()), () -> {});
+        engine.openWorker(true).loadCode(SyntheticGroups.DEFINITIONS, () -> {});
         SyntheticLoad load = new SyntheticLoad(loop, engine, node);
         loop.schedule(TIMEOUT_SECONDS, TimeUnit.SECONDS, () -> completion.complete(false));
         var _ = completion.thenRun(() -> {
@@ -75,10 +79,26 @@ public final class NodeWarmUp {
                 if (exception != null || result instanceof Failure) {
                     LOGGER.warn("The warm-up failed: {}", exception != null ? exception : result);
                     completion.complete(false);
-                } else {
+                } else if (completedCount < LINKING_HOP_COUNT) {
                     runHops(load, completedCount + 1);
+                } else {
+                    waitForCompiler(-1, MAX_COMPILER_POLL_COUNT, () -> runHops(load, completedCount + 1));
                 }
             });
+        }
+    }
+
+    /** The JVM raises its thresholds while its compiler has a backlog, and would compile the code of a move only in a real one. */
+    private void waitForCompiler(long previousTimeMs, int remainingPollCount, Runnable onIdle) {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        long timeMs = compiler == null ? previousTimeMs : compiler.getTotalCompilationTime();
+        if (timeMs == previousTimeMs || remainingPollCount == 0) {
+            onIdle.run();
+        } else {
+            loop.schedule(
+                    COMPILER_POLL_INTERVAL_MS,
+                    TimeUnit.MILLISECONDS,
+                    () -> waitForCompiler(timeMs, remainingPollCount - 1, onIdle));
         }
     }
 }

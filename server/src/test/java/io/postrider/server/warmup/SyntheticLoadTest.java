@@ -43,6 +43,9 @@ class SyntheticLoadTest {
                     .isInstanceOfSatisfying(
                             OperationResult.Located.class,
                             located -> assertThat(located.location().epoch()).isEqualTo(4));
+            assertThat(CompletableFuture.supplyAsync(load::countOutputs, loop::execute)
+                            .join())
+                    .isPositive();
         }
     }
 }
