@@ -46,6 +46,11 @@ public interface ShardService extends StateMachine {
         return false;
     }
 
+    /** Returns the part of a core that the leader's messages and handlers have recently taken, as {@link #balanceLoad} samples it. */
+    default int getWorkPercent() {
+        return 0;
+    }
+
     /** Returns whether the leader's mailboxes have traffic. */
     default boolean isActive() {
         return false;

@@ -108,7 +108,7 @@ final class NodeLoop implements HostListener, LoopContext {
                 environment.logExecutor(),
                 environment.bulkExecutor(),
                 loop.config.settings().replication(),
-                () -> loop.config.load().get().busyPercent());
+                () -> loop.config.load().get().getReportedPercent());
         loop.host = ReplicaHost.open(hostEnvironment, loop);
         loop.history.deleteOrphans();
         environment.network().setReceiver(FrameType.REQUEST, loop.dispatcher);

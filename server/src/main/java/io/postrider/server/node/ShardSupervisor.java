@@ -278,7 +278,7 @@ final class ShardSupervisor {
         MachineLoad machine = loop.getConfig().load().get();
         return new ShardLoad(
                 replica.getShardId(),
-                machine.busyPercent(),
+                machine.getReportedPercent(),
                 machine.stealPercent(),
                 machine.coreCount(),
                 loop.getConfig().node().loopCount(),

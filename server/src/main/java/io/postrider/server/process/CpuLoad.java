@@ -43,10 +43,7 @@ final class CpuLoad {
         stealNs = reader.readStealNs();
     }
 
-    /**
-     * Returns the mean load of the last seconds, or 0 without {@code /proc}. Saturation shows in {@code busyPercent} one sample
-     * before its cause does, so nodes that share cores see each other busy before one of them gives work away.
-     */
+    /** Returns the mean load of the last seconds. It is 0 without {@code /proc}. */
     MachineLoad getLoad() {
         return load;
     }
@@ -74,11 +71,12 @@ final class CpuLoad {
             List.of(busyPercent, foreignPercent, stealPercent).forEach(MovingMean::restartMean);
         }
         load = new MachineLoad(
-                Math.max(busyPercent.addSample(busySample, windowNs), saturatedCount > 0 ? (int) busySample : 0),
+                busyPercent.addSample(busySample, windowNs),
                 foreignPercent.addSample(foreignSample, windowNs),
                 stealPercent.addSample((stealNs - previousStealNs) * percentPerNs, windowNs),
                 0,
-                false);
+                false,
+                saturatedCount > 0);
     }
 
     private static final class MovingMean {

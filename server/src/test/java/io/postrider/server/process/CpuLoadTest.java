@@ -41,15 +41,15 @@ class CpuLoadTest {
         writeIdleTicks(1000, 1000);
         CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
         // The samples are 0, 70, 50, 0 and 90. The mean restarts at the second, because the machine is saturated.
-        assertThat(sampleLoad(load, 5000)).isEqualTo(new MachineLoad(100, 0));
-        assertThat(sampleLoad(load, 6200)).isEqualTo(new MachineLoad(100, 70));
-        assertThat(sampleLoad(load, 8200)).isEqualTo(new MachineLoad(100, 60));
-        assertThat(sampleLoad(load, 7000)).isEqualTo(new MachineLoad(100, 40));
-        assertThat(sampleLoad(load, 7400)).isEqualTo(new MachineLoad(100, 53));
+        assertThat(sampleLoad(load, 5000)).isEqualTo(createSaturatedLoad(100, 0));
+        assertThat(sampleLoad(load, 6200)).isEqualTo(createSaturatedLoad(100, 70));
+        assertThat(sampleLoad(load, 8200)).isEqualTo(createSaturatedLoad(100, 60));
+        assertThat(sampleLoad(load, 7000)).isEqualTo(createSaturatedLoad(100, 40));
+        assertThat(sampleLoad(load, 7400)).isEqualTo(createSaturatedLoad(100, 53));
     }
 
     @Test
-    void reportsSaturationAtOnceAndItsCauseOneSampleLater() throws IOException {
+    void reportsSaturationAtOnceAndRestartsTheMeansOneSampleLater() throws IOException {
         Files.createDirectory(directory.resolve("self"));
         Files.writeString(directory.resolve("self/status"), "Cpus_allowed_list:\t0\n");
         writeIdleTicks(1000);
@@ -58,8 +58,9 @@ class CpuLoadTest {
             writeIdleTicks(1000 + 180 * count);
             assertThat(sampleLoad(load, 0)).isEqualTo(new MachineLoad(10, 0));
         }
-        assertThat(sampleLoad(load, 600)).isEqualTo(new MachineLoad(100, 0));
-        assertThat(sampleLoad(load, 1200)).isEqualTo(new MachineLoad(100, 70));
+        assertThat(sampleLoad(load, 600)).isEqualTo(createSaturatedLoad(28, 0));
+        assertThat(load.getLoad().getReportedPercent()).isEqualTo(MachineLoad.SATURATED_PERCENT);
+        assertThat(sampleLoad(load, 1200)).isEqualTo(createSaturatedLoad(100, 70));
     }
 
     @ParameterizedTest
@@ -83,13 +84,17 @@ class CpuLoadTest {
         Files.writeString(directory.resolve("stat"), "cpu0 0 0 0 100 0 0 0 500 0 0\n");
         CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
         Files.writeString(directory.resolve("stat"), "cpu0 60 0 0 200 0 0 0 540 0 0\n");
-        assertThat(sampleLoad(load, 0)).isEqualTo(new MachineLoad(50, 0, 20, 0, false));
+        assertThat(sampleLoad(load, 0)).isEqualTo(new MachineLoad(50, 0, 20, 0, false, false));
     }
 
     @Test
     void reportsNoLoadWithoutProcFiles() {
         CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000, () -> ownTimeMs * 1_000_000);
         assertThat(sampleLoad(load, 0)).isEqualTo(MachineLoad.IDLE);
+    }
+
+    private static MachineLoad createSaturatedLoad(int busyPercent, int foreignPercent) {
+        return new MachineLoad(busyPercent, foreignPercent, 0, 0, false, true);
     }
 
     private MachineLoad sampleLoad(CpuLoad load, long newOwnTimeMs) {

@@ -8,6 +8,7 @@ public final class Host {
     final BitSet blockedDestinations = new BitSet();
     final BitSet rejectedDestinations = new BitSet();
     long wallClockOffsetMs;
+    long pressureDelayNs;
     boolean powered = true;
     String region = "";
 
@@ -38,6 +39,11 @@ public final class Host {
 
     public void setWallClockOffsetMs(long offsetMs) {
         wallClockOffsetMs = offsetMs;
+    }
+
+    /** Sets what {@code EventLoop.getPressureDelayNs} returns on this host. */
+    public void setPressureDelayMs(long delayMs) {
+        pressureDelayNs = delayMs * Scheduler.NANOS_PER_MS;
     }
 
     /** Slows every later disk task by the same time. */

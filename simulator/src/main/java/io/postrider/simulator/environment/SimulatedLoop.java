@@ -40,6 +40,11 @@ public final class SimulatedLoop implements EventLoop {
         return random;
     }
 
+    @Override
+    public long getPressureDelayNs() {
+        return process.host.pressureDelayNs;
+    }
+
     /** Tasks keep their order. The random delay lets frames and timers run between them. */
     @Override
     public void execute(Runnable task) {

@@ -241,6 +241,11 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
+    public int getWorkPercent() {
+        return service.getWorkPercent();
+    }
+
+    @Override
     public boolean isWarm() {
         return service.isWarm();
     }

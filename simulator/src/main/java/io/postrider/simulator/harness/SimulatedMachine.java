@@ -91,9 +91,10 @@ public final class SimulatedMachine {
         return load.withMachine(cluster.coresPerMachine, load.hasLocalClients());
     }
 
-    /** Sets the load that the nodes report. It does not slow them. */
+    /** Sets the load that the nodes report. It lengthens their batches, but does not slow them. */
     public void setLoad(MachineLoad load) {
         this.load = load;
+        host.setPressureDelayMs(Math.max(0, load.busyPercent() - 70) * 4L);
     }
 
     long getMaxDiskLatencyNanos() {
@@ -202,7 +203,7 @@ public final class SimulatedMachine {
     /** Ends every fault of this machine other than the loss of data. */
     public void removeFaults() {
         remainingCrashPoints = 0;
-        load = MachineLoad.IDLE;
+        setLoad(MachineLoad.IDLE);
         maxDiskLatencyNanos = NORMAL_DISK_LATENCY_NANOS;
         host.setWallClockOffsetMs(0);
         getDisks().forEach(SimulatedDisk::removeFaults);

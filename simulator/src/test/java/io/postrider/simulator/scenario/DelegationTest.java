@@ -36,7 +36,7 @@ class DelegationTest {
         scenario.cluster.await(scenario.operator.createMailbox(
                 new MailboxSpec("rig", LAB, List.of(HandlerRuntime.defineGroup("group", "version 1")), null)));
         neighbor = addLabMachine();
-        neighbor.setLoad(new MachineLoad(40, 0));
+        neighbor.setLoad(new MachineLoad(35, 0));
         scenario.startTraffic(scenario.openStream("rig"), 50_000);
     }
 
@@ -52,7 +52,7 @@ class DelegationTest {
                 .isTrue();
         scenario.scheduler.runFor(90_000);
         assertThat(locateMailbox()).isEqualTo(neighbor.getName());
-        // The leadership took 45 points, with which this would be above 55%.
+        // The leadership took 45 points, with which this would be 60% busy.
         applyLoad(owner, new MachineLoad(15, 10));
         scenario.scheduler.runFor(60_000);
         assertThat(locateMailbox()).isEqualTo(neighbor.getName());
@@ -83,16 +83,25 @@ class DelegationTest {
         assertThat(locateMailbox()).isEqualTo(neighbor.getName());
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true", "4, false"})
+    void slowOneCoreOwnerLeavesForAnIdleNeighbor(int coreCount, boolean isTransferExpected) {
+        scenario.cluster.setCoresPerMachine(coreCount);
+        applyLoad(neighbor, new MachineLoad(20, 0));
+        applyLoad(owner, new MachineLoad(80, 30));
+        assertThat(locateMailbox()).isEqualTo((isTransferExpected ? neighbor : owner).getName());
+    }
+
     @Test
     void neighborThatItsHostSlowsGetsNoLeadership() {
-        applyLoad(neighbor, new MachineLoad(30, 0, 20, 1, false));
+        applyLoad(neighbor, new MachineLoad(35, 0, 20, 1, false, false));
         applyLoad(owner, FULL_LOAD);
         assertThat(locateMailbox()).isEqualTo(owner.getName());
     }
 
     @Test
     void ownerThatItsHostSlowsDoesNotReturnAfterAFailover() {
-        applyLoad(owner, new MachineLoad(30, 0, 20, 1, false));
+        applyLoad(owner, new MachineLoad(30, 0, 20, 1, false, false));
         applyLoad(neighbor, new MachineLoad(40, 15));
         SimulatedMachine third = addLabMachine();
         third.setLoad(new MachineLoad(40, 15));

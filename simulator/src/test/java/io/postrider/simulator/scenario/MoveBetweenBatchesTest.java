@@ -7,6 +7,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
@@ -25,6 +26,7 @@ class MoveBetweenBatchesTest {
     private final SendStream stream = scenario.openStream("rig");
     private final List<DataRequest.Reserve> reservations = new ArrayList<>();
     private final List<Runnable> delayedFrames = new ArrayList<>();
+    private final List<DataRequest.CopyChunk> chunks = new ArrayList<>();
     private Endpoint senderEndpoint;
     private int urgentBatchCount;
     private boolean isSenderConnecting;
@@ -51,6 +53,8 @@ class MoveBetweenBatchesTest {
             urgentBatchCount += append.isUrgent() ? 1 : 0;
         } else if (frame.request() instanceof DataRequest.Reserve reserve) {
             reservations.add(reserve);
+        } else if (frame.request() instanceof DataRequest.CopyChunk chunk) {
+            chunks.add(chunk);
         }
         return (isSenderConnecting && source.equals(senderEndpoint) && frame.shardId() == neighbor.shardId)
                 || (isLastChunkDelayed && frame.request() instanceof DataRequest.CopyChunk chunk && chunk.last());
@@ -84,6 +88,20 @@ class MoveBetweenBatchesTest {
         delayedFrames.forEach(Runnable::run);
         scenario.scheduler.runFor(100);
         assertThat(move).isCompleted();
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void saturatedSourceDepartsAtOnceAndSendsOneCopy() {
+        scenario.getMachine(0).setLoad(new MachineLoad(100, 0));
+        scenario.scheduler.runFor(500);
+        isSenderConnecting = true;
+        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
+        scenario.scheduler.runFor(200);
+        assertThat(move).isCompleted();
+        assertThat(chunks).isNotEmpty().allMatch(DataRequest.CopyChunk::hasDeparted);
+        isSenderConnecting = false;
+        delayedFrames.forEach(Runnable::run);
         scenario.finishAndCheck();
     }
 

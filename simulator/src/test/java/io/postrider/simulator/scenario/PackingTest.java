@@ -238,7 +238,7 @@ class PackingTest {
 
     private void updateLoads() {
         labMachines.forEach(machine -> machine.setLoad(
-                new MachineLoad(Math.min(100, computeLoadPercent(machine)), 0, 0, 0, machine == clientMachine)));
+                new MachineLoad(Math.min(100, computeLoadPercent(machine)), 0, 0, 0, machine == clientMachine, false)));
         scenario.scheduler.scheduleMicros(500_000, this::updateLoads);
     }
 

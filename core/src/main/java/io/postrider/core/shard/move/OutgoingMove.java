@@ -19,6 +19,7 @@ import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,11 @@ public final class OutgoingMove {
 
     private static final long MAX_DRAIN_MS = 50;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
+
+    /** This pressure means that under a seventh of a core is idle. */
+    private static final long SATURATED_PRESSURE_NS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    private static final long MAX_EVACUATED_BYTES = 16 << 20;
 
     public final Mailbox mailbox;
     final long moveId;
@@ -72,6 +78,7 @@ public final class OutgoingMove {
     private boolean wasCopyDiscarded;
     private boolean isBusy;
     private boolean hasAwaitedGap;
+    private boolean isEvacuating;
     private boolean areAppendsApplied;
     private @Nullable Cancellable drainTimer;
 
@@ -189,7 +196,14 @@ public final class OutgoingMove {
         // A mailbox above TCP's initial window gets a round, which widens the window before the pause.
         boolean isRemainderSmall = remainingBytes
                 <= (roundCount == 0 ? Math.min(chunkBytes, TcpSlowStart.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
-        if ((!isRemainderSmall || (isLinkSlow() && transfer.hasOutboxOutgrownWindow())) && roundCount < MAX_ROUNDS) {
+        if (tryEvacuate(remainingBytes)) {
+            if (handlerWait.tryStopGroups(getElapsedMs())) {
+                proposeDeparture();
+            } else {
+                recordHandlerWait(transfer);
+            }
+        } else if ((!isRemainderSmall || (isLinkSlow() && transfer.hasOutboxOutgrownWindow()))
+                && roundCount < MAX_ROUNDS) {
             if (++roundCount > ROUNDS_BEFORE_THROTTLING || !isConverging(remainingBytes)) {
                 driver.throttledMailboxIds.add(mailbox.id);
             }
@@ -209,6 +223,23 @@ public final class OutgoingMove {
         } else {
             proposeDeparture();
         }
+    }
+
+    /**
+     * Each step takes hundreds of milliseconds while the mailbox saturates this machine. Its messages then wait less at their senders,
+     * and the destination gets the whole backlog as the remainder.
+     */
+    private boolean tryEvacuate(long remainingBytes) {
+        isEvacuating = (isEvacuating || leadership.context.loop().getPressureDelayNs() >= SATURATED_PRESSURE_NS)
+                && isBusy
+                && remainingBytes <= MAX_EVACUATED_BYTES
+                && !isLinkSlow()
+                && hasOnlyFastGroups()
+                && !awaitsTimer();
+        if (isEvacuating) {
+            driver.throttledMailboxIds.add(mailbox.id);
+        }
+        return isEvacuating;
     }
 
     private boolean awaitsTimer() {

@@ -51,6 +51,7 @@ public final class LoadBalancer {
     private int recentRoundCount;
     private long sampledAtMs;
     private double sampledWorkMs;
+    private int workPercent;
     private int saturatedCheckCount;
 
     private record MailboxCost(long mailboxId, double percent) {}
@@ -94,11 +95,17 @@ public final class LoadBalancer {
         }
     }
 
+    /** Returns a decaying maximum, because traffic may come in bursts. */
+    public int getWorkPercent() {
+        return workPercent;
+    }
+
     /** The shard's own work shows a saturated core many seconds before the machine's mean load does. */
     private void sampleWork(long nowMs) {
         double workMs = leadership.rates.getTotalWorkMs();
-        boolean isSaturated = 100 * (workMs - sampledWorkMs) > MAX_BUSY_PERCENT * (nowMs - sampledAtMs);
-        saturatedCheckCount = isSaturated ? saturatedCheckCount + 1 : 0;
+        int samplePercent = (int) (100 * (workMs - sampledWorkMs) / Math.max(1, nowMs - sampledAtMs));
+        workPercent = Math.max(samplePercent, workPercent * 3 / 4);
+        saturatedCheckCount = samplePercent > MAX_BUSY_PERCENT ? saturatedCheckCount + 1 : 0;
         sampledAtMs = nowMs;
         sampledWorkMs = workMs;
     }

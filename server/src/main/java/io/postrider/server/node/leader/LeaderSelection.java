@@ -95,7 +95,7 @@ public final class LeaderSelection {
     public void selectLeader() {
         ShardPlan plan = planSource.get();
         ReplicaStatus status = replica.getStatus();
-        LeaderHealth leader = health.estimateAsLeader(plan, status, service.isActive());
+        LeaderHealth leader = health.estimateAsLeader(plan, status, service);
         List<Voter> voters = status.followers().stream()
                 .filter(Follower::isVoter)
                 .map(follower -> {

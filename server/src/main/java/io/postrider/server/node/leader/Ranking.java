@@ -19,10 +19,18 @@ final class Ranking {
     /** Above this load, a busy mailbox would saturate the machine. */
     private static final int BUSY_PERCENT = 60;
 
-    /** If the node causes most of the load, a successor would only be overloaded instead, so it moves mailboxes. */
-    private static final int MIN_FOREIGN_PERCENT = 40;
+    /** What the entries and packets of a shard with many senders cost its leader on a typical one-core machine. */
+    private static final int FIXED_COST_PERCENT = 35;
 
-    private static final int LOAD_MARGIN_PERCENT = 5;
+    /** From this load, a machine does not show its whole demand, of which the following part is assumed to be hidden. */
+    private static final int FULL_PERCENT = 95;
+
+    private static final int HIDDEN_DEMAND_PERCENT = 10;
+
+    /** Much of a mostly idle machine's steal time is the delay of its wake-ups, which does not grow with its work. */
+    private static final int MAX_SLOWDOWN_PERCENT = 150;
+
+    private static final int MIN_GAIN_PERCENT = 10;
 
     /** Smaller differences between the slowdowns of two machines are noise. */
     private static final int SLOWDOWN_MARGIN_PERCENT = 25;
@@ -53,6 +61,7 @@ final class Ranking {
      * @param toleratedDelayMs the delay that is no reason to leave, because another leader would have it too
      * @param load idle if it is no reason to leave
      * @param isActive whether the shard has traffic
+     * @param workPercent the part of a core that its messages and handlers take
      * @param hasRecentFailures whether the shard has repeatedly lost its leader
      */
     record LeaderHealth(
@@ -62,10 +71,18 @@ final class Ranking {
             long toleratedDelayMs,
             MachineLoad load,
             boolean isActive,
+            int workPercent,
             boolean hasRecentFailures) {
         /** The packets and flushes of a leader cost the kernel and virtual devices half as much again as the node's own time. */
         int estimateCostPercent() {
             return (load.busyPercent() - load.foreignPercent()) * 3 / 2;
+        }
+
+        /** One-core machines differ in speed by a factor of two, so another one is taken to be no slower than a typical one. */
+        int estimateCostElsewherePercent() {
+            return load.coreCount() == 1
+                    ? Math.min(estimateCostPercent(), FIXED_COST_PERCENT + workPercent * 3 / 2)
+                    : estimateCostPercent();
         }
     }
 
@@ -116,22 +133,23 @@ final class Ranking {
     }
 
     private static boolean isLeaderBusy(LeaderHealth leader, VoterHealth voter) {
-        return leader.load().busyPercent() >= BUSY_PERCENT
-                && leader.load().foreignPercent() >= MIN_FOREIGN_PERCENT
-                && predictPercent(voter, Math.max(leader.estimateCostPercent(), voter.costPercent()))
-                        <= leader.load().busyPercent();
+        int busyPercent = leader.load().busyPercent();
+        int demandPercent = busyPercent >= FULL_PERCENT ? busyPercent + HIDDEN_DEMAND_PERCENT : busyPercent;
+        return busyPercent >= BUSY_PERCENT
+                && predictPercent(voter, Math.max(leader.estimateCostElsewherePercent(), voter.costPercent()))
+                        <= demandPercent - MIN_GAIN_PERCENT;
     }
 
     /** A voter gets a try unless it has left for its load or its host slows it, because a machine is also busy while its node starts. */
     private static boolean isVoterBusy(LeaderHealth leader, VoterHealth voter) {
         boolean isSuspect = voter.costPercent() > 0
                 || voter.slowdownPercent() > leader.load().estimateSlowdownPercent() + SLOWDOWN_MARGIN_PERCENT;
-        int costPercent = voter.costPercent() > 0 ? voter.costPercent() : leader.estimateCostPercent();
-        return isSuspect && leader.isActive() && predictPercent(voter, costPercent) > BUSY_PERCENT;
+        int costPercent = voter.costPercent() > 0 ? voter.costPercent() : leader.estimateCostElsewherePercent();
+        return isSuspect && leader.isActive() && predictPercent(voter, costPercent) >= BUSY_PERCENT;
     }
 
-    /** Returns the load of the voter's machine with the leadership, including the margin. */
+    /** Returns the load of the voter's machine with the leadership. */
     private static int predictPercent(VoterHealth voter, int costPercent) {
-        return voter.cpuPercent() + costPercent * voter.slowdownPercent() / 100 + LOAD_MARGIN_PERCENT;
+        return voter.cpuPercent() + costPercent * Math.min(voter.slowdownPercent(), MAX_SLOWDOWN_PERCENT) / 100;
     }
 }

@@ -1,5 +1,6 @@
 package io.postrider.server.node.leader;
 
+import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
@@ -84,7 +85,8 @@ public final class ReplicaHealth {
     }
 
     /** Requires leadership. The load of the machine matters only to an active shard. */
-    Ranking.LeaderHealth estimateAsLeader(ShardPlan plan, ReplicaStatus status, boolean isActive) {
+    Ranking.LeaderHealth estimateAsLeader(ShardPlan plan, ReplicaStatus status, ShardService service) {
+        boolean isActive = service.isActive();
         NodeInfo node = loop.getConfig().node();
         long loadDelayMs = predecessorDelayAge.getElapsedMs() < PREDECESSOR_DELAY_EXPIRY_MS ? predecessorDelayMs : 0;
         long pressureMs = TimeUnit.NANOSECONDS.toMillis(eventLoop.getPressureDelayNs());
@@ -98,6 +100,7 @@ public final class ReplicaHealth {
                         ? loop.getConfig().load().get()
                         : MachineLoad.IDLE,
                 isActive,
+                service.getWorkPercent(),
                 hysteresis.getHoldMs(false) > 0);
     }
 
