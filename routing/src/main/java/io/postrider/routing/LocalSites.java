@@ -8,12 +8,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The sites that a client expects to reach during a partition: the declared one, that of its node, and those of its first mailboxes. */
+/** The sites that a client expects to reach during a partition: the declared one, those of its first mailboxes, an earlier process's, and its node's. */
 final class LocalSites {
     private static final int MAX_USED_SITE_COUNT = 3;
 
     private final Set<String> usedSites = new LinkedHashSet<>();
     private String declaredSite = "";
+    private String rememberedSite = "";
     private String responderSite = "";
 
     /** Only the first declaration counts. Returns whether it was this one. */
@@ -29,13 +30,17 @@ final class LocalSites {
         return leader != null && usedSites.add(leader.site());
     }
 
+    void setRememberedSite(String site) {
+        rememberedSite = site;
+    }
+
     void setResponderSite(String site) {
         responderSite = site;
     }
 
     /** The site of the node that answers comes last, because that node may be any seed. */
     List<String> listSites() {
-        return Stream.of(List.of(declaredSite), usedSites, List.of(responderSite))
+        return Stream.of(List.of(declaredSite), usedSites, List.of(rememberedSite, responderSite))
                 .flatMap(Collection::stream)
                 .filter(site -> !site.isEmpty())
                 .distinct()

@@ -116,18 +116,17 @@ public final class RemoteTopologySource implements TopologySource {
     public @Nullable NodeInfo chooseWatchedNode() {
         // A seed has no id.
         NodeInfo connected = lastResponder;
-        List<NodeInfo> nodes = snapshot.getNodes().stream()
-                .filter(node -> node.state() == Topology.NodeState.ACTIVE)
-                .map(Topology.NodeEntry::info)
-                .toList();
-        if (connected != null
-                && nodes.stream()
-                        .anyMatch(node ->
-                                node.port() == connected.port() && node.host().equals(connected.host()))) {
+        if (connected != null && activeNodes.stream().anyMatch(node -> hasSameAddress(node, connected))) {
             return connected;
         }
-        lastResponder = nodes.isEmpty() ? null : nodes.get(loop.getRandom().nextInt(nodes.size()));
+        lastResponder = Stream.concat(listLocalNodes().stream(), activeNodes.stream())
+                .findFirst()
+                .orElse(null);
         return lastResponder;
+    }
+
+    private static boolean hasSameAddress(NodeInfo first, NodeInfo second) {
+        return first.port() == second.port() && first.host().equals(second.host());
     }
 
     private void startFetch() {
@@ -237,6 +236,9 @@ public final class RemoteTopologySource implements TopologySource {
                 if (changes.topology().version() > snapshot.getVersion()) {
                     snapshot = snapshot.merge(changes.topology());
                     activeNodes = snapshot.listActiveNodes(orderKey);
+                    activeNodes.stream()
+                            .filter(active -> !knownNodes.isEmpty() && hasSameAddress(active, knownNodes.getFirst()))
+                            .forEach(active -> sites.setRememberedSite(active.site()));
                 }
                 lastResponder = node;
                 failedFetchCount = 0;

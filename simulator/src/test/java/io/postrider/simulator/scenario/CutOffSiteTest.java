@@ -2,12 +2,15 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.OperationResult;
@@ -22,6 +25,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.workload.SiteAutonomyCheck;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -145,6 +149,48 @@ class CutOffSiteTest {
         cutOffSite(client.host());
 
         assertThat(sendMessages(client, "new").acceptedCount).isEqualTo(3);
+    }
+
+    @Test
+    void callsByNameAndMovesWorkWithinTheSite() {
+        createMailboxes(9);
+        SimulatedClient client = addClient();
+        ClusterClient operator = client.operations();
+        SimulatedClient later = addClient();
+        cutOffSite(client.host(), later.host());
+
+        scenario.cluster.await(
+                operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("late", "version 1")));
+        scenario.cluster.await(operator.moveMailbox(Selector.of("rig"), Target.ofMachine("machine-5")));
+        sendMessages(later, "rig");
+        scenario.cluster.await(operator.waitUntilHandled(Selector.of("rig")));
+
+        assertThat(scenario.cluster
+                        .await(operator.describeMailbox("rig"))
+                        .orElseThrow()
+                        .description()
+                        .node()
+                        .machine())
+                .isEqualTo("machine-5");
+        assertThat(scenario.history.findMailbox("rig").getGroup("late").countRuns(Handler.MESSAGE))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void clientKeepsTheSavedSiteWhileThatIsDown() {
+        createMailboxes(9);
+        List<SimulatedMachine> machines = scenario.cluster.listSiteMachines(SITE);
+        machines.forEach(SimulatedMachine::cutPower);
+        List<NodeInfo> savedNodes = new ArrayList<>();
+        SimulatedClient client = scenario.cluster.addClient(Role.DEVICE, topology -> {
+            topology.setKnownNodes(
+                    List.of(machines.getFirst().getNodes().getFirst().getInfo()));
+            topology.setKnownNodesListener(savedNodes::addAll);
+        });
+
+        scenario.cluster.await(client.operations().getTopology());
+
+        assertThat(savedNodes.getFirst().site()).isEqualTo(SITE);
     }
 
     @Test
