@@ -2,7 +2,6 @@ package io.postrider.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.topology.TopologySnapshot;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,10 +37,12 @@ final class LocalSites {
         responderSite = site;
     }
 
-    /** The site of the node that answers comes last, because that node may be any seed. */
-    List<String> listSites() {
-        return Stream.of(List.of(declaredSite), usedSites, List.of(rememberedSite, responderSite))
-                .flatMap(Collection::stream)
+    /** A declared site that has nodes makes the guesses needless. The site of the node that answers comes last: that may be any seed. */
+    List<String> listSites(List<NodeInfo> nodes) {
+        boolean isDeclared = nodes.stream().anyMatch(node -> node.site().equals(declaredSite));
+        Stream<String> sites =
+                isDeclared ? Stream.of(declaredSite) : Stream.concat(usedSites.stream(), Stream.of(rememberedSite));
+        return Stream.concat(sites, Stream.of(responderSite))
                 .filter(site -> !site.isEmpty())
                 .distinct()
                 .toList();

@@ -133,6 +133,11 @@ public final class Locator {
         }
 
         @Override
+        public boolean hasLocation() {
+            return cache.containsKey(name);
+        }
+
+        @Override
         public void onFound(MailboxLocation location) {
             if (isOpen) {
                 cacheLocation(name, location);

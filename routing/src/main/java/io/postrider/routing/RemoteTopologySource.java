@@ -73,7 +73,7 @@ public final class RemoteTopologySource implements TopologySource {
 
     @Override
     public List<String> listLocalSites() {
-        return sites.listSites();
+        return sites.listSites(activeNodes);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.protocol.runtime.EventLoop;
@@ -27,6 +28,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SiteLookup {
     private static final int MAX_REQUEST_NAMES = 1000;
+    private static final int CHECK_INTERVAL_MS = 250;
     private static final int ROUND_TIMEOUT_MS = 1000;
     private static final int MAX_ROUND_TIMEOUT_MS = 8000;
 
@@ -47,6 +49,9 @@ public final class SiteLookup {
 
         /** Returns whether it is unfinished. */
         boolean isOpen();
+
+        /** Returns whether the caller only verifies a location, usually because that is at an unreachable site. */
+        boolean hasLocation();
 
         void onFound(MailboxLocation location);
     }
@@ -69,39 +74,70 @@ public final class SiteLookup {
         long delayMs = DELAY_MS_PER_SHARD * Math.max(0L, listShardIds().size() - MAX_PROMPT_SHARD_COUNT);
         for (int start = 0; start < searches.size(); start += MAX_REQUEST_NAMES) {
             List<Search> batch = searches.subList(start, Math.min(searches.size(), start + MAX_REQUEST_NAMES));
-            loop.schedule(delayMs, TimeUnit.MILLISECONDS, () -> startRound(batch, ROUND_TIMEOUT_MS));
+            loop.schedule(delayMs, TimeUnit.MILLISECONDS, new Batch(batch)::startRound);
         }
     }
 
-    /** A mailbox may be between two shards, and the caller may learn of further sites and shards, so the rounds repeat. */
-    private void startRound(List<Search> searches, long timeoutMs) {
-        Map<String, List<Search>> searchesByName = new LinkedHashMap<>();
-        List<Search> remaining = searches.stream().filter(Search::isOpen).toList();
-        remaining.forEach(search -> searchesByName
-                .computeIfAbsent(search.getName(), _ -> new ArrayList<>(1))
-                .add(search));
-        if (remaining.isEmpty()) {
-            return;
+    /** Searches that are sent together. A mailbox may be between two shards, and the caller may learn of further shards, so they repeat. */
+    private final class Batch {
+        private final Map<String, List<Search>> searchesByName = new LinkedHashMap<>();
+        private final List<Cancellable> calls = new ArrayList<>();
+        private long timeoutMs;
+        private long roundStartMs;
+
+        Batch(List<Search> searches) {
+            timeoutMs = searches.stream().allMatch(Search::hasLocation) ? MAX_ROUND_TIMEOUT_MS : ROUND_TIMEOUT_MS;
+            searches.forEach(search -> searchesByName
+                    .computeIfAbsent(search.getName(), _ -> new ArrayList<>(1))
+                    .add(search));
         }
-        Request request = new DataRequest.FindNames(List.copyOf(searchesByName.keySet()));
-        List<Cancellable> calls = new ArrayList<>();
-        for (int shardId : listShardIds()) {
-            calls.add(shards.callShard(shardId, request, response -> {
-                if (response instanceof DataResponse.FoundNames found) {
-                    found.entries()
-                            .forEach(entry -> searchesByName
-                                    .getOrDefault(entry.name(), List.of())
-                                    .forEach(search -> search.onFound(entry.location())));
-                }
-            }));
-        }
-        loop.schedule(timeoutMs, TimeUnit.MILLISECONDS, () -> {
-            calls.forEach(Cancellable::cancel);
-            if (remaining.stream().anyMatch(Search::isOpen)) {
-                topology.refreshLocally();
+
+        void startRound() {
+            if (!removeFinishedSearches()) {
+                return;
             }
-            startRound(remaining, Math.min(MAX_ROUND_TIMEOUT_MS, timeoutMs * 3 / 2));
-        });
+            roundStartMs = loop.getMonotonicMs();
+            Request request = new DataRequest.FindNames(List.copyOf(searchesByName.keySet()));
+            listShardIds().forEach(shardId -> calls.add(shards.callShard(shardId, request, this::onResponse)));
+            scheduleCheck();
+        }
+
+        private void onResponse(Response response) {
+            if (response instanceof DataResponse.FoundNames found) {
+                found.entries()
+                        .forEach(entry -> searchesByName
+                                .getOrDefault(entry.name(), List.of())
+                                .forEach(search -> search.onFound(entry.location())));
+            }
+        }
+
+        private void scheduleCheck() {
+            loop.schedule(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, this::checkRound);
+        }
+
+        /** A call to an unreachable shard costs pings for as long as it is open. */
+        private void checkRound() {
+            boolean isOpen = removeFinishedSearches();
+            if (isOpen && loop.getMonotonicMs() - roundStartMs < timeoutMs) {
+                scheduleCheck();
+                return;
+            }
+            calls.forEach(Cancellable::cancel);
+            calls.clear();
+            if (isOpen) {
+                if (timeoutMs < MAX_ROUND_TIMEOUT_MS) {
+                    topology.refreshLocally();
+                }
+                timeoutMs = Math.min(MAX_ROUND_TIMEOUT_MS, timeoutMs * 3 / 2);
+                startRound();
+            }
+        }
+
+        /** Returns whether any is left. */
+        private boolean removeFinishedSearches() {
+            searchesByName.values().removeIf(searches -> searches.stream().noneMatch(Search::isOpen));
+            return !searchesByName.isEmpty();
+        }
     }
 
     /** Returns the data shards that have a majority of their voters, or their preferred leader, at the caller's sites. */
