@@ -99,6 +99,7 @@ final class StatusBuilder {
         }
         List<ClusterStatus.ReasonGroup> reasons = new ArrayList<>();
         addReasons(reasons, NodeProblems.describeUnreachableSites(listNodes()));
+        addReasons(reasons, describeRecoveringNodes(degradedShards));
         for (boolean hasLeader : new boolean[] {false, true}) {
             addReasons(
                     reasons,
@@ -319,6 +320,22 @@ final class StatusBuilder {
             }
         }
         return reasons;
+    }
+
+    /** In a cut-off site, the many shards of other sites would hide that its own wait after a reboot. */
+    private List<String> describeRecoveringNodes(List<DegradedShard> degradedShards) {
+        Map<Long, String> reasonsByNode = new LinkedHashMap<>();
+        degradedShards.stream()
+                .filter(shard -> !shard.hasLeader() && ShardIds.isDataShard(shard.shardId()))
+                .flatMap(shard -> listReplicas(shard.shardId()).stream())
+                .filter(replica ->
+                        replica.report().isRecovering() && replica.report().waitReason() != null)
+                .forEach(replica -> reasonsByNode.putIfAbsent(
+                        replica.nodeId(),
+                        describeNode(replica.nodeId()) + " cannot serve shard "
+                                + replica.report().shardId() + ": "
+                                + replica.report().waitReason()));
+        return List.copyOf(reasonsByNode.values());
     }
 
     private DegradedShard describeLeaderless(int shardId) {

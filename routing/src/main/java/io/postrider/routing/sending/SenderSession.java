@@ -48,6 +48,7 @@ public final class SenderSession {
 
     /** Creates an unnamed sender, which needs no request. */
     public static SenderSession createUnnamed(SendContext context, String site) {
+        context.topology.declareSite(site);
         long generation = context.loop.getRandom().nextLong(1, Long.MAX_VALUE);
         String name = "sender-" + HexFormat.of().toHexDigits(generation);
         return new SenderSession(context, new SenderIdentity(SenderIdentity.Kind.UNNAMED, name, generation, site));
@@ -60,10 +61,10 @@ public final class SenderSession {
             String site,
             Consumer<SenderSession> callback,
             Consumer<Failure> onRefused) {
-        context.topology.declareSite(site);
         if (name == null) {
             return context.loop.schedule(0, TimeUnit.MILLISECONDS, () -> callback.accept(createUnnamed(context, site)));
         }
+        context.topology.declareSite(site);
         return context.locator
                 .getDirectory()
                 .allocateGeneration(

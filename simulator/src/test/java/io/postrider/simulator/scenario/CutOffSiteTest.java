@@ -240,8 +240,9 @@ class CutOffSiteTest {
         scenario.cluster.startMachines();
         scenario.scheduler.runFor(10_000);
 
-        assertThat(scenario.cluster.await(client.operations().getStatus()).toString())
-                .contains("cannot confirm that its disk is current");
+        assertThat(scenario.cluster.await(client.operations().getStatus()).listReasons(1))
+                .anyMatch(reason -> reason.matches(
+                        "node-\\w+ on machine-[25] cannot serve shard \\d+: cannot confirm that its disk.*"));
     }
 
     private void startCluster(int machineCount) {
