@@ -37,6 +37,7 @@ public final class RandomFaults implements ClusterObserver {
 
     static final String HEAP_SHORTAGE = "heap shortage";
 
+    static final long MAX_DURATION_MS = 12_000;
     private static final int MAX_MACHINE_COUNT = 8;
     private static final long REPAIR_POLL_PERIOD_MS = 200;
 
@@ -65,7 +66,7 @@ public final class RandomFaults implements ClusterObserver {
         this.cluster = cluster;
         scheduler = cluster.getScheduler();
         target = cluster.getMachines().getFirst();
-        maxDurationMs = scheduler.drawLogUniform(1000, 12_000);
+        maxDurationMs = scheduler.drawLogUniform(1000, MAX_DURATION_MS);
         faults = new ActionMix(cluster);
         repairs = new ManualRepairs(cluster);
         addFault("kill", 6, machine -> crashMachine(machine, scheduler.drawElement(machine.getNodes())::kill));

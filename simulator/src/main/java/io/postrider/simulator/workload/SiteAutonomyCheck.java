@@ -47,6 +47,8 @@ public final class SiteAutonomyCheck {
     }
 
     public void checkRandomSite() {
+        // A heap shortage outlasts the end of the faults.
+        scheduler.runFor(RandomFaults.MAX_DURATION_MS);
         checkSite(scheduler.drawElement(cluster.getNodes()).getMachine().getSite(), scheduler.drawChance(0.5));
     }
 
