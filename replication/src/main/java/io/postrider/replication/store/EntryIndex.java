@@ -46,7 +46,7 @@ public final class EntryIndex {
         long index = position.index();
         return index >= base.index()
                 && index <= getLastIndex()
-                && getPosition(index).equals(position);
+                && getPosition(index).term() == position.term();
     }
 
     /**

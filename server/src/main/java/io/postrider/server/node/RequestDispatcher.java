@@ -59,6 +59,12 @@ final class RequestDispatcher implements Network.Receiver {
         public void accept(Response response) {
             responder.accept(dispatcher.withholdMessages(response, principal));
         }
+
+        /** The generated method would hash the token's patterns, five times for each batch. */
+        @Override
+        public int hashCode() {
+            return responder.hashCode();
+        }
     }
 
     RequestDispatcher(
