@@ -40,13 +40,10 @@ if [[ \$* == *TrainingRun* ]]; then
 fi
 EOF
 chmod +x "$work_directory/jdk/bin/java"
-POSTRIDER_RECORD_PROFILES=1 JAVA_HOME=$work_directory/jdk "$postrider" prepare
+JAVA_HOME=$work_directory/jdk "$postrider" prepare
 
-# Nodes must accept the class archive and the profiles even after a copy has changed the times of the jars.
+# Nodes must accept the class archive even after a copy has changed the times of the jars.
 touch "$work_directory"/lib/*.jar
-for cache in "$work_directory"/lib/archives-*/profiles/node.aot; do
-  POSTRIDER_JAVA_OPTIONS="@${cache%/*}/compiler.options -XX:AOTCache=$cache -XX:AOTMode=on" "$postrider" --version >/dev/null
-done
 POSTRIDER_NODE_JAVA_OPTIONS=-Xshare:on "$postrider" cluster start --data-dir "$work_directory/cluster"
 output=$("$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED \
   -cp "$work_directory/client-example/target/classes:$class_path" example.SumReadings "$work_directory/cluster/operator.json")

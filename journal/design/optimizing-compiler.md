@@ -6,7 +6,7 @@ C2's code lowers the CPU time of a node's event loop by a third. But it compiled
 and the load measurements took the compiler for a saturated machine. The p99 while moving was 1,130 ms.
 
 **Result:** C2 now needs about 5 CPU seconds and saves a fifth of the loop, which is 2 points of the mean machine. The first 40 s were worse on virtual machines,
-so it is off unless `POSTRIDER_RECORD_PROFILES` is set.
+so one-core nodes keep C1 alone. The switch `POSTRIDER_RECORD_PROFILES` is deleted; commit 1a121b34 has it.
 
 ## Design
 
@@ -71,7 +71,18 @@ A second cluster had two nodes per machine, the nice value 10, and C1's low thre
 - The second period was best with C2 on the nodes only. With it in the device process too, the p99 of all messages was higher than with C1 alone; commit e6e39ec6 has that variant, which was the default until these runs.
 - In the last run one machine stayed 100% busy, and its compilers took 31 CPU seconds instead of about 12. C1 still took 25% of its core in the second period. The cause is unknown.
 
+## Compiling before the load
+
+We hoped that a [wider synthetic load](warm-nodes.md#the-paths-of-real-traffic) would let C2 finish while a cluster forms. Three one-core nodes on loopback, with recorded profiles, waited 35 s
+and then ran 12,000 messages/s. In that one run C2 had used 2.1, 1.8 and 1.9 CPU seconds before the load, and 3.9, 5.6 and 5.4 after 35 s of it, when it was still compiling.
+Half to two thirds of its work therefore still falls into the first minute. The recording also adds a minute to each build.
+
+## The floor
+
+In a profile of ten virtual machines, the kernel has 22% of a node's loop and native code 16%. Interface dispatch, type checks and the allocation of lambdas have 12%, and no
+Java method has 1%. Only a compiler can remove much of the rest, and this one's measured gain is a fifth of the loop. [The frame path](frame-path.md) took the one large part that could be rewritten.
+JDK 25's cache holds profiles but no compiled methods. A JDK whose cache holds those would end the compilation under load.
+
 ## Not tried
 
-- Finishing C2's work before the load: a synthetic load over real sockets and logs that initializes the classes for which the eager compilation waits.
 - Limiting the compilers to a part of the idle time. HotSpot has no option for that.

@@ -37,7 +37,7 @@ public final class TrainingRun {
         System.exit(exitCode);
     }
 
-    static int runCommand(LocalCluster cluster, String command) {
+    private static int runCommand(LocalCluster cluster, String command) {
         return Main.createCommandLine()
                 .execute(Stream.concat(
                                 Stream.of(command.split(" ")), Stream.of("--cluster=" + cluster.getOperatorFile()))

@@ -23,17 +23,6 @@ public enum ClassArchive {
                         option.replace("{role}", name().toLowerCase(Locale.ROOT)));
     }
 
-    /** Returns the options that replace {@link #listJvmOptions} with classes and method profiles, or none if there are no profiles. */
-    public static List<String> listNodeProfileOptions() {
-        String directory = System.getenv("POSTRIDER_PROFILE_DIRECTORY");
-        return directory == null
-                ? List.of()
-                : List.of(
-                        "-Xlog:cds*=off,aot*=off",
-                        "@" + Path.of(directory, "compiler.options"),
-                        "-XX:AOTCache=" + Path.of(directory, "node.aot"));
-    }
-
     /**
      * Returns the jar or directory that contains {@code type}. The code source of an archived class names the jar from which
      * the archive was created, and has no location if the installation has moved since.

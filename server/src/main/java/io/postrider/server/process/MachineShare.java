@@ -74,7 +74,7 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
     private static final long MAX_UNTOUCHED_YOUNG_MIB = 128;
 
     /**
-     * For a node with at most one core. Without recorded profiles, the C2 compiler would take the core from the event loop for minutes, and a small
+     * For a node with at most one core. The C2 compiler would take the core from the event loop for minutes, and a small
      * young generation keeps pauses short. The last two options keep the code cache from starting full collections. See
      * journal/measurements/scale-machines.md.
      */
@@ -217,13 +217,6 @@ public record MachineShare(double coreCount, long memoryBytes, boolean isSeconda
         }
         options.addAll(overrides);
         return options;
-    }
-
-    /** Returns whether the node may use recorded method profiles. A JVM refuses to combine them with options for class sharing. */
-    boolean usesProfiles(List<String> overrides) {
-        return isTunedForWholeCore(overrides)
-                && overrides.stream()
-                        .noneMatch(option -> option.matches("-Xshare:.*|-XX:(Shared|DumpLoaded|AOTCache).*"));
     }
 
     /** Returns whether the node has exactly one core, and {@code overrides} choose neither its heap nor its collector. */

@@ -39,13 +39,8 @@ public final class NodeLauncher {
         Stream<String> inherited = Arrays.stream(
                         System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split("\\s+"))
                 .filter(option -> !option.isEmpty());
-        List<String> overrides =
-                new ArrayList<>(Stream.concat(inherited, jvmOptions.stream()).toList());
-        List<String> profileOptions = share.usesProfiles(overrides) ? ClassArchive.listNodeProfileOptions() : List.of();
-        overrides.addAll(0, profileOptions);
-        if (profileOptions.isEmpty()) {
-            command.addAll(ClassArchive.NODE.listJvmOptions());
-        }
+        List<String> overrides = Stream.concat(inherited, jvmOptions.stream()).toList();
+        command.addAll(ClassArchive.NODE.listJvmOptions());
         command.addAll(share.createJvmOptions(overrides, DataDirectory.hasLog(Path.of(options.dataDirectory()))));
         command.addAll(List.of(
                 "-cp", System.getProperty("java.class.path"), NodeMain.class.getName(), options.formatArgument()));

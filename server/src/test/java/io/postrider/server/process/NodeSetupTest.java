@@ -72,17 +72,6 @@ class NodeSetupTest {
     }
 
     @Test
-    void usesProfilesOnlyWithWholeCoreAndCompatibleOptions() {
-        MachineShare machine = new MachineShare(1, 4L << 30);
-        assertThat(machine.computeNodeShare(0, 2).usesProfiles(List.of("-Dname=value")))
-                .isTrue();
-        assertThat(machine.computeNodeShare(1, 2).usesProfiles(List.of())).isFalse();
-        assertThat(new MachineShare(2, 4L << 30).usesProfiles(List.of())).isFalse();
-        assertThat(List.of("-Xshare:on", "-XX:SharedArchiveFile=node.jsa", "-XX:+UseG1GC", "-Xmx1g"))
-                .noneMatch(option -> machine.usesProfiles(List.of(option)));
-    }
-
-    @Test
     void compilerOfARestartedNodeHasAHigherPriority() {
         MachineShare share = new MachineShare(1, 4L << 30);
         assertThat(share.createJvmOptions(List.of(), false)).contains("-XX:CompilerThreadPriority=10");
