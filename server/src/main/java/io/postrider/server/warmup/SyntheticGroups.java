@@ -13,7 +13,8 @@ import java.util.TreeMap;
 
 /**
  * The groups and bodies of a {@link SyntheticLoad}. They use the common types of values, timers and effects, and bodies of two
- * shapes that both groups read, so that the binding's optimized code covers these cases.
+ * shapes that both groups read, so that the binding's optimized code covers these cases. The busiest mailbox's
+ * digests grow into a paged briefcase.
  */
 final class SyntheticGroups {
     static final String OUTPUT_MAILBOX = "output";
@@ -44,11 +45,13 @@ final class SyntheticGroups {
             """),
             createDefinition("digest", Handler.MESSAGE.getMask(), """
             {
-              createBriefcase: () => ({ digests: [0, 0, 0, 0] }),
+              createBriefcase: () => ({ count: 0, digests: [0, 0, 0, 0] }),
               onMessage(message, ctx) {
                 const { kind, index, level, timeMs, detail } = message.body;
                 const { digests } = ctx.briefcase;
-                digests[index & 3] = Math.imul(digests[index & 3] ^ (kind.length + level + timeMs + detail.length), 16777619);
+                const slot = ctx.briefcase.count++ % 4096;
+                while (digests.length <= slot) digests.push(0);
+                digests[slot] = Math.imul(digests[slot] ^ (kind.length + index + level + timeMs + detail.length), 16777619);
               },
             }
             """));

@@ -23,7 +23,8 @@ final class SyntheticLoad {
     private static final String MOVING_MAILBOX = "input/0";
     private static final int MAILBOX_COUNT = 16;
     private static final int MESSAGES_PER_BATCH = 4 * SyntheticGroups.BODY_COUNT;
-    private static final int BATCHES_PER_HOP = 8;
+    /** The traffic of a hop lasts as long as its move, and this many batches more. */
+    private static final int BATCHES_AFTER_MOVE = 3;
 
     private final LoopbackCluster cluster;
     private final EventLoop loop;
@@ -54,11 +55,12 @@ final class SyntheticLoad {
     /** Moves the busiest mailbox under load, and returns the result of that when its messages are handled. */
     CompletableFuture<OperationResult> runHop() {
         traffic = new CompletableFuture<>();
-        remainingBatchCount = BATCHES_PER_HOP;
+        remainingBatchCount = Integer.MAX_VALUE;
         sendBatch();
         int shardId = ShardIds.FIRST_DATA_SHARD + ++hopCount % LoopbackCluster.SHARD_COUNT;
         CompletableFuture<OperationResult> move =
                 execute(new RequestId(1, hopCount), new Operation.Move(shardId, List.of(shardId)));
+        var _ = move.thenRun(() -> remainingBatchCount = Math.min(remainingBatchCount, BATCHES_AFTER_MOVE));
         return traffic.thenCompose(_ -> move)
                 .thenCompose(_ -> execute(RequestId.NONE, new Operation.WaitUntilHandled(false)))
                 .thenCompose(_ -> move);
@@ -124,7 +126,7 @@ final class SyntheticLoad {
         }
         sentCount += MESSAGES_PER_BATCH;
         for (int index = 1; index < channels.size(); index++) {
-            channels.get(index).send(bodies.get((index + remainingBatchCount) % bodies.size()));
+            channels.get(index).send(bodies.get((index + remainingBatchCount % bodies.size()) % bodies.size()));
         }
         remainingBatchCount--;
     }
