@@ -13,6 +13,8 @@ machines where a packet costs 300 us of CPU.
 - Netty 4.2 runs queued tasks for up to 1 s before it polls sockets again (`SingleThreadIoEventLoop`). That is longer
   than the failover target allows, so our loop returns to I/O after 1 ms of tasks.
 
+[frame-path.md](frame-path.md) describes the later path of a frame, without Netty's TLS handler.
+
 ## TLS provider
 
 Loop thread CPU on loopback, 64 KiB frames, three runs after a warm-up, on 32 cores with a load average above 40:

@@ -47,3 +47,28 @@ The leader of 1,000 mailboxes with 30,000 messages/s was killed, and a follower 
 The later build also has other changes of this release.
 
 The synthetic load costs a node about 1.5 CPU seconds after it serves. Three nodes served after 4 s with and without it, in steps of 2 s. From 20 s later, an idle node and its worker took 0.3 to 1.3% of a core.
+
+## The paths of real traffic
+
+A trace of 270 virtual machines showed that a hot mailbox's first arrival on a node still had a median highest latency of 88 ms, against 40 for later ones. C1 ran for 45 ms of the first 200.
+We listed the methods that two leaders had compiled after 20 s of a campaign on loopback, and that a node which had only followed had not. There were about 1,050, for two reasons:
+
+- The synthetic load came from a node's router. It had no stamps, expiring timers, second group, paged briefcase or subscription. It now has them.
+- The JVM multiplies its thresholds by the length of its compiler's queue. The hops ran while that was long, so even a move's own methods were first compiled in a real move. Each hop now waits for the compiler.
+
+| Change, one run each | Methods that only the leaders had compiled |
+|---|--:|
+| None | 1,045; 1,031 |
+| `TieredCompileTaskTimeout` of ten minutes | 1,075; 1,051 |
+| Also without the queue's feedback (`Tier3LoadFeedback`) | Rejected: on a busy host, all nodes had compiled a third fewer methods when the run ended |
+| The wider load, with the waits, before it got the paged briefcase | 672; 868 |
+
+A mailbox with 30,000 messages/s then moved to two such followers. The figures are C1's CPU time in the 300 ms after each arrival, on a busy host, so they are weak evidence. Latency on virtual machines was not measured with this change alone.
+A node and its worker used 5.0 instead of 4.0 CPU seconds in their first 22 s, on builds that also differ in other changes.
+
+| Before | The wider load | With the paged briefcase, and traffic until the move ends |
+|---|---|---|
+| 29, 44, 3, 18 | 0, 11, 0, 9 | 13, 22 |
+
+V8 still discarded code at two of the four first arrivals that we traced, mostly because a sample had not taken a branch of the user's handler. That cost the worker about 20 ms.
+The leader's side of Raft with large entries, and TLS handshakes, are still cold.
