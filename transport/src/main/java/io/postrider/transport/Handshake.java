@@ -5,9 +5,11 @@ import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.runtime.Role;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -39,7 +41,12 @@ sealed interface Handshake {
             int targetPort,
             byte[] nonce,
             String token)
-            implements Handshake {}
+            implements Handshake {
+        /** Returns the random number that names this connection in its datagrams. */
+        long getStreamId() {
+            return ByteBuffer.wrap(Arrays.copyOf(nonce, Long.BYTES)).getLong();
+        }
+    }
 
     @Tag(2)
     record Challenge(byte[] nonce, byte[] mac) implements Handshake {}

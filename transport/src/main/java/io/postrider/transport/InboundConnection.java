@@ -33,10 +33,7 @@ final class InboundConnection extends Connection {
     }
 
     void startHandshake(Channel channel) {
-        attachChannel(
-                channel,
-                null,
-                preamble.tls() ? loop.getTransport().getTlsContexts().getServerContext() : null);
+        attachChannel(channel, preamble, false);
         if (!preamble.tls()) {
             checkPreamble();
         }
@@ -99,7 +96,7 @@ final class InboundConnection extends Connection {
                 ? loop.getNodePeer(hello.nodeId(), hello.loopIndex())
                 : new RemotePeer(loop, principal, hello.role() == Role.NODE ? hello.nodeId() : 0, 0);
         sendFrame(HANDSHAKE_TYPE, Handshake.CODEC.encode(new Handshake.Accepted(self.id())));
-        completeHandshake(peer);
+        completeHandshake(peer, hello);
         peer.attachConnection(this);
     }
 

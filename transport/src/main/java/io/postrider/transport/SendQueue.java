@@ -3,6 +3,7 @@ package io.postrider.transport;
 import io.netty.buffer.ByteBuf;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.transport.datagram.StreamWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,18 +57,18 @@ final class SendQueue {
     }
 
     /** Passes all frames to {@code writer}, through {@code tls} if there is one. */
-    void flushTo(SocketWriter writer, @Nullable TlsSession tls, long nowNs) throws SSLException {
+    void flushTo(StreamWriter writer, @Nullable TlsSession tls, long nowNs) throws SSLException {
         if (bufferedBytes == 0) {
             return;
         }
         int recordBytes = tls == null ? 0 : tls.chooseRecordBytes(bufferedBytes, nowNs);
-        ByteBuffer output = buffers.output.clear();
+        ByteBuffer output = buffers.startOutput();
         while (!chunks.isEmpty()) {
             ByteBuf chunk = chunks.getFirst();
             int byteCount = chunk.writerIndex();
             if (output.remaining() < TlsSession.getMaxEncryptedBytes(byteCount)) {
-                writer.writeBytes(output.flip(), List.of());
-                output.clear();
+                writer.writeBytes(buffers.finishOutput(), List.of());
+                buffers.startOutput();
             }
             if (tls == null) {
                 output.put(chunk.internalNioBuffer(0, byteCount));
@@ -79,7 +80,7 @@ final class SendQueue {
         }
         List<Runnable> tasks = releaseTasks.isEmpty() ? List.of() : List.copyOf(releaseTasks);
         releaseTasks.clear();
-        writer.writeBytes(output.flip(), tasks);
+        writer.writeBytes(buffers.finishOutput(), tasks);
     }
 
     void discardFrames() {
