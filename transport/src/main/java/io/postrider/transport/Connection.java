@@ -5,17 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.ssl.SslContext;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
-import io.postrider.transport.datagram.ClientStream;
-import io.postrider.transport.datagram.SegmentedStream;
-import io.postrider.transport.datagram.ServerStream;
-import io.postrider.transport.datagram.StreamWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -89,7 +84,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameD
     private final LossDetector loss;
     private @Nullable Channel channel;
     private @Nullable SocketWriter writer;
-    private @Nullable SegmentedStream stream;
     private @Nullable TlsSession tls;
     private @Nullable RemotePeer authenticatedPeer;
     private int idleSweepCount;
@@ -129,8 +123,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameD
         close();
     }
 
-    /** The dialling end sends {@code preamble}, in one packet with its first handshake message. */
-    final void attachChannel(Channel newChannel, Preamble preamble, boolean isDialling) {
+    /** {@code preamble} leaves in one packet with the first handshake message. */
+    final void attachChannel(Channel newChannel, @Nullable Preamble preamble, @Nullable SslContext tlsContext) {
         channel = newChannel;
         writer = new SocketWriter(newChannel);
         newChannel.closeFuture().addListener(_ -> close());
@@ -140,19 +134,12 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameD
             return;
         }
         ReceiveAllocator.shareBuffer(newChannel, loop);
-        if (isDialling) {
+        if (preamble != null) {
             writer.deferBytes(preamble.encode().nioBuffer());
         }
-        if (preamble.isSegmented()) {
-            stream = isDialling
-                    ? new ClientStream(loop, writer, loop.buffers::startOutput)
-                    : new ServerStream(loop, writer, loop.buffers::startOutput);
-        }
-        if (preamble.tls()) {
-            TlsContexts contexts = loop.getTransport().getTlsContexts();
-            SslContext context = isDialling ? contexts.getClientContext() : contexts.getServerContext();
+        if (tlsContext != null) {
             tls = new TlsSession(
-                    context.newEngine(newChannel.alloc()), loop.buffers, getOutput(), this::onTlsEstablished);
+                    tlsContext.newEngine(newChannel.alloc()), loop.buffers, writer, this::onTlsEstablished);
             try {
                 tls.startHandshake();
                 writer.flushBacklog();
@@ -170,10 +157,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameD
         immediate.discardFrames();
     }
 
-    final void completeHandshake(RemotePeer peer, Handshake.Hello hello) {
-        if (stream != null) {
-            loop.datagrams.addStream(hello.getStreamId(), stream, Objects.requireNonNull(channel));
-        }
+    final void completeHandshake(RemotePeer peer) {
         handshakeTimeout.cancel();
         Sockets.setKeepalive(Objects.requireNonNull(channel), false);
         authenticatedPeer = peer;
@@ -238,15 +222,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameD
     private void flushQueue(SendQueue frames, long nowNs) {
         try {
             if (!closed) {
-                frames.flushTo(getOutput(), tls, nowNs);
+                frames.flushTo(Objects.requireNonNull(writer), tls, nowNs);
             }
         } catch (SSLException exception) {
             onTlsFailure(exception);
         }
-    }
-
-    private StreamWriter getOutput() {
-        return stream != null ? stream : Objects.requireNonNull(writer);
     }
 
     private long getQueuedBytes() {
@@ -289,9 +269,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameD
         closed = true;
         discardInput();
         handshakeTimeout.cancel();
-        if (stream != null) {
-            stream.close();
-        }
         // The caller may be inside a flush or inside Peer.send, which must not call back.
         loop.execute(() -> {
             queue.discardFrames();
@@ -414,16 +391,10 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameD
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf input = message instanceof DatagramPacket packet ? packet.content() : (ByteBuf) message;
+        ByteBuf input = (ByteBuf) message;
         try {
-            if (stream == null) {
-                decodeBytes(input, input.readableBytes());
-            } else if (input == message) {
-                while (input.isReadable() && !discardingInput) {
-                    decodeBytes(input, stream.readSocketInput(input));
-                }
-            } else if (!discardingInput) {
-                decodeBytes(input, stream.readDatagram(input));
+            while (input.isReadable() && !discardingInput) {
+                decodePlaintext(tls == null ? input : tls.decryptBytes(input));
             }
         } catch (SSLException exception) {
             onTlsFailure(exception);
@@ -447,15 +418,6 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements FrameD
     /** Ends the event here, because no later handler needs it. */
     @Override
     public final void channelReadComplete(ChannelHandlerContext context) {}
-
-    private void decodeBytes(ByteBuf input, int byteCount) throws SSLException {
-        int end = input.writerIndex();
-        input.writerIndex(input.readerIndex() + byteCount);
-        while (input.isReadable() && !discardingInput) {
-            decodePlaintext(tls == null ? input : tls.decryptBytes(input));
-        }
-        input.writerIndex(end);
-    }
 
     private void decodePlaintext(ByteBuf input) {
         int byteCount = input.readableBytes();

@@ -5,11 +5,9 @@ import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.runtime.Role;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -41,12 +39,7 @@ sealed interface Handshake {
             int targetPort,
             byte[] nonce,
             String token)
-            implements Handshake {
-        /** Returns the random number that names this connection in its datagrams. */
-        long getStreamId() {
-            return ByteBuffer.wrap(Arrays.copyOf(nonce, Long.BYTES)).getLong();
-        }
-    }
+            implements Handshake {}
 
     @Tag(2)
     record Challenge(byte[] nonce, byte[] mac) implements Handshake {}

@@ -33,7 +33,10 @@ final class InboundConnection extends Connection {
     }
 
     void startHandshake(Channel channel) {
-        attachChannel(channel, preamble, false);
+        attachChannel(
+                channel,
+                null,
+                preamble.tls() ? loop.getTransport().getTlsContexts().getServerContext() : null);
         if (!preamble.tls()) {
             checkPreamble();
         }
@@ -96,7 +99,7 @@ final class InboundConnection extends Connection {
                 ? loop.getNodePeer(hello.nodeId(), hello.loopIndex())
                 : new RemotePeer(loop, principal, hello.role() == Role.NODE ? hello.nodeId() : 0, 0);
         sendFrame(HANDSHAKE_TYPE, Handshake.CODEC.encode(new Handshake.Accepted(self.id())));
-        completeHandshake(peer, hello);
+        completeHandshake(peer);
         peer.attachConnection(this);
     }
 

@@ -1,7 +1,6 @@
 package io.postrider.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.postrider.transport.datagram.StreamWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
@@ -26,21 +25,11 @@ final class LoopBuffers {
     final ByteBuf plaintext = allocateBuffer(RECEIVE_BYTES + 2 * TlsSession.MAX_RECORD_BYTES);
     final ByteBuffer plaintextView = createView(plaintext);
 
-    private final ByteBuf outputMemory =
-            allocateBuffer(StreamWriter.HEADROOM_BYTES + TlsSession.getMaxEncryptedBytes(MAX_CHUNK_BYTES));
-    private final ByteBuffer output = createView(outputMemory);
+    private final ByteBuf outputMemory = allocateBuffer(TlsSession.getMaxEncryptedBytes(MAX_CHUNK_BYTES));
+    /** The bytes of one write. */
+    final ByteBuffer output = createView(outputMemory);
 
     private final ArrayDeque<ByteBuf> spareChunks = new ArrayDeque<>();
-
-    /** Returns the buffer for the bytes of one write, positioned after its headroom. */
-    ByteBuffer startOutput() {
-        return output.clear().position(StreamWriter.HEADROOM_BYTES);
-    }
-
-    /** Returns the bytes that were put since {@link #startOutput}. */
-    ByteBuffer finishOutput() {
-        return output.limit(output.position()).position(StreamWriter.HEADROOM_BYTES);
-    }
 
     /** Returns an empty buffer for as many of {@code byteCount} bytes as a chunk can hold. */
     ByteBuf acquireChunk(long byteCount) {

@@ -3,7 +3,6 @@ package io.postrider.transport;
 import io.netty.buffer.ByteBuf;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
-import io.postrider.transport.datagram.StreamWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,18 +56,18 @@ final class SendQueue {
     }
 
     /** Passes all frames to {@code writer}, through {@code tls} if there is one. */
-    void flushTo(StreamWriter writer, @Nullable TlsSession tls, long nowNs) throws SSLException {
+    void flushTo(SocketWriter writer, @Nullable TlsSession tls, long nowNs) throws SSLException {
         if (bufferedBytes == 0) {
             return;
         }
         int recordBytes = tls == null ? 0 : tls.chooseRecordBytes(bufferedBytes, nowNs);
-        ByteBuffer output = buffers.startOutput();
+        ByteBuffer output = buffers.output.clear();
         while (!chunks.isEmpty()) {
             ByteBuf chunk = chunks.getFirst();
             int byteCount = chunk.writerIndex();
             if (output.remaining() < TlsSession.getMaxEncryptedBytes(byteCount)) {
-                writer.writeBytes(buffers.finishOutput(), List.of());
-                buffers.startOutput();
+                writer.writeBytes(output.flip(), List.of());
+                output.clear();
             }
             if (tls == null) {
                 output.put(chunk.internalNioBuffer(0, byteCount));
@@ -80,7 +79,7 @@ final class SendQueue {
         }
         List<Runnable> tasks = releaseTasks.isEmpty() ? List.of() : List.copyOf(releaseTasks);
         releaseTasks.clear();
-        writer.writeBytes(buffers.finishOutput(), tasks);
+        writer.writeBytes(output.flip(), tasks);
     }
 
     void discardFrames() {

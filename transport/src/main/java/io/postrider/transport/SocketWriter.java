@@ -3,14 +3,13 @@ package io.postrider.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Socket;
-import io.postrider.transport.datagram.StreamWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** All output of one channel. It goes straight to the socket, and only what the socket does not take waits in the channel. */
-final class SocketWriter implements StreamWriter {
+final class SocketWriter {
     private final Channel channel;
     private final @Nullable Socket socket;
     private long backlogBytes;
@@ -25,8 +24,8 @@ final class SocketWriter implements StreamWriter {
         return backlogBytes;
     }
 
-    @Override
-    public void writeBytes(ByteBuffer bytes, List<Runnable> completionTasks) {
+    /** Consumes {@code bytes}, and runs {@code completionTasks} when their write has completed or failed. */
+    void writeBytes(ByteBuffer bytes, List<Runnable> completionTasks) {
         trySendBytes(bytes);
         if (bytes.hasRemaining()) {
             addToBacklog(bytes, completionTasks);
@@ -36,8 +35,8 @@ final class SocketWriter implements StreamWriter {
         }
     }
 
-    @Override
-    public void deferBytes(ByteBuffer bytes) {
+    /** Consumes {@code bytes}, which leave with the next write or flush. */
+    void deferBytes(ByteBuffer bytes) {
         addToBacklog(bytes, List.of());
     }
 

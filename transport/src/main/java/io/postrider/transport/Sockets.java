@@ -56,10 +56,6 @@ final class Sockets {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    static boolean supportsDatagrams() {
-        return Epoll.isAvailable();
-    }
-
     static ServerChannel createServerChannel() {
         ServerChannel channel =
                 Epoll.isAvailable() ? tuneForBursts(new EpollServerSocketChannel()) : new NioServerSocketChannel();

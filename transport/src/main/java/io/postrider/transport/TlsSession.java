@@ -2,7 +2,6 @@ package io.postrider.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
-import io.postrider.transport.datagram.StreamWriter;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -19,14 +18,14 @@ final class TlsSession {
 
     private final SSLEngine engine;
     private final LoopBuffers buffers;
-    private final StreamWriter writer;
+    private final SocketWriter writer;
     private final Runnable handshakeListener;
     private final TlsRecordSizer recordSizer = new TlsRecordSizer();
     private byte[] partialRecord = NO_BYTES;
     private boolean isEstablished;
 
     /** {@code handshakeListener} runs once, before any plaintext is returned. The caller flushes the handshake's records. */
-    TlsSession(SSLEngine engine, LoopBuffers buffers, StreamWriter writer, Runnable handshakeListener) {
+    TlsSession(SSLEngine engine, LoopBuffers buffers, SocketWriter writer, Runnable handshakeListener) {
         this.engine = engine;
         this.buffers = buffers;
         this.writer = writer;
@@ -115,8 +114,8 @@ final class TlsSession {
     }
 
     private HandshakeStatus writeHandshakeRecord() throws SSLException {
-        SSLEngineResult result = engine.wrap(ByteBuffer.wrap(NO_BYTES), buffers.startOutput());
-        writer.deferBytes(buffers.finishOutput());
+        SSLEngineResult result = engine.wrap(ByteBuffer.wrap(NO_BYTES), buffers.output.clear());
+        writer.deferBytes(buffers.output.flip());
         if (result.getStatus() != Status.OK) {
             throw new SSLException("cannot continue the handshake: " + result);
         }

@@ -45,8 +45,8 @@ public final class Transport implements AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private final TlsContexts tlsContexts;
     private final List<TransportLoop> loops = new ArrayList<>();
-    private final Statistics statistics = new Statistics(
-            new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+    private final Statistics statistics =
+            new Statistics(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
     volatile @Nullable LongConsumer responseListener;
     private final FrameBudget smallFrameBudget =
             new FrameBudget(Runtime.getRuntime().maxMemory() / 32);
@@ -63,8 +63,7 @@ public final class Transport implements AutoCloseable {
             LongAdder receivedBytes,
             LongAdder droppedFrames,
             LongAdder openConnections,
-            LongAdder rejectedConnections,
-            LongAdder receivedDatagrams) {}
+            LongAdder rejectedConnections) {}
 
     /** Serves the connections to a node's port that are not in the wire format. They are encrypted or on loopback. */
     public interface HttpService {
@@ -145,11 +144,7 @@ public final class Transport implements AutoCloseable {
             String address = Addresses.formatAddress(bindAddress.getHostString(), bindAddress.getPort());
             throw new IllegalStateException("cannot listen on " + address + ": " + result.cause(), result.cause());
         }
-        InetSocketAddress boundAddress = (InetSocketAddress) result.channel().localAddress();
-        if (loops.size() == 1 && Sockets.supportsDatagrams()) {
-            loops.getFirst().execute(() -> loops.getFirst().datagrams.bindSocket(boundAddress));
-        }
-        return boundAddress.getPort();
+        return ((InetSocketAddress) result.channel().localAddress()).getPort();
     }
 
     /** {@code listener} gets the size of each large response that enters a send queue, and the negated size when it leaves. */

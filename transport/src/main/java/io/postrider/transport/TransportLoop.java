@@ -42,7 +42,6 @@ public final class TransportLoop implements EventLoop, Network {
     private static final int BACKGROUND_ITERATION_INTERVAL = 4;
 
     final LoopBuffers buffers = new LoopBuffers();
-    final DatagramSocket datagrams = new DatagramSocket(this);
 
     private final Transport transport;
     private final int index;

@@ -108,7 +108,7 @@ class FramePathTest {
 
     private Socket openTlsConnection(int version) throws IOException {
         Socket socket = new Socket(LOOPBACK, server.info.port());
-        socket.getOutputStream().write(ByteBufUtil.getBytes(new Preamble(version, true, false, 0).encode()));
+        socket.getOutputStream().write(ByteBufUtil.getBytes(new Preamble(version, true, 0).encode()));
         return socket;
     }
 

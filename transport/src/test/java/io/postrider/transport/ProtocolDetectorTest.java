@@ -22,7 +22,7 @@ class ProtocolDetectorTest {
         UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(false);
         channel.config().setAllocator(allocator);
 
-        channel.writeInbound(new Preamble(Preamble.VERSION, true, false, 0).encode());
+        channel.writeInbound(new Preamble(Preamble.VERSION, true, 0).encode());
         for (int count = 0; count < 3; count++) {
             ByteBuf input = allocator.heapBuffer().writeZero(64 << 10);
             channel.writeInbound(input);

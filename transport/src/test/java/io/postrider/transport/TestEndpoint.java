@@ -35,11 +35,7 @@ final class TestEndpoint implements AutoCloseable {
     }
 
     TestEndpoint(ClusterFile cluster, long nodeId, int port) {
-        this(cluster, nodeId, port, 3);
-    }
-
-    TestEndpoint(ClusterFile cluster, long nodeId, int port, int loopCount) {
-        info = new NodeInfo(nodeId, "127.0.0.1", port, loopCount, "region", "site", "machine");
+        info = new NodeInfo(nodeId, "127.0.0.1", port, 3, "region", "site", "machine");
         transport = Transport.openNode(cluster, info, failures::add);
         for (int index = 0; index < info.loopCount(); index++) {
             observeLoop(index);
@@ -56,7 +52,7 @@ final class TestEndpoint implements AutoCloseable {
                         var _ = channel.close();
                     }
                 });
-        info = new NodeInfo(nodeId, "127.0.0.1", boundPort, loopCount, "region", "site", "machine");
+        info = new NodeInfo(nodeId, "127.0.0.1", boundPort, 3, "region", "site", "machine");
     }
 
     static <T> T takeNext(BlockingQueue<T> queue) throws InterruptedException {

@@ -373,8 +373,7 @@ class TransportTest {
     private Socket openSocket(int version) throws IOException {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.info.port());
         socket.setSoTimeout(60_000);
-        socket.getOutputStream()
-                .write(new Preamble(version, false, false, 0).encode().array());
+        socket.getOutputStream().write(new Preamble(version, false, 0).encode().array());
         return socket;
     }
 

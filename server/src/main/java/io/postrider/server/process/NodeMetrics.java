@@ -61,7 +61,6 @@ final class NodeMetrics {
                 "Frames dropped at a full or closed send queue, or for lack of memory.",
                 network.droppedFrames());
         addCounter("rejected_connections", "Handshakes that this node refused.", network.rejectedConnections());
-        addCounter("received_datagrams", "UDP datagrams from clients.", network.receivedDatagrams());
         addGauge("connections", "Open connections in the wire format.", network.openConnections());
         MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         addGauge("heap_used_bytes", "Heap in use, including garbage.", heap.getUsed());
