@@ -23,7 +23,10 @@ Figures are percent of the core over 20 s, without steal time.
 | After | 8.1 | 6.0 | 14.4 | 34.6 | 33.4 |
 
 The loops lost 3.4 points beside devices and 1.8 elsewhere. The tunnels and the generator were also up to a tenth cheaper in the second run, so some of that may be the hosts' variation.
-The p99 while moving did not change: 146 and 153 ms. One large machine was not measured.
+The p99 while moving did not change: 146 and 153 ms.
+
+Large frames cost one more copy. On loopback with C2, in three alternating runs on a busy host, a sender needed 0.41 to 0.53 instead of 0.60 to 0.67 ns per byte of 64 KiB frames with TLS, and 0.25 to 0.27
+instead of 0.18 to 0.24 without. The receiver's cost did not change. The campaign on one large machine was not repeated.
 
 ## What failed
 

@@ -61,6 +61,15 @@ final class TlsSession {
 
     /** Consumes a part of {@code input}, and returns the plaintext of the complete records. It is valid until the next call. */
     ByteBuf decryptBytes(ByteBuf input) throws SSLException {
+        try {
+            return decryptRecords(input);
+        } catch (RuntimeException exception) {
+            // The engine parses the bytes of anyone who can connect, and an uncaught exception would stop the node.
+            throw new SSLException("the TLS engine failed", exception);
+        }
+    }
+
+    private ByteBuf decryptRecords(ByteBuf input) throws SSLException {
         ByteBuffer records = buffers.records.clear();
         if (partialRecord.length > 0) {
             records.put(partialRecord);
@@ -92,33 +101,37 @@ final class TlsSession {
         ReferenceCountUtil.release(engine);
     }
 
-    /** Runs the steps that need no input, and returns whether there were any. */
+    /** Runs the steps that need no input, and returns whether they made progress. */
     private boolean continueHandshake(HandshakeStatus initialStatus) throws SSLException {
         HandshakeStatus status = initialStatus;
-        boolean hadSteps = status == HandshakeStatus.NEED_TASK || status == HandshakeStatus.NEED_WRAP;
+        boolean hasProgress = false;
         while (status == HandshakeStatus.NEED_TASK || status == HandshakeStatus.NEED_WRAP) {
-            status = status == HandshakeStatus.NEED_TASK ? runTasks() : writeHandshakeRecord();
+            Runnable task = engine.getDelegatedTask();
+            if (task != null) {
+                task.run();
+                status = engine.getHandshakeStatus();
+            } else {
+                SSLEngineResult result = writeHandshakeRecord();
+                if (result.bytesProduced() == 0 && result.getHandshakeStatus() == status) {
+                    break;
+                }
+                status = result.getHandshakeStatus();
+            }
+            hasProgress = true;
         }
         if (status == HandshakeStatus.FINISHED && !isEstablished) {
             isEstablished = true;
             handshakeListener.run();
         }
-        return hadSteps;
+        return hasProgress;
     }
 
-    private HandshakeStatus runTasks() {
-        for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
-            task.run();
-        }
-        return engine.getHandshakeStatus();
-    }
-
-    private HandshakeStatus writeHandshakeRecord() throws SSLException {
+    private SSLEngineResult writeHandshakeRecord() throws SSLException {
         SSLEngineResult result = engine.wrap(ByteBuffer.wrap(NO_BYTES), buffers.output.clear());
         writer.deferBytes(buffers.output.flip());
         if (result.getStatus() != Status.OK) {
             throw new SSLException("cannot continue the handshake: " + result);
         }
-        return result.getHandshakeStatus();
+        return result;
     }
 }
