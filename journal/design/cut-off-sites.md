@@ -53,3 +53,24 @@ the handshake verifies. Its name includes the cluster id and a checksum of the s
 
 Python clients changed nodes only at a failure, so a rolling restart collected them on few machines. Each now ranks its site's nodes by a hash with its own key,
 and returns to the first that reaches its first mailbox.
+
+## Results
+
+With sites in network namespaces on one machine, after the nodes of the cut-off site restarted:
+
+| Case | Before | After |
+|---|---|---|
+| Three machines: failed sends and reads of new Java and Python clients, of 48 | 24 to 38 | 0 |
+| Named senders that did not open, of 16 | 10 to 14 | 0 |
+| Two machines: failed new channels, of 48 | 48 | 0, also without a seed at the site |
+| Two machines that rebooted | 48 | 48, by design |
+| All seeds down: failed mailboxes, of 24 | 24 | 0 |
+| The busiest of five machines after a rolling restart: share of the Python connections | 53 to 55% | 25% |
+
+The first version also asked the remote sites that a client had used, although its sender had declared a site. When 30 simulated sites reconnected, a process then
+received 302 frames on average, against 224 without site lookups. With only the declared site it is 232. Slower rounds, which were the first guess, gave only 283.
+
+`SiteAutonomyCheck` finds the planted bug of a lookup that never asks the site.
+
+The campaign's set-up with 60,000 mailboxes, on three cores of a busy machine, took a median of 5.13 s before (4.10 to 6.18) and 5.40 s after (4.55 to 6.54), in seven alternating
+pairs, of which six were slower after. No cause was found: in two further runs, no directory shard counted as silent for the client. It was not measured at full size.
