@@ -33,3 +33,9 @@ instead of 0.18 to 0.24 without. The receiver's cost did not change. The campaig
 A client sends about eight small batches at each tick, and the tunnel preempts it after each. We expected one system call for all of them to let the tunnel work in batches.
 With io_uring, in periods of 4 s that alternated within the second run, the client's loop was scheduled 785 instead of 1,038 times a second. The machine's work was 34.3 against 34.6 points with devices,
 and 33.9 against 33.4 without. A C program showed the same: what costs is each packet that *arrives* alone. It was removed. [Datagrams](datagrams.md) failed too.
+
+## Not tried
+
+- On 100 machines, those with devices flushed 71 times a second, and a follower that only gets deferred entries needs about 12. The one such machine that we saw with 10 flushes had 2.4 points less in its node's loop.
+  Which of their replicas cause the flushes is not known. A steadier choice of the prompt follower could spare them, but would delay commits while that follower stalls.
+- An idle secondary node costs 0.6 points. The archived classes, 52 MB, are in ordinary pages, while the heap and the compiled code are in huge ones.

@@ -64,6 +64,7 @@ We listed the methods that two leaders had compiled after 20 s of a campaign on 
 | The wider load, with the waits, before it got the paged briefcase | 672; 868 |
 
 A mailbox with 30,000 messages/s then moved to two such followers. The figures are C1's CPU time in the 300 ms after each arrival, on a busy host, so they are weak evidence. Latency on virtual machines was not measured with this change alone.
+Alone on a core, in four simultaneous pairs, the hops that must precede a leadership took 1.8 to 2.1 s instead of 1.8, and the whole warm-up 3.8 to 4.5 s instead of 2.7.
 A node and its worker used 5.0 instead of 4.0 CPU seconds in their first 22 s, on builds that also differ in other changes.
 
 | Before | The wider load | With the paged briefcase, and traffic until the move ends |
