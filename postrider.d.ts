@@ -360,6 +360,8 @@ interface AttachOptions extends GroupOptions {
 
 /** A new mailbox. `params` and `onError` are the defaults of its `groups`. */
 interface MailboxOptions extends Target, Pick<GroupOptions, 'params' | 'onError'> {
+  /** With 'site', the mailbox survives the loss of any site, and each acknowledgement waits for a second one. */
+  failureDomain?: 'machine' | 'site';
   groups?: Groups;
   controller?: (ControllerDefinition & ThisType<any>) | string;
   retention?: Retention;
@@ -595,6 +597,8 @@ interface MailboxDescription extends MoveResult {
   retention: Retention | null;
   /** The first retained offset, and the size of the retained messages that are no longer in the backlog. */
   history: { firstOffset: number; byteCount: number } | null;
+  /** 'site' if the mailbox was created with that option. Otherwise it has the cluster's failure domain. */
+  failureDomain: 'site' | null;
   replicas: Required<Target>[];
   /** The messages accepted in the last one to two minutes, by the senders' sites. */
   traffic: { site: string; messageCount: number }[];

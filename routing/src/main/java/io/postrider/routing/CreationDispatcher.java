@@ -154,6 +154,12 @@ public final class CreationDispatcher {
                 callback.accept(Refusals.describeDeletion(spec.name()));
                 return;
             }
+            if (spec.target().survivesSite() && !ShardIds.isCrossSiteShard(location.shardId())) {
+                callback.accept(new Failure(
+                        ErrorCode.GROUP_CONFLICT,
+                        "mailbox '" + spec.name() + "' exists, but was not created with the failureDomain 'site'"));
+                return;
+            }
             Operation verification = new Operation.VerifyCreation(spec.groups(), spec.controller(), spec.retention());
             if (!verification.equals(lastVerification)) {
                 lastVerification = verification;

@@ -1,6 +1,7 @@
 package io.postrider.routing;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Backoff;
@@ -74,6 +75,7 @@ public final class DirectoryCaller {
         IntArrayList remoteIds = new IntArrayList();
         int maxShardId = snapshot.getShards().stream()
                 .mapToInt(shard -> shard.membership().shardId())
+                .filter(shardId -> !ShardIds.isCrossSiteShard(shardId))
                 .max()
                 .orElse(0);
         int relayRange = 0;

@@ -21,8 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The script functions that create, describe, move and delete mailboxes. */
 final class MailboxFunctions {
-    private static final List<String> MAILBOX_KEYS =
-            List.of("name", "site", "machine", "node", "groups", "params", "onError", "controller", "retention");
+    private static final List<String> MAILBOX_KEYS = List.of(
+            "name",
+            "site",
+            "machine",
+            "node",
+            "failureDomain",
+            "groups",
+            "params",
+            "onError",
+            "controller",
+            "retention");
     private static final List<String> GROUP_KEYS = List.of("groups", "params", "onError");
     private static final List<String> MOVE_KEYS = List.of("name", "site", "machine", "node");
 
@@ -104,7 +113,11 @@ final class MailboxFunctions {
             MailboxSpec mailbox = readMailbox(values, members.getString("name"), members);
             return new MailboxSpec(
                     mailbox.name(),
-                    mailbox.target().equals(Target.ANY) ? defaults.target() : mailbox.target(),
+                    (mailbox.target().hasLabels() ? mailbox : defaults)
+                            .target()
+                            .withFailureDomain((members.findValue("failureDomain") == null ? defaults : mailbox)
+                                    .target()
+                                    .getFailureDomain()),
                     members.findValue("groups") == null ? defaults.groups() : mailbox.groups(),
                     mailbox.controller() == null ? defaults.controller() : mailbox.controller(),
                     mailbox.retention() == null ? defaults.retention() : mailbox.retention());

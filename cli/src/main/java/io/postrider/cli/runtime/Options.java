@@ -2,6 +2,7 @@ package io.postrider.cli.runtime;
 
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.topology.FailureDomain;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,8 +93,9 @@ public final class Options {
                 .withAllowEmpty(getFlag("allowEmpty"));
     }
 
-    /** Returns {@link Target#ANY} if none of {@code site}, {@code machine} and {@code node} is present. */
+    /** Returns {@link Target#ANY} if none of {@code site}, {@code machine}, {@code node} and {@code failureDomain} is present. */
     public Target getTarget() {
-        return new Target(findString("site"), findString("machine"), findString("node"));
+        return new Target(findString("site"), findString("machine"), findString("node"))
+                .withFailureDomain(FailureDomain.parseOption(findString("failureDomain")));
     }
 }

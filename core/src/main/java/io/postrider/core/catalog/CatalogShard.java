@@ -139,6 +139,11 @@ public final class CatalogShard implements ShardService {
             case ClusterRequest.PutLimits put -> putLimits(put, responder);
             case ClusterRequest.PutRebalancing put -> putRebalancing(put, responder);
             case ClusterRequest.DrainNodes drain -> drainNodes(drain, responder);
+            case ClusterRequest.AddCrossSiteShard addition ->
+                enqueueUpdate(
+                        addition,
+                        () -> responder.accept(
+                                Objects.requireNonNullElse(CatalogUpdater.checkSiteCount(state), Response.DONE)));
             case ClusterRequest.AbandonNodes abandonment -> abandonNodes(abandonment, responder);
             case ClusterRequest.ReportMembership report
             when report.membership().voters().isEmpty() ->
@@ -332,7 +337,7 @@ public final class CatalogShard implements ShardService {
     private void abandonNodes(ClusterRequest.AbandonNodes request, Consumer<Response> responder) {
         AssignmentPublisher termPublisher = Objects.requireNonNull(publisher);
         Runnable onApplied = () -> {
-            Failure refusal = CatalogUpdater.checkDrain(state, request.nodeIds());
+            Failure refusal = CatalogUpdater.checkRemoval(state, request.nodeIds(), state.getFailureDomain());
             if (refusal != null) {
                 responder.accept(refusal);
             } else {

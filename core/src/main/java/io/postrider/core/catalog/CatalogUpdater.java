@@ -6,6 +6,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology.NodeEntry;
 import io.postrider.protocol.topology.Topology.NodeState;
@@ -57,26 +58,49 @@ final class CatalogUpdater {
 
     /** Returns null if the active nodes other than {@code nodeIds} can hold three replicas of a shard. */
     static @Nullable Failure checkDrain(CatalogState state, List<Long> nodeIds) {
+        // A drain would never end without a third site for these shards.
+        boolean needsSites = nodeIds.stream()
+                .flatMap(nodeId -> state.listAssignedShards(nodeId).stream())
+                .anyMatch(shard -> ShardIds.isCrossSiteShard(shard.shardId()));
+        return checkRemoval(state, nodeIds, needsSites ? FailureDomain.SITE : state.getFailureDomain());
+    }
+
+    /** Returns null if three sites have active nodes. */
+    static @Nullable Failure checkSiteCount(CatalogState state) {
+        int siteCount = countDomains(state, List.of(), FailureDomain.SITE);
+        return siteCount == Membership.REPLICA_COUNT
+                ? null
+                : new Failure(
+                        ErrorCode.NO_LIVE_NODE,
+                        "the failureDomain 'site' needs " + Membership.REPLICA_COUNT + " sites, and the cluster has "
+                                + siteCount);
+    }
+
+    static @Nullable Failure checkRemoval(CatalogState state, List<Long> nodeIds, FailureDomain failureDomain) {
         for (long nodeId : nodeIds) {
             if (state.findNode(nodeId) == null) {
                 return new Failure(ErrorCode.INVALID_ARGUMENT, "the catalog has no node with id " + nodeId);
             }
         }
-        Set<Long> drainedIds = new HashSet<>(nodeIds);
-        List<NodeInfo> remaining = state.listNodes().stream()
-                .filter(node ->
-                        node.isActive() && !drainedIds.contains(node.getInfo().id()))
-                .map(NodeRecord::getInfo)
-                .toList();
-        int domainCount = state.getFailureDomain().selectIndependent(remaining).size();
+        int domainCount = countDomains(state, nodeIds, failureDomain);
         if (domainCount == Membership.REPLICA_COUNT) {
             return null;
         }
-        String unit = state.getFailureDomain().name().toLowerCase(Locale.ROOT);
+        String unit = failureDomain.name().toLowerCase(Locale.ROOT);
         return new Failure(
                 ErrorCode.INVALID_ARGUMENT,
                 "removing these nodes would leave " + domainCount + " of the " + Membership.REPLICA_COUNT + " " + unit
                         + "s that a shard needs; add a " + unit + " first");
+    }
+
+    private static int countDomains(CatalogState state, List<Long> excludedIds, FailureDomain failureDomain) {
+        Set<Long> excluded = new HashSet<>(excludedIds);
+        List<NodeInfo> remaining = state.listNodes().stream()
+                .filter(node ->
+                        node.isActive() && !excluded.contains(node.getInfo().id()))
+                .map(NodeRecord::getInfo)
+                .toList();
+        return failureDomain.selectIndependent(remaining).size();
     }
 
     private void initializeCatalog(CatalogCommand.Initialize initialization) {
@@ -114,6 +138,7 @@ final class CatalogUpdater {
                 state.putController(put.site(), put.source(), put.baseVersion(), put.ticket());
             case ClusterRequest.DrainNodes drain -> drainNodes(drain.nodeIds());
             case ClusterRequest.AbandonNodes abandonment -> abandonNodes(abandonment);
+            case ClusterRequest.AddCrossSiteShard addition -> allocator.addCrossSiteShard(addition.ownerId());
             case ClusterRequest.PutRebalancing put ->
                 state.putRebalancing(put.policy(), put.baseVersion(), put.ticket());
             case ClusterRequest.PutLimits put -> state.putLimits(put.limits(), put.baseVersion());
@@ -245,7 +270,7 @@ final class CatalogUpdater {
     }
 
     private void abandonNodes(ClusterRequest.AbandonNodes request) {
-        if (checkDrain(state, request.nodeIds()) == null) {
+        if (checkRemoval(state, request.nodeIds(), state.getFailureDomain()) == null) {
             request.nodeIds().forEach(state::abandonNode);
             request.replacements()
                     .forEach(replacement -> allocator.replaceLostShard(replacement, request.wallClockMs()));

@@ -5,6 +5,7 @@ import io.postrider.core.catalog.ShardRecord.Members;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology;
 import java.util.ArrayList;
@@ -32,11 +33,15 @@ final class ShardAllocator {
     }
 
     void placeShards() {
-        PlacementRing ring = new PlacementRing(
-                state.listNodes().stream().map(NodeRecord::entry).toList(), state.getFailureDomain());
+        PlacementRing ring = createRing(state.getFailureDomain());
         Map<Long, BitSet> usedLoopsByNode = new HashMap<>();
         Map<String, List<ShardRecord>> orphansBySite = new HashMap<>();
+        List<ShardRecord> crossSiteShards = new ArrayList<>();
         for (ShardRecord shard : state.listDataShards()) {
+            if (ShardIds.isCrossSiteShard(shard.shardId())) {
+                crossSiteShards.add(shard);
+                continue;
+            }
             NodeRecord owner = state.getNode(shard.goal().ownerId());
             NodeInfo info = owner.getInfo();
             if (owner.isActive()) {
@@ -65,6 +70,56 @@ final class ShardAllocator {
             }
         }
         placeSystemShards(ring);
+        if (!crossSiteShards.isEmpty()) {
+            placeCrossSiteShards(crossSiteShards, activeNodes);
+        }
+    }
+
+    /** Does nothing if the node has such a shard, or fewer than three sites are active. */
+    void addCrossSiteShard(long ownerId) {
+        NodeRecord owner = state.findNode(ownerId);
+        if (owner == null || !owner.isActive() || ownsCrossSiteShard(owner)) {
+            return;
+        }
+        Goal goal = computeGoal(createRing(FailureDomain.SITE), owner, 0);
+        if (goal.desiredIds().size() == Membership.REPLICA_COUNT) {
+            state.putShard(
+                    state.allocateShardId() | ShardIds.CROSS_SITE_FLAG, Members.createInitial(goal.desiredIds()), goal);
+        }
+    }
+
+    private boolean ownsCrossSiteShard(NodeRecord node) {
+        return state.listAssignedShards(node.getInfo().id()).stream()
+                .anyMatch(shard -> ShardIds.isCrossSiteShard(shard.shardId())
+                        && shard.goal().ownerId() == node.getInfo().id());
+    }
+
+    /** An orphan goes to a primary node of its site that has no such shard, if possible on the same machine. */
+    private void placeCrossSiteShards(List<ShardRecord> shards, List<NodeRecord> activeNodes) {
+        PlacementRing ring = createRing(FailureDomain.SITE);
+        for (ShardRecord shard : shards) {
+            NodeRecord owner = state.getNode(shard.goal().ownerId());
+            NodeInfo previous = owner.getInfo();
+            if (!owner.isActive() && !shard.isInTopology()) {
+                abandonShard(shard);
+                continue;
+            }
+            if (!owner.isActive()) {
+                owner = activeNodes.stream()
+                        .filter(node -> node.getInfo().site().equals(previous.site())
+                                && !node.getInfo().isSecondary()
+                                && !ownsCrossSiteShard(node))
+                        .min(Comparator.comparing(
+                                node -> !node.getInfo().machine().equals(previous.machine())))
+                        .orElse(owner);
+            }
+            state.putShard(shard.shardId(), shard.members(), computeGoal(ring, owner, shard.shardId()));
+        }
+    }
+
+    private PlacementRing createRing(FailureDomain failureDomain) {
+        return new PlacementRing(
+                state.listNodes().stream().map(NodeRecord::entry).toList(), failureDomain);
     }
 
     /** Returns whether the shard was replaced by a new one. */
@@ -78,9 +133,10 @@ final class ShardAllocator {
         NodeInfo owner = state.getNode(shard.goal().ownerId()).getInfo();
         List<Long> voterIds = new ArrayList<>(followerIds);
         voterIds.addFirst(owner.id());
-        int newShardId = state.allocateShardId();
+        int flag = shardId & ShardIds.CROSS_SITE_FLAG;
+        int newShardId = state.allocateShardId() | flag;
         while (owner.getLoopIndex(newShardId) != owner.getLoopIndex(shardId)) {
-            newShardId = state.allocateShardId();
+            newShardId = state.allocateShardId() | flag;
         }
         state.putShard(newShardId, Members.createInitial(voterIds), shard.goal());
         abandonShard(shard);

@@ -6,7 +6,14 @@ public final class ShardIds {
     public static final int DIRECTORY_COUNT = 8;
     public static final int FIRST_DATA_SHARD = 1 + DIRECTORY_COUNT;
 
+    /** Set in the id of a data shard whose voters are at three sites. Its mailboxes move only to other such shards. */
+    public static final int CROSS_SITE_FLAG = 1 << 30;
+
     private ShardIds() {}
+
+    public static boolean isCrossSiteShard(int shardId) {
+        return shardId >= CROSS_SITE_FLAG;
+    }
 
     /** Returns the directory shard of a mailbox name or sender name. */
     public static int getDirectoryShard(String name) {

@@ -1,17 +1,41 @@
 package io.postrider.protocol.model;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Field;
+import io.postrider.protocol.topology.FailureDomain;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Where a mailbox should run: any live node that matches all non-null components. */
+/**
+ * Where a mailbox should run: any live node that matches all non-null labels.
+ *
+ * @param survivesSite for a creation, whether the mailbox has its replicas at three sites. It keeps that when it moves.
+ */
 public record Target(
         @Nullable String site,
         @Nullable String machine,
-        @Nullable String node) {
+        @Nullable String node,
+        @Field(3) boolean survivesSite) {
     public static final Target ANY = new Target(null, null, null);
+
+    public Target(@Nullable String site, @Nullable String machine, @Nullable String node) {
+        this(site, machine, node, false);
+    }
+
+    /** With {@link FailureDomain#SITE}, a new mailbox survives the loss of a site, and each acknowledgement waits for a second one. */
+    public Target withFailureDomain(FailureDomain failureDomain) {
+        return new Target(site, machine, node, failureDomain == FailureDomain.SITE);
+    }
+
+    public FailureDomain getFailureDomain() {
+        return survivesSite ? FailureDomain.SITE : FailureDomain.MACHINE;
+    }
+
+    public boolean hasLabels() {
+        return site != null || namesMachine();
+    }
 
     public static Target ofSite(String site) {
         return new Target(site, null, null);

@@ -28,7 +28,7 @@ public sealed interface ClusterRequest extends Request {
                 Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _, AllocateVersion _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
-            case GetLimits _, PutLimits _, AbandonNodes _ -> Role.OPERATOR;
+            case GetLimits _, PutLimits _, AbandonNodes _, AddCrossSiteShard _ -> Role.OPERATOR;
             default -> Role.NODE;
         };
     }
@@ -161,6 +161,10 @@ public sealed interface ClusterRequest extends Request {
     @Tag(161)
     record AbandonNodes(List<Long> nodeIds, List<Replacement> replacements, long wallClockMs)
             implements CatalogRequest {}
+
+    /** Gives a node a shard with voters at three sites, unless it has one. Answered with {@code Done}. */
+    @Tag(165)
+    record AddCrossSiteShard(long ownerId) implements CatalogRequest {}
 
     /** The node that starts an empty replica of a lost shard. */
     record Replacement(int shardId, long nodeId) {}

@@ -17,6 +17,10 @@ public final class Refusals {
     public static final Failure PRECEDES_DELETION =
             new Failure(ErrorCode.UNAVAILABLE, "the name was deleted while this creation request was in progress");
 
+    /** The caller repeats the move with a destination that keeps the mailbox's failure domain. */
+    public static final Failure NEEDS_CROSS_SITE_SHARD = new Failure(
+            ErrorCode.INVALID_ARGUMENT, "the mailbox has the failureDomain 'site', and the destination shard does not");
+
     private Refusals() {}
 
     /** Refuses to abandon the site of {@code node}, which responds. */

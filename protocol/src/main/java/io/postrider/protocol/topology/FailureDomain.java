@@ -1,13 +1,31 @@
 package io.postrider.protocol.topology;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The unit of which the replicas of a shard occupy three. */
 public enum FailureDomain {
     MACHINE,
     SITE;
+
+    /** Reads the value of the option {@code failureDomain}, whose default is {@code machine}. */
+    public static FailureDomain parseOption(@Nullable String value) {
+        return switch (value) {
+            case "site" -> SITE;
+            case "machine" -> MACHINE;
+            case null -> MACHINE;
+            default ->
+                throw new IllegalArgumentException("failureDomain is '" + value + "'; expected 'machine' or 'site'");
+        };
+    }
+
+    /** Returns the failure domain of {@code shardId} in a cluster that has this one. */
+    public FailureDomain resolveForShard(int shardId) {
+        return ShardIds.isCrossSiteShard(shardId) ? SITE : this;
+    }
 
     /** Returns whether one failure can stop both nodes. */
     public boolean isShared(NodeInfo first, NodeInfo second) {

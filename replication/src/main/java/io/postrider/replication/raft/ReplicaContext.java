@@ -22,7 +22,7 @@ public record ReplicaContext(HostEnvironment environment, SegmentStore store, Fr
     }
 
     public FailureDomain getFailureDomain() {
-        return environment.failureDomain();
+        return environment.failureDomain().resolveForShard(log.getShardId());
     }
 
     public EventLoop getLoop() {

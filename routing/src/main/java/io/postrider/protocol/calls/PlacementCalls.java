@@ -19,6 +19,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.routing.CreationDispatcher;
 import io.postrider.routing.CreationShape;
 import io.postrider.routing.access.Router;
@@ -192,14 +193,19 @@ final class PlacementCalls {
 
     private static byte[] encodeCode(MailboxSpec spec) {
         return SPEC_CODEC
-                .encode(new MailboxSpec("", Target.ANY, spec.groups(), spec.controller(), spec.retention()))
+                .encode(new MailboxSpec(
+                        "",
+                        Target.ANY.withFailureDomain(spec.target().getFailureDomain()),
+                        spec.groups(),
+                        spec.controller(),
+                        spec.retention()))
                 .copyBytes();
     }
 
     /** Moves one mailbox at most once. It chooses another shard only if the move was aborted. */
     private final class ItemMove {
         private final BulkRun<OperationResult.Located>.Item item;
-        private final Target target;
+        private Target target;
         private final SharedResolutions resolutions;
         private int retryCount;
         private int pollCount;
@@ -233,6 +239,9 @@ final class PlacementCalls {
                                 "mailbox '" + item.getName() + "' is on "
                                         + located.node().getName()
                                         + ", outside the target, because its destination failed over"));
+            } else if (Refusals.NEEDS_CROSS_SITE_SHARD.equals(result) && !target.survivesSite()) {
+                target = target.withFailureDomain(FailureDomain.SITE);
+                startAttempt();
             } else {
                 retryOrFail(this::startAttempt, (Failure) result, MAX_MOVE_RETRIES);
             }

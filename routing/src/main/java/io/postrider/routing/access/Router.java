@@ -13,12 +13,14 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Network;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.protocol.topology.TopologySource;
@@ -244,10 +246,18 @@ public final class Router implements ClusterAccess {
     public Cancellable moveMailbox(
             String mailbox, long mailboxId, Target target, RequestId requestId, OperationCallback callback) {
         CancellableSlot slot = new CancellableSlot();
+        OperationCallback onResult = (resultId, result) -> {
+            if (Refusals.NEEDS_CROSS_SITE_SHARD.equals(result) && !target.survivesSite()) {
+                slot.setStep(moveMailbox(
+                        mailbox, mailboxId, target.withFailureDomain(FailureDomain.SITE), requestId, callback));
+            } else {
+                callback.onResult(resultId, result);
+            }
+        };
         slot.setStep(targets.resolveTarget(
                 target,
                 TargetResolver.MIN_MOVE_PROBE_COUNT,
-                placement -> slot.setStep(execute(mailbox, mailboxId, requestId, placement.assignMove(), callback)),
+                placement -> slot.setStep(execute(mailbox, mailboxId, requestId, placement.assignMove(), onResult)),
                 // An earlier owner of the outbox may have sent the move, so the mailbox must log the refusal.
                 failure ->
                         slot.setStep(execute(mailbox, mailboxId, requestId, new Operation.Refuse(failure), callback))));

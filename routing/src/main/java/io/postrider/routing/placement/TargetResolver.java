@@ -11,6 +11,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.protocol.topology.TopologySource;
 import io.postrider.routing.RpcCaller;
@@ -72,7 +73,8 @@ public final class TargetResolver {
 
     /** Resolves {@code site}, starting with the pack of {@code shardId}. A failure is not reported. */
     public Cancellable probeSite(String site, int shardId, Consumer<Placement> onResolved) {
-        return new Resolution(Target.ofSite(site), MIN_MOVE_PROBE_COUNT, shardId, onResolved, _ -> {}).start();
+        Target target = Target.ofSite(site).withFailureDomain(FailureDomain.MACHINE.resolveForShard(shardId));
+        return new Resolution(target, MIN_MOVE_PROBE_COUNT, shardId, onResolved, _ -> {}).start();
     }
 
     /** Runs {@code task} later, after refreshing the topology unless that was tried in the last seconds. */
@@ -136,6 +138,7 @@ public final class TargetResolver {
         private int openProbeCount;
         private int retryCount;
         private boolean probesOtherShards;
+        private boolean hasRequestedShard;
         private boolean refreshed;
         private boolean cancelled;
 
@@ -288,7 +291,7 @@ public final class TargetResolver {
             for (NodeInfo node : nodes.subList(0, openProbeCount)) {
                 pendingSteps.add(caller.callNode(node, ShardIds.CATALOG, request, PROBE_TIMEOUT_MS, response -> {
                     if (!(response instanceof Failure failure)) {
-                        scheduleRetry();
+                        onNodeEligible(node);
                         return;
                     }
                     if (failure.code() != ErrorCode.UNAVAILABLE) {
@@ -299,6 +302,25 @@ public final class TargetResolver {
                     }
                 }));
             }
+        }
+
+        /** A cluster gets its cross-site shards on demand, from creations and moves. One call adds at most one. */
+        private void onNodeEligible(NodeInfo node) {
+            if (!target.survivesSite() || hasRequestedShard || firstShardId != ShardIds.CATALOG) {
+                scheduleRetry();
+                return;
+            }
+            cancelSteps();
+            hasRequestedShard = true;
+            pendingSteps.add(shards.callUntilAvailable(
+                    ShardIds.CATALOG, new ClusterRequest.AddCrossSiteShard(node.id()), response -> {
+                        if (response instanceof Failure failure) {
+                            cancel();
+                            onFailed.accept(failure);
+                        } else {
+                            scheduleRetry();
+                        }
+                    }));
         }
 
         private void onProbesFailed(List<Failure> refusals) {

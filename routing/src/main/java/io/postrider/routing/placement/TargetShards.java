@@ -39,7 +39,9 @@ final class TargetShards {
         this.scope = scope;
         for (Topology.ShardEntry shard : topology.getShards()) {
             int shardId = shard.membership().shardId();
-            if (!ShardIds.isDataShard(shardId) || !isActive(shard.preferredLeaderId())) {
+            if (!ShardIds.isDataShard(shardId)
+                    || ShardIds.isCrossSiteShard(shardId) != scope.target().survivesSite()
+                    || !isActive(shard.preferredLeaderId())) {
                 continue;
             }
             List<Integer> shardIds = null;

@@ -6,6 +6,7 @@ import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.model.TimerOrigin;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.value.ValueType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +59,15 @@ public final class ControlEffects {
     }
 
     private static Effect readCreation(String mailbox, Argument options) {
-        options.checkKeys("site", "machine", "node", "groups", "controller", "params", "onError", "retention");
+        options.checkKeys(
+                "site", "machine", "node", "failureDomain", "groups", "controller", "params", "onError", "retention");
         Argument groups = options.getProperty("groups");
         Argument controller = options.getProperty("controller");
         return new Effect.CreateMailbox(new MailboxSpec(
                 mailbox,
-                readTarget(options),
+                readTarget(options)
+                        .withFailureDomain(FailureDomain.parseOption(
+                                options.getProperty("failureDomain").findString())),
                 groups.isDefined() ? GroupArguments.readGroups(groups, options) : List.of(),
                 controller.getType() == ValueType.NULL ? null : controller.requireString(),
                 readRetention(options.getProperty("retention"))));

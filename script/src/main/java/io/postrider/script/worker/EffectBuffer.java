@@ -130,7 +130,7 @@ public final class EffectBuffer {
                 yield log.text().length();
             }
             case Effect.MoveMailbox move -> {
-                if (move.target().equals(Target.ANY)) {
+                if (!move.target().hasLabels()) {
                     throw new IllegalArgumentException("target must have a site, a machine or a node");
                 }
                 yield checkMailboxName(move.mailbox()) + checkTarget(move.target());

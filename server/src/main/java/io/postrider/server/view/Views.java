@@ -11,6 +11,7 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.SuspendedGroup;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.MailboxDescription;
@@ -82,6 +83,7 @@ public final class Views {
         view.put("channelCount", mailbox.channelCount());
         view.put("movePhase", mailbox.movePhase());
         view.put("deleting", mailbox.deleting());
+        view.put("failureDomain", ShardIds.isCrossSiteShard(mailbox.location().shardId()) ? "site" : null);
         HistoryViews.addRetention(view, mailbox.history());
         view.put(
                 "replicas", info.replicas().stream().map(Views::describeReplica).toList());

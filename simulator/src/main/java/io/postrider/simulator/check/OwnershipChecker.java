@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.PendingMove;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.simulator.engine.Run;
@@ -75,6 +76,12 @@ final class OwnershipChecker extends Checker {
                 arrived.epoch == mailbox.state.epoch + 1,
                 () -> "shard " + shardId + " serves " + mailbox + " in epoch " + arrived.epoch + " after epoch "
                         + mailbox.state.epoch + " departed");
+        require(
+                ShardIds.isCrossSiteShard(shardId) == ShardIds.isCrossSiteShard(mailbox.shardId),
+                () -> mailbox + " changed its failure domain from shard " + mailbox.shardId + " to " + shardId);
+        if (ShardIds.isCrossSiteShard(shardId)) {
+            cluster.getCoverage().count("move of a cross-site mailbox");
+        }
         List<PendingMove> moves = mailbox.state.moves;
         if (!moves.isEmpty() && moves.getFirst().requestId().equals(RequestId.NONE)) {
             cluster.getCoverage().count("completed relocation");

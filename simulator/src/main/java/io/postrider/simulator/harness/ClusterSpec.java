@@ -53,6 +53,11 @@ public record ClusterSpec(
         return durationMs >= (long) settings.shard().sweepPeriodMs() * limits.idleChannelMinutes() / 2;
     }
 
+    /** Returns whether the random workload creates mailboxes with the failure domain {@code site}. No site may then disappear. */
+    public boolean hasCrossSiteMailboxes() {
+        return siteCount >= 3 && machineCount > 3;
+    }
+
     public ClusterSpec withQueueLimits(long maxBacklogBytes, long maxOutboxBytes, int idleChannelMinutes) {
         Limits newLimits = new Limits(
                 limits.maxMessageBytes(),

@@ -401,7 +401,7 @@ public final class RandomFaults implements ClusterObserver {
     }
 
     private void destroyMachine(SimulatedMachine machine) {
-        if (isLastSeed(machine)) {
+        if (isIndispensable(machine)) {
             machine.installEmptyDisk();
             return;
         }
@@ -413,6 +413,17 @@ public final class RandomFaults implements ClusterObserver {
         }
     }
 
+    private boolean isIndispensable(SimulatedMachine machine) {
+        return isLastSeed(machine) || (cluster.getSpec().hasCrossSiteMailboxes() && isLastOfSite(machine));
+    }
+
+    private boolean isLastOfSite(SimulatedMachine machine) {
+        String site = machine.getNodes().getFirst().getInfo().site();
+        return cluster.getMachines().stream()
+                .filter(other -> other != machine && !leavingMachines.contains(other))
+                .noneMatch(other -> other.getNodes().getFirst().getInfo().site().equals(site));
+    }
+
     private boolean isLastSeed(SimulatedMachine machine) {
         return cluster.getMachines().subList(0, cluster.getSeeds().size()).stream()
                 .allMatch(seed -> seed == machine || leavingMachines.contains(seed));
@@ -420,7 +431,7 @@ public final class RandomFaults implements ClusterObserver {
 
     private void replaceMachine(SimulatedMachine machine) {
         if (cluster.getMachines().size() < MAX_MACHINE_COUNT
-                && !isLastSeed(machine)
+                && !isIndispensable(machine)
                 && cluster.findReplicationGap() == null
                 && leavingMachines.add(machine)) {
             addMachine();

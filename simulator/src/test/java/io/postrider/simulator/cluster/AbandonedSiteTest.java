@@ -9,10 +9,7 @@ import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.value.Values;
-import io.postrider.routing.ClusterAccess;
-import io.postrider.routing.sending.SenderSession;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
@@ -70,10 +67,10 @@ class AbandonedSiteTest {
                         Target.ofSite("site-0"),
                         List.of(HandlerRuntime.defineGroup("relay", "version 1")),
                         null)));
-        sendMessage("relay");
+        fixture.sendMessage("relay");
         fixture.runFor(1000);
         lostMachines.forEach(SimulatedMachine::destroy);
-        sendMessage("relay");
+        fixture.sendMessage("relay");
 
         abandonSite();
         createMailbox("rig", "site-1");
@@ -164,7 +161,7 @@ class AbandonedSiteTest {
     void returningSiteIsFencedAndKeepsItsData(int machineCount) {
         startCluster(1, 3, 3, machineCount);
         createMailbox("rig", SITE);
-        sendMessage("rig");
+        fixture.sendMessage("rig");
         int shardId = fixture.describeMailbox("rig").location().shardId();
         fixture.runFor(1000);
         lostMachines.forEach(SimulatedMachine::kill);
@@ -219,7 +216,7 @@ class AbandonedSiteTest {
         for (int index = 0; index < 40; index++) {
             names.add("rig/" + index);
             createMailbox(names.getLast(), sites.get(index % sites.size()));
-            sendMessage(names.getLast());
+            fixture.sendMessage(names.getLast());
         }
         fixture.runFor(1000);
         for (String name : names) {
@@ -275,24 +272,6 @@ class AbandonedSiteTest {
 
     private void createMailbox(String name, String site) {
         fixture.await(fixture.getOperator().createMailbox(name, Target.ofSite(site)));
-    }
-
-    private void sendMessage(String name) {
-        CompletableFuture<Long> saved = new CompletableFuture<>();
-        SenderSession.createUnnamed(fixture.getClient().router().getSendContext(), "")
-                .openChannel(name, new ClusterAccess.ChannelListener() {
-                    @Override
-                    public void onAcknowledged(long sequence) {
-                        saved.complete(sequence);
-                    }
-
-                    @Override
-                    public void onFailed(Failure failure, boolean inDoubt) {
-                        saved.completeExceptionally(new AssertionError(failure));
-                    }
-                })
-                .send(Values.encode("reading"));
-        fixture.await(saved);
     }
 
     private void abandonSite() {

@@ -206,6 +206,16 @@ final class ClusterFixture {
         };
     }
 
+    /** Sends one message on a new channel, and waits for its acknowledgement. */
+    void sendMessage(String name) {
+        CompletableFuture<Long> saved = new CompletableFuture<>();
+        SendChannel channel = SenderSession.createUnnamed(getClient().router().getSendContext(), "")
+                .openChannel(name, createListener(saved::complete));
+        channel.send(Values.encode("reading"));
+        await(saved);
+        channel.cancel();
+    }
+
     void sendToMailboxes() {
         Map<String, Long> expected = new TreeMap<>(acknowledgedSequences);
         expected.replaceAll((_, sequence) -> sequence + 1);

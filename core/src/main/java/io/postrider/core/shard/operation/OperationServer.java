@@ -54,7 +54,8 @@ public final class OperationServer {
             DataRequest.OperationGroup group = new DataRequest.OperationGroup(
                     DeviceAccess.bindOwner(requested.operation(), principal), requested.items());
             List<Item> items = authorizeItems(call.addItems(group), principal);
-            Failure failure = OperationValidator.validate(group, principal.role(), leadership.context.validator());
+            Failure failure = OperationValidator.validate(
+                    group, principal.role(), leadership.context.validator(), leadership.state.shardId);
             if (failure != null) {
                 items.forEach(item -> item.finish(failure));
                 onStepDone.run();

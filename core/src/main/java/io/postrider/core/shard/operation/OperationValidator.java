@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class OperationValidator {
     private OperationValidator() {}
 
-    static @Nullable Failure validate(DataRequest.OperationGroup group, Role role, RequestValidator validator) {
+    static @Nullable Failure validate(
+            DataRequest.OperationGroup group, Role role, RequestValidator validator, int shardId) {
         Operation operation = group.operation();
         Failure failure = Refusals.checkRole(operation, role, getRequiredRole(operation));
         if (failure != null) {
@@ -44,6 +45,12 @@ final class OperationValidator {
             case Operation.Move move
             when !ShardIds.isDataShard(move.destinationShardId()) ->
                 new Failure(ErrorCode.INVALID_ARGUMENT, "shard " + move.destinationShardId() + " is not a data shard");
+            case Operation.Move move
+            when ShardIds.isCrossSiteShard(move.destinationShardId()) != ShardIds.isCrossSiteShard(shardId) ->
+                ShardIds.isCrossSiteShard(shardId)
+                        ? Refusals.NEEDS_CROSS_SITE_SHARD
+                        : new Failure(
+                                ErrorCode.INVALID_ARGUMENT, "a move cannot change the failureDomain of a mailbox");
             default -> null;
         };
     }

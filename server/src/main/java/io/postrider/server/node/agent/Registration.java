@@ -98,7 +98,8 @@ public final class Registration {
             return "waiting for the catalog to register this node";
         }
         long establishedCount = current.plans().stream()
-                .filter(plan -> isOwnShard(plan) && plan.isEstablished())
+                .filter(plan ->
+                        isOwnShard(plan) && plan.isEstablished() && !ShardIds.isCrossSiteShard(plan.getShardId()))
                 .count();
         boolean needsShards = current.entry().state() == Topology.NodeState.ACTIVE
                 && establishedCount < config.node().loopCount();
@@ -201,7 +202,9 @@ public final class Registration {
                             router,
                             plan,
                             node -> !plan.leavingIds().contains(node.id())
-                                    && config.failureDomain().isIndependent(node, voters))
+                                    && config.failureDomain()
+                                            .resolveForShard(plan.getShardId())
+                                            .isIndependent(node, voters))
                     .findAnyNode(preferred, follower -> {
                         if (follower == null) {
                             scheduleEstablishmentCheck(plan.getShardId());

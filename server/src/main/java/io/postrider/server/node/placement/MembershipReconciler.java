@@ -139,7 +139,7 @@ public final class MembershipReconciler {
     }
 
     private FailureDomain getFailureDomain() {
-        return config.failureDomain();
+        return config.failureDomain().resolveForShard(replica.getShardId());
     }
 
     private int countDomains(List<NodeInfo> nodes) {

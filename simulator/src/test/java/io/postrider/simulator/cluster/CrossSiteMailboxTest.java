@@ -1,0 +1,157 @@
+package io.postrider.simulator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.Target;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.harness.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Mailboxes with the failure domain {@code site}, in a cluster whose other mailboxes stay within their site. */
+class CrossSiteMailboxTest {
+    private static final String NAME = "verdicts";
+
+    private final ClusterFixture fixture = new ClusterFixture(1, 1, 2);
+    private final List<List<SimulatedMachine>> sites = new ArrayList<>();
+
+    @Test
+    void mailboxSurvivesItsSiteBesideAnOrdinaryOne() {
+        startSites(3, 3, 3, 3);
+        assertThat(listCrossSiteShardIds()).isEmpty();
+        createMailbox(Target.ofSite("site-3"));
+        fixture.await(fixture.getOperator().createMailbox("rig", Target.ofSite("site-3")));
+        assertThat(listCrossSiteShardIds()).hasSize(1);
+        assertThreeSites("site-3");
+        assertThat(listReplicaSites("rig")).containsOnly("site-3");
+        fixture.sendMessage(NAME);
+
+        sites.getLast().forEach(SimulatedMachine::destroy);
+        fixture.sendMessage(NAME);
+        List<String> lostNames = new ArrayList<>();
+        fixture.await(fixture.getOperator().abandonSite("site-3", lostNames::addAll));
+        fixture.waitUntilSettled();
+
+        assertThat(lostNames).containsExactly("rig");
+        assertThat(listReplicaSites(NAME)).containsExactlyInAnyOrder("site-0", "site-1", "site-2");
+        assertThat(fixture.describeMailbox(NAME).backlog()).isEqualTo(2);
+    }
+
+    @Test
+    void movesOfClientsAndHandlersKeepTheFailureDomain() {
+        startSites(3, 3, 3);
+        createMailbox(Target.ofSite("site-0"));
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), Target.ofSite("site-1")));
+        assertThreeSites("site-1");
+        String machine = sites.getLast().getLast().getName();
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of("*"), Target.ofMachine(machine)));
+        assertThat(fixture.describeMailbox(NAME).node().machine()).isEqualTo(machine);
+        assertThreeSites("site-2");
+
+        fixture.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.MoveMailbox(NAME, Target.ofSite("site-0")));
+            }
+        });
+        fixture.await(fixture.getOperator().attachGroup(Selector.of(NAME), HandlerRuntime.defineGroup("mover", "1")));
+        fixture.sendMessage(NAME);
+        fixture.runFor(5000);
+        assertThreeSites("site-0");
+        assertThat(listCrossSiteShardIds()).hasSize(3);
+    }
+
+    @Test
+    void repairDrainAndRestartKeepThreeSites() {
+        startSites(3, 3, 3);
+        createMailbox(Target.ofSite("site-0"));
+        fixture.sendMessage(NAME);
+        int shardId = fixture.describeMailbox(NAME).location().shardId();
+        for (SimulatedMachine machine : fixture.listReplicaMachines(shardId)) {
+            if (ClusterFixture.getInfo(machine).site().equals("site-0")) {
+                fixture.await(fixture.getOperator().drain(Target.ofMachine(machine.getName())));
+            } else {
+                machine.destroy();
+                fixture.runFor(45_000);
+            }
+            fixture.waitUntilSettled();
+            assertThreeSites("site-0");
+        }
+        fixture.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        fixture.cluster.startMachines();
+        fixture.waitUntilSettled();
+        assertThreeSites("site-0");
+        assertThat(fixture.describeMailbox(NAME).backlog()).isOne();
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().drain(Target.ofSite("site-2"))))
+                .hasMessageContaining("2 of the 3 sites");
+    }
+
+    @Test
+    void clusterWithTwoSitesRefusesIt() {
+        startSites(3, 3);
+        assertThatThrownBy(() -> createMailbox(Target.ANY))
+                .hasMessageContaining("needs 3 sites, and the cluster has 2");
+        assertThat(fixture.await(fixture.getOperator().describeMailbox(NAME))).isEmpty();
+    }
+
+    @Test
+    void onlyADeletionChangesTheFailureDomain() {
+        startSites(1, 1, 1);
+        fixture.await(fixture.getOperator().createMailbox(NAME, Target.ANY));
+        assertThatThrownBy(() -> createMailbox(Target.ANY)).hasMessageContaining("not created with the failureDomain");
+        Target target = Target.ofSite("site-1").withFailureDomain(FailureDomain.SITE);
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), target)))
+                .hasMessageContaining("cannot change the failureDomain");
+
+        fixture.await(fixture.getOperator().deleteMailbox(Selector.of(NAME), false));
+        createMailbox(Target.ANY);
+        createMailbox(Target.ANY);
+        assertThat(listCrossSiteShardIds())
+                .containsExactly(fixture.describeMailbox(NAME).location().shardId());
+    }
+
+    @Test
+    void newShardAvoidsAFollowerThatIsDown() {
+        startSites(2, 2, 2);
+        sites.get(1).getFirst().kill();
+        createMailbox(Target.ofMachine(fixture.getMachine(0).getName()));
+        assertThreeSites("site-0");
+    }
+
+    private void startSites(int... machineCounts) {
+        for (int machineCount : machineCounts) {
+            sites.add(fixture.addSite("site-" + sites.size(), machineCount));
+        }
+        fixture.setSeeds(fixture.cluster.getMachines().subList(0, 3));
+        fixture.cluster.startMachines();
+        fixture.waitUntilSettled();
+    }
+
+    private void createMailbox(Target target) {
+        fixture.await(fixture.getOperator().createMailbox(NAME, target.withFailureDomain(FailureDomain.SITE)));
+    }
+
+    private List<Integer> listCrossSiteShardIds() {
+        return fixture.cluster.groupReplicasByShard().keySet().stream()
+                .filter(ShardIds::isCrossSiteShard)
+                .toList();
+    }
+
+    private List<String> listReplicaSites(String name) {
+        int shardId = fixture.describeMailbox(name).location().shardId();
+        return fixture.cluster.findLeader(shardId).getReplica().getMembership().voters().stream()
+                .map(NodeInfo::site)
+                .toList();
+    }
+
+    private void assertThreeSites(String leaderSite) {
+        assertThat(listReplicaSites(NAME)).hasSize(3).doesNotHaveDuplicates();
+        assertThat(fixture.describeMailbox(NAME).node().site()).isEqualTo(leaderSite);
+    }
+}
