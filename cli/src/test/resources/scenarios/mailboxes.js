@@ -10,6 +10,14 @@ assertEqual(listMailboxes('boxes/*').map((mailbox) => mailbox.site), ['site-0', 
 assertEqual(['boxes/1', 'boxes/none'].map(describeMailbox).map((mailbox) => mailbox && mailbox.machine), ['machine-1', null]);
 assertEqual(describeMailbox('boxes/0').replicas.length, 3);
 
+// The failure domain is a default like any other option, and a move keeps it.
+createMailboxes([{ name: 'verdicts/0', site: 'site-0' }, { name: 'verdicts/1', failureDomain: 'machine' }], { failureDomain: 'site' });
+moveMailbox('verdicts/*', { site: 'site-1' });
+assertEqual(listMailboxes('verdicts/*').map((mailbox) => [mailbox.site, mailbox.failureDomain]), [['site-1', 'site'], ['site-1', null]]);
+assertThrows(() => createMailbox('verdicts/1', { failureDomain: 'site' }), 'GROUP_CONFLICT');
+assertThrows(() => createMailbox('verdicts/2', { failureDomain: 'region' }), 'INVALID_ARGUMENT');
+deleteMailbox('verdicts/*');
+
 // Each option of an item has its own default.
 const echo = defineGroup('echo', { createBriefcase: (params) => params });
 const items = [{ name: 'defaults/groups', groups: [echo, recorder] }, { name: 'defaults/params', params: { max: 1 } }];

@@ -6,8 +6,9 @@ public final class ShardIds {
     public static final int DIRECTORY_COUNT = 8;
     public static final int FIRST_DATA_SHARD = 1 + DIRECTORY_COUNT;
 
-    /** Set in the id of a data shard whose voters are at three sites. Its mailboxes move only to other such shards. */
-    public static final int CROSS_SITE_FLAG = 1 << 30;
+    /** Set in the id of a data shard whose voters are at three sites. Its mailboxes move only to other such shards.
+     * File names allow nine digits for a shard id. */
+    public static final int CROSS_SITE_FLAG = 1 << 29;
 
     private ShardIds() {}
 
