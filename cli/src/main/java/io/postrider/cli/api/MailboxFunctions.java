@@ -115,9 +115,9 @@ final class MailboxFunctions {
                     mailbox.name(),
                     (mailbox.target().hasLabels() ? mailbox : defaults)
                             .target()
-                            .withFailureDomain((members.findValue("failureDomain") == null ? defaults : mailbox)
+                            .withSurvivesSite((members.findValue("failureDomain") == null ? defaults : mailbox)
                                     .target()
-                                    .getFailureDomain()),
+                                    .survivesSite()),
                     members.findValue("groups") == null ? defaults.groups() : mailbox.groups(),
                     mailbox.controller() == null ? defaults.controller() : mailbox.controller(),
                     mailbox.retention() == null ? defaults.retention() : mailbox.retention());

@@ -96,6 +96,6 @@ public final class Options {
     /** Returns {@link Target#ANY} if none of {@code site}, {@code machine}, {@code node} and {@code failureDomain} is present. */
     public Target getTarget() {
         return new Target(findString("site"), findString("machine"), findString("node"))
-                .withFailureDomain(FailureDomain.parseOption(findString("failureDomain")));
+                .withSurvivesSite(FailureDomain.isSiteOption(findString("failureDomain")));
     }
 }

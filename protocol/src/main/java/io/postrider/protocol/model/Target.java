@@ -2,7 +2,6 @@ package io.postrider.protocol.model;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Field;
-import io.postrider.protocol.topology.FailureDomain;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,13 +23,9 @@ public record Target(
         this(site, machine, node, false);
     }
 
-    /** With {@link FailureDomain#SITE}, a new mailbox survives the loss of a site, and each acknowledgement waits for a second one. */
-    public Target withFailureDomain(FailureDomain failureDomain) {
-        return new Target(site, machine, node, failureDomain == FailureDomain.SITE);
-    }
-
-    public FailureDomain getFailureDomain() {
-        return survivesSite ? FailureDomain.SITE : FailureDomain.MACHINE;
+    /** The option {@code failureDomain: 'site'} of scripts. Each acknowledgement of such a mailbox waits for a second site. */
+    public Target withSurvivesSite(boolean value) {
+        return new Target(site, machine, node, value);
     }
 
     public boolean hasLabels() {

@@ -11,15 +11,12 @@ public enum FailureDomain {
     MACHINE,
     SITE;
 
-    /** Reads the value of the option {@code failureDomain}, whose default is {@code machine}. */
-    public static FailureDomain parseOption(@Nullable String value) {
-        return switch (value) {
-            case "site" -> SITE;
-            case "machine" -> MACHINE;
-            case null -> MACHINE;
-            default ->
-                throw new IllegalArgumentException("failureDomain is '" + value + "'; expected 'machine' or 'site'");
-        };
+    /** Returns whether {@code value}, of the option {@code failureDomain}, is {@code site}. */
+    public static boolean isSiteOption(@Nullable String value) {
+        if (value != null && !value.equals("site") && !value.equals("machine")) {
+            throw new IllegalArgumentException("failureDomain is '" + value + "'; expected 'machine' or 'site'");
+        }
+        return "site".equals(value);
     }
 
     /** Returns the failure domain of {@code shardId} in a cluster that has this one. */

@@ -19,7 +19,6 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
-import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.routing.CreationDispatcher;
 import io.postrider.routing.CreationShape;
 import io.postrider.routing.access.Router;
@@ -195,7 +194,7 @@ final class PlacementCalls {
         return SPEC_CODEC
                 .encode(new MailboxSpec(
                         "",
-                        Target.ANY.withFailureDomain(spec.target().getFailureDomain()),
+                        Target.ANY.withSurvivesSite(spec.target().survivesSite()),
                         spec.groups(),
                         spec.controller(),
                         spec.retention()))
@@ -240,7 +239,7 @@ final class PlacementCalls {
                                         + located.node().getName()
                                         + ", outside the target, because its destination failed over"));
             } else if (Refusals.NEEDS_CROSS_SITE_SHARD.equals(result) && !target.survivesSite()) {
-                target = target.withFailureDomain(FailureDomain.SITE);
+                target = target.withSurvivesSite(true);
                 startAttempt();
             } else {
                 retryOrFail(this::startAttempt, (Failure) result, MAX_MOVE_RETRIES);

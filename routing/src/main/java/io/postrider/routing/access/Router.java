@@ -20,7 +20,6 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Network;
-import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.protocol.topology.TopologySource;
@@ -248,8 +247,7 @@ public final class Router implements ClusterAccess {
         CancellableSlot slot = new CancellableSlot();
         OperationCallback onResult = (resultId, result) -> {
             if (Refusals.NEEDS_CROSS_SITE_SHARD.equals(result) && !target.survivesSite()) {
-                slot.setStep(moveMailbox(
-                        mailbox, mailboxId, target.withFailureDomain(FailureDomain.SITE), requestId, callback));
+                slot.setStep(moveMailbox(mailbox, mailboxId, target.withSurvivesSite(true), requestId, callback));
             } else {
                 callback.onResult(resultId, result);
             }

@@ -11,7 +11,6 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
-import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.protocol.topology.TopologySource;
 import io.postrider.routing.RpcCaller;
@@ -73,7 +72,7 @@ public final class TargetResolver {
 
     /** Resolves {@code site}, starting with the pack of {@code shardId}. A failure is not reported. */
     public Cancellable probeSite(String site, int shardId, Consumer<Placement> onResolved) {
-        Target target = Target.ofSite(site).withFailureDomain(FailureDomain.MACHINE.resolveForShard(shardId));
+        Target target = Target.ofSite(site).withSurvivesSite(ShardIds.isCrossSiteShard(shardId));
         return new Resolution(target, MIN_MOVE_PROBE_COUNT, shardId, onResolved, _ -> {}).start();
     }
 

@@ -66,7 +66,7 @@ public final class ControlEffects {
         return new Effect.CreateMailbox(new MailboxSpec(
                 mailbox,
                 readTarget(options)
-                        .withFailureDomain(FailureDomain.parseOption(
+                        .withSurvivesSite(FailureDomain.isSiteOption(
                                 options.getProperty("failureDomain").findString())),
                 groups.isDefined() ? GroupArguments.readGroups(groups, options) : List.of(),
                 controller.getType() == ValueType.NULL ? null : controller.requireString(),

@@ -9,7 +9,6 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
@@ -73,14 +72,12 @@ final class GroupFactory implements HistoryListener {
                 groups.add(defineGroup(group, run, true));
             }
         }
-        return new MailboxSpec(name, drawTarget().withFailureDomain(chooseFailureDomain(name)), groups, null);
+        return new MailboxSpec(name, drawTarget().withSurvivesSite(survivesSite(name)), groups, null);
     }
 
     /** It depends only on the name, so that a repeated creation does not conflict. */
-    private FailureDomain chooseFailureDomain(String name) {
-        return cluster.getSpec().hasCrossSiteMailboxes() && name.hashCode() % 2 == 0
-                ? FailureDomain.SITE
-                : FailureDomain.MACHINE;
+    private boolean survivesSite(String name) {
+        return cluster.getSpec().hasCrossSiteMailboxes() && name.hashCode() % 2 == 0;
     }
 
     Target drawTarget() {

@@ -8,7 +8,6 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
@@ -105,7 +104,7 @@ class CrossSiteMailboxTest {
         startSites(1, 1, 1);
         fixture.await(fixture.getOperator().createMailbox(NAME, Target.ANY));
         assertThatThrownBy(() -> createMailbox(Target.ANY)).hasMessageContaining("not created with the failureDomain");
-        Target target = Target.ofSite("site-1").withFailureDomain(FailureDomain.SITE);
+        Target target = Target.ofSite("site-1").withSurvivesSite(true);
         assertThatThrownBy(() -> fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), target)))
                 .hasMessageContaining("cannot change the failureDomain");
 
@@ -134,7 +133,7 @@ class CrossSiteMailboxTest {
     }
 
     private void createMailbox(Target target) {
-        fixture.await(fixture.getOperator().createMailbox(NAME, target.withFailureDomain(FailureDomain.SITE)));
+        fixture.await(fixture.getOperator().createMailbox(NAME, target.withSurvivesSite(true)));
     }
 
     private List<Integer> listCrossSiteShardIds() {
