@@ -109,10 +109,12 @@ class CrossSiteMailboxTest {
                 .hasMessageContaining("cannot change the failureDomain");
 
         fixture.await(fixture.getOperator().deleteMailbox(Selector.of(NAME), false));
+        List<Integer> shardIds = listCrossSiteShardIds();
         createMailbox(Target.ANY);
         createMailbox(Target.ANY);
         assertThat(listCrossSiteShardIds())
-                .containsExactly(fixture.describeMailbox(NAME).location().shardId());
+                .isEqualTo(shardIds)
+                .contains(fixture.describeMailbox(NAME).location().shardId());
     }
 
     @Test
