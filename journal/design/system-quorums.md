@@ -40,4 +40,3 @@ so this shows no gain. It was not measured on six to ten machines, where each ho
 
 The flag was first bit 30. The simulator then lost retained history after restarts in 4 of 1,724 seeds, because the names of history files allow nine digits for a shard id. It is now bit 29.
 Such shards are never removed, so a drain must leave three sites even after their mailboxes are deleted.
-A new one enters the topology only when all voters have caught up. Before that rule, a site that was lost 66 ms after the shard's first election left it waiting for `recover`.

@@ -12,8 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** An action that a handler run requested. It is released when the run's commit record applies. */
 public sealed interface Effect {
+    /** {@code laterRunCount} is as in {@link SetTimer}. The leader replaces it with {@code stamp} if timers lie downstream. */
     @Tag(1)
-    record Send(String mailbox, byte[] body) implements Effect {}
+    record Send(
+            String mailbox,
+            byte[] body,
+            @Field(2) int laterRunCount,
+            @Field(3) @Nullable SendStamp stamp) implements Effect {
+        public Send(String mailbox, byte[] body) {
+            this(mailbox, body, 0, null);
+        }
+    }
 
     /** {@code laterRunCount} identifies the run: that many runs follow it in its task, whether or not they have started. */
     @Tag(2)

@@ -45,7 +45,9 @@ public final class TaskTimers {
         return true;
     }
 
-    public void recordSend(List<Effect> effects) {
+    /** Adds {@code send} to {@code effects}, with its run. */
+    public void addSend(List<Effect> effects, Effect.Send send) {
+        effects.add(laterRunCount == 0 ? send : new Effect.Send(send.mailbox(), send.body(), laterRunCount, null));
         hasRunSent = true;
         while (!defaultIndexes.isEmpty()) {
             int index = defaultIndexes.popInt();

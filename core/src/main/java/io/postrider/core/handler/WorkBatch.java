@@ -93,6 +93,12 @@ public final class WorkBatch {
 
         /** For the scheduler: the event time of the last run, or {@code EventRecord.UNSTAMPED}. */
         public long lastEventTimeMs;
+
+        /** For the scheduler: whether the messages have {@code TimeFlags.FROM_RUN}. */
+        public boolean countsFromRun;
+
+        /** For the scheduler: the position of the last message, or -1. */
+        public int lastRecordPosition;
         /** {@code NONE} unless the handler is {@code TIMER}. */
         public Uncertainty uncertainty = Uncertainty.NONE;
         /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */

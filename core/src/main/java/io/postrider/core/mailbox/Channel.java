@@ -1,7 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult.SavedDigest;
@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The receiving end of one sender's messages to one mailbox. */
 public final class Channel {
+    /** The offset of a channel that has had no stamp. */
+    public static final long UNBOUND = Long.MIN_VALUE;
+
     /** After this idle time, a channel recognizes only its last 32 HTTP items. */
     private static final int HISTORY_IDLE_MINUTES = 15;
 
@@ -26,6 +29,23 @@ public final class Channel {
 
     /** The messages up to this sequence may have run in a history that a forced recovery has lost. */
     public long lastRepeatSequence;
+
+    /** For an outbox, the lag of its mailbox that has postponed timers here. For a client, its blocked time after {@link #blockSequence}. */
+    public int lagMs;
+
+    /** The mark of the last message from an outbox. */
+    public int mark;
+
+    /** Null unless the leader has asked the sender. Not replicated. */
+    public @Nullable InputProgress progress;
+
+    /** The mailbox's clock minus the sender's. */
+    long offsetMs = UNBOUND;
+
+    /** The greatest stamp, except while the mailbox has selected this channel. */
+    long unselectedStampMs;
+
+    private long blockSequence;
 
     /** Its part of {@link ChannelTable#getHeapBytes}. */
     int heapBytes;
@@ -48,11 +68,6 @@ public final class Channel {
     private long earlierSweptSequence;
     private int idleMinutes;
 
-    /** The low bits of the last sequence number when the client was found to be gone. Not replicated. */
-    private int abandonedSequence = -1;
-
-    private Uncertainty abandonedUncertainty = Uncertainty.NONE;
-
     /** The stored form. */
     public record Image(
             int id,
@@ -66,7 +81,11 @@ public final class Channel {
             @Nullable SequenceClaims claims,
             long digestCount,
             int digest,
-            long lastRepeatSequence) {}
+            long lastRepeatSequence,
+            @Field(12) @Nullable ClockImage clock) {}
+
+    /** The stored form of a bound channel's times. */
+    public record ClockImage(long offsetMs, long lastStampMs, int lagMs, long blockSequence, int mark) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -89,6 +108,14 @@ public final class Channel {
         unselectedDigestCount = image.digestCount();
         unselectedDigest = image.digest();
         lastRepeatSequence = image.lastRepeatSequence();
+        ClockImage clock = image.clock();
+        if (clock != null) {
+            offsetMs = clock.offsetMs();
+            unselectedStampMs = clock.lastStampMs();
+            lagMs = clock.lagMs();
+            blockSequence = clock.blockSequence();
+            mark = clock.mark();
+        }
         claims = image.claims();
         if (claims != null && claims.getLastSequence() == 0) {
             claims = SequenceClaims.NONE;
@@ -124,6 +151,44 @@ public final class Channel {
         return mailbox == null ? unselectedSequence : mailbox.getLastSequence(this);
     }
 
+    /** Returns whether its sender is a mailbox. */
+    public boolean isLink() {
+        return sender.identity().kind() == SenderIdentity.Kind.OUTBOX;
+    }
+
+    public boolean isBound() {
+        return offsetMs != UNBOUND;
+    }
+
+    public long getOffsetMs() {
+        return offsetMs;
+    }
+
+    public long getLastStampMs() {
+        return mailbox == null ? unselectedStampMs : mailbox.getLastStampMs(this);
+    }
+
+    /** Returns the part of a client's blocked time since its last message, or of a relay's total lag, that has postponed no timer yet. */
+    public long measureNewBlockMs(long blockedMs) {
+        if (isLink()) {
+            // A relay's total wraps around.
+            return (int) (blockedMs - lagMs);
+        }
+        return blockedMs - (blockSequence == getLastSequence() ? lagMs : 0);
+    }
+
+    public void recordBlock(long blockedMs) {
+        lagMs = (int) blockedMs;
+        blockSequence = getLastSequence();
+    }
+
+    public InputProgress getOrCreateProgress() {
+        if (progress == null) {
+            progress = new InputProgress();
+        }
+        return progress;
+    }
+
     public SavedDigest getSavedDigest() {
         if (mailbox != null) {
             mailbox.storeSelectedDigest();
@@ -152,23 +217,8 @@ public final class Channel {
                 claims,
                 saved.messageCount(),
                 saved.digest(),
-                lastRepeatSequence);
-    }
-
-    /** Returns the client if it may have undelivered messages. */
-    public @Nullable ClientId getLiveClient() {
-        return closed || (int) getLastSequence() == abandonedSequence ? null : client;
-    }
-
-    /** Returns why the channel's client is ignored although it may have undelivered messages. */
-    public Uncertainty getUncertainty() {
-        return !closed && (int) getLastSequence() == abandonedSequence ? abandonedUncertainty : Uncertainty.NONE;
-    }
-
-    /** Treats the client as gone until its next message. */
-    public void ignoreClient(Uncertainty uncertainty) {
-        abandonedUncertainty = uncertainty;
-        abandonedSequence = (int) getLastSequence();
+                lastRepeatSequence,
+                isBound() ? new ClockImage(offsetMs, getLastStampMs(), lagMs, blockSequence, mark) : null);
     }
 
     public int getIdleMinutes() {

@@ -12,6 +12,10 @@ public record Event(Handler kind, long acceptedAtMs, long sequence, String name)
         return sequence != 0 && sequence < group.id;
     }
 
+    public boolean isPostponement() {
+        return kind == Handler.TIMER && sequence == 0 && name.isEmpty();
+    }
+
     static Event parse(byte[] record) {
         int kindAndNameLength = LittleEndian.getInt(record, EventRecord.KIND);
         return new Event(

@@ -4,9 +4,19 @@ import io.postrider.protocol.model.EventRecord;
 
 /** The times of an event that is being stored. One instance can serve all messages of a batch. */
 public final class EventTimes {
-    long acceptedAtMs;
-    long eventTimeMs = EventRecord.UNSTAMPED;
-    private long nowMs;
+    public long acceptedAtMs;
+
+    /** On the mailbox's clock. */
+    public long eventTimeMs = EventRecord.UNSTAMPED;
+
+    /** The same time on the wall clock's scale. */
+    public long nowMs;
+
+    /** Its {@code TimeFlags}. */
+    public int flags;
+
+    /** The mailbox's {@link MailboxClock#lagMs}, if it has timers downstream. */
+    public int lagMs;
 
     public static EventTimes createUnstamped(long acceptedAtMs) {
         EventTimes times = new EventTimes();
@@ -19,14 +29,11 @@ public final class EventTimes {
         eventTimeMs = EventRecord.UNSTAMPED;
     }
 
-    /** {@code newEventTimeMs} is on the mailbox's clock, and {@code newNowMs} is the same time on the wall clock's scale. */
-    public void setStamp(long newEventTimeMs, long newNowMs) {
-        eventTimeMs = newEventTimeMs;
-        nowMs = newNowMs;
-    }
-
-    int getExtensionLength() {
-        return eventTimeMs == EventRecord.UNSTAMPED ? 0 : EventRecord.STAMP_BYTES;
+    public int getExtensionLength() {
+        if (eventTimeMs == EventRecord.UNSTAMPED) {
+            return 0;
+        }
+        return (flags | lagMs) == 0 ? EventRecord.STAMP_BYTES : EventRecord.LONG_STAMP_BYTES;
     }
 
     int getNowOffsetMs() {

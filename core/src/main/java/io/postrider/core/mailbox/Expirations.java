@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
-/** The expirations of one task in logical time: those due before an event time, with every period of a repeating timer. */
+/** The expirations of one task: those due before an event time, with every period of a repeating timer. */
 public final class Expirations {
     private static final int MAX_COUNT = 1024;
 
@@ -21,16 +21,32 @@ public final class Expirations {
     /** The event time that they precede. */
     public final long limitMs;
 
-    public final boolean isTick;
+    // Those of that event, which the sends of the expirations pass on.
+    public final int mark;
+    public final int lagMs;
+
+    private final Kind kind;
     private final List<Expiration> items = new ArrayList<>(1);
     private final long minStepMs;
 
-    record Expiration(String name, long dueMs, long repeatMs) {}
+    public enum Kind {
+        MESSAGE,
+        TICK,
+        /** An event that names one timer. */
+        FORMAT_1_EVENT
+    }
 
-    /** {@code dueTimers} must not be empty. {@code runMs} is the recent duration of an expiration. */
-    Expirations(List<Expiration> dueTimers, long limitMs, boolean isTick, long nowMs, long runMs, int maxCount) {
-        this.limitMs = limitMs;
-        this.isTick = isTick;
+    /** The event before which timers expire. */
+    public record Trigger(long timeMs, Kind kind, int mark, int lagMs) {}
+
+    record Expiration(String name, long dueMs, long repeatMs, int senderHash) {}
+
+    /** {@code dueTimers} must not be empty. No period from {@code endMs} runs. {@code runMs} is the recent duration of an expiration. */
+    Expirations(List<Expiration> dueTimers, Trigger trigger, long endMs, long nowMs, long runMs, int maxCount) {
+        limitMs = trigger.timeMs();
+        kind = trigger.kind();
+        mark = trigger.mark();
+        lagMs = trigger.lagMs();
         PriorityQueue<Expiration> queue = new PriorityQueue<>(
                 dueTimers.size(), Comparator.comparingLong(Expiration::dueMs).thenComparing(Expiration::name));
         queue.addAll(dueTimers);
@@ -39,24 +55,35 @@ public final class Expirations {
             Expiration next = queue.remove();
             items.add(next);
             long dueMs = computeDueMs(next.dueMs(), next.repeatMs());
-            if (next.repeatMs() > 0 && dueMs < limitMs) {
-                queue.add(new Expiration(next.name(), dueMs, next.repeatMs()));
+            if (next.repeatMs() > 0 && dueMs < endMs) {
+                queue.add(new Expiration(next.name(), dueMs, next.repeatMs(), next.senderHash()));
             }
         }
     }
 
     public List<String> listNames() {
-        return items.stream().map(Expiration::name).toList();
+        return items.size() == 1
+                ? List.of(items.getFirst().name())
+                : items.stream().map(Expiration::name).toList();
     }
 
     public long getDueMs(int index) {
         return items.get(index).dueMs();
     }
 
+    public int getSenderHash(int index) {
+        return items.get(index).senderHash();
+    }
+
     /** Returns when a timer is due that an expiration at {@code startMs} sets or repeats. Time advances, so messages cannot starve. */
     public long computeDueMs(long startMs, long delayMs) {
         long stepMs = Math.max(delayMs, minStepMs);
         return Math.max(startMs + stepMs, limitMs - MAX_STEP_COUNT * stepMs);
+    }
+
+    /** Returns whether the trigger is an event without a run of its own, and has no further expiration in {@code group}. */
+    public boolean completesTick(Group group) {
+        return kind == Kind.FORMAT_1_EVENT || (kind == Kind.TICK && !group.hasTimerBefore(limitMs));
     }
 
     Expiration getItem(int index) {

@@ -2,16 +2,17 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.handler.SendStamp;
+import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.TimerOrigin;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,6 @@ public final class Group extends GroupExecution {
     private List<Replacement> replacements = List.of();
     private long detachOffset = NEVER;
     private @Nullable CommittedTimers timers;
-    private List<RunTime> loggedRunTimes = List.of();
 
     /** New code or params that take over at {@code offset}. With {@code keepsBriefcase}, migrateBriefcase does not run. */
     public record Replacement(long offset, GroupDefinition definition, boolean keepsBriefcase) {}
@@ -219,11 +219,8 @@ public final class Group extends GroupExecution {
     private void applyRepeatedEffect(LiveTimers target) {
         Effect.SetTimer effect = lastTimerEffect;
         if (effect != null && isTimerEffectRepeatable && repeatedTimerEffectMs != 0) {
-            if (isTimerEffectEventBased) {
-                target.setEventTimer(effect, repeatedTimerEffectMs + effect.delayMs(), lastTimerSenderMask);
-            } else {
-                applyTimerEffect(target, effect, repeatedTimerEffectMs);
-            }
+            lastEventTimerDueMs = repeatedTimerEffectMs + effect.delayMs();
+            target.setTimer(effect, lastEventTimerDueMs, lastTimerSenderHash, true);
             repeatedTimerEffectMs = 0;
         }
     }
@@ -259,30 +256,9 @@ public final class Group extends GroupExecution {
         }
     }
 
-    public boolean hasTimers() {
-        return getTimerBytes() > 0;
-    }
-
-    /** Returns the names of up to {@code maxCount} timers that expire at {@code tick}. */
-    public List<String> beginExpirations(Event tick, long nowMs, int maxCount) {
-        if (tick.name().isEmpty()) {
-            return getLiveTimers().beginExpirations(tick.sequence(), nowMs, maxCount);
-        }
-        // An event of format 1 names one timer, and its sequence is that timer's generation.
-        Timer timer = findTimer(tick.name());
-        return timer != null && timer.generation() == tick.sequence()
-                ? getLiveTimers().beginFormat1Expiration(timer, nowMs)
-                : List.of();
-    }
-
     /** Discards the timer changes that have not applied. */
     public void resetLiveTimers() {
-        if (liveTimers != null) {
-            rememberRunTimes(getLiveTimers().listRunTimes(cursor, Long.MIN_VALUE, Long.MAX_VALUE));
-        }
-        rememberRunTimes(loggedRunTimes);
-        mispredictedOffset = Long.MAX_VALUE;
-        inheritedOffset = error == null ? inheritedOffset : 0;
+        proposedSends = null;
         lastTimerEffect = null;
         minTimerDueMs = Long.MIN_VALUE;
         List<Timer> committed = getTimers();
@@ -292,117 +268,106 @@ public final class Group extends GroupExecution {
     /** Discards the timer changes that no proposed commit has. */
     public void rollBackLiveTimers() {
         minTimerDueMs = Long.MIN_VALUE;
-        rememberRunTimes(getLiveTimers().rollBack());
-        rememberRunTimes(loggedRunTimes);
+        getLiveTimers().rollBack();
         lastTimerEffect = null;
     }
 
-    private void rememberRunTimes(List<RunTime> ranges) {
-        if (!ranges.isEmpty()) {
-            runTimes = runTimes == null ? new RunTimeTable() : runTimes;
-            ranges.forEach(runTimes::addRange);
-        }
-        if (runTimes != null) {
-            runTimes.retainOffsets(cursor, mispredictedOffset);
-        }
-    }
-
-    /** Returns the next messages whose first run has a known time. */
-    public @Nullable RunTime findNextRunTime() {
-        return runTimes == null ? null : runTimes.findNextRange(executedOffset);
-    }
-
-    public List<RunTime> getLoggedRunTimes() {
-        return loggedRunTimes;
-    }
-
-    public void addLoggedRunTimes(List<RunTime> ranges) {
-        if (!ranges.isEmpty()) {
-            loggedRunTimes = Stream.concat(loggedRunTimes.stream(), ranges.stream())
-                    .distinct()
-                    .toList();
-        }
-    }
-
-    /** Forgets the times of the committed runs. */
-    public void releaseRunTimes() {
-        if (!loggedRunTimes.isEmpty()) {
-            loggedRunTimes = List.copyOf(loggedRunTimes.stream()
-                    .filter(range -> range.endOffset() > cursor)
-                    .toList());
-        }
-        if (runTimes != null && runTimes.findNextRange(cursor) == null) {
-            runTimes = null;
-        }
-    }
-
-    /** Applies the effect of a task with {@code messageCount} messages that ended at {@code nowMs} on the shard's clock. */
-    public void setLiveTimer(Effect.SetTimer effect, long nowMs, int senderMask, int messageCount) {
-        LiveTimers target = getLiveTimers();
-        recordTimerTask(senderMask, messageCount);
-        applyTimerEffect(target, effect, nowMs);
-        rememberTimerEffect(effect, false, senderMask);
-    }
-
-    /** Sets a timer that counts from an event time. {@code senderMask} is empty unless the event is a message. */
-    public void setEventTimer(Effect.SetTimer effect, long dueMs, int senderMask) {
-        getLiveTimers().setEventTimer(effect, dueMs, senderMask);
+    /** {@code isMessageRun} permits {@link #tryRepeatTimerEffect}. */
+    public void setLiveTimer(
+            Effect.SetTimer effect, long dueMs, int senderHash, boolean isEventBased, boolean isMessageRun) {
+        getLiveTimers().setTimer(effect, dueMs, senderHash, isEventBased);
         minTimerDueMs = Math.min(minTimerDueMs, dueMs);
         lastEventTimerDueMs = dueMs;
-        lastTimerSenderMask = senderMask;
-        rememberTimerEffect(effect, true, senderMask);
-    }
-
-    /** Handles the reset of a watchdog by the last message of a task, and returns false for other {@code effects}. */
-    public boolean tryRepeatEventTimer(List<Effect> effects, long eventTimeMs) {
-        boolean isRepeated = isTimerEffectEventBased
-                && repeatsTimerEffect(effects)
-                && effects.getFirst() instanceof Effect.SetTimer effect
-                && effect.laterRunCount() == 0
-                && effect.origin() == TimerOrigin.EVENT
-                && eventTimeMs + effect.delayMs() >= lastEventTimerDueMs;
-        if (isRepeated) {
-            repeatedTimerEffectMs = eventTimeMs;
-        }
-        return isRepeated;
-    }
-
-    private boolean repeatsTimerEffect(List<Effect> effects) {
-        return isTimerEffectRepeatable && effects.size() == 1 && Objects.equals(effects.getFirst(), lastTimerEffect);
-    }
-
-    private void rememberTimerEffect(Effect.SetTimer effect, boolean isEventBased, int senderMask) {
-        isTimerEffectEventBased = isEventBased;
+        lastTimerSenderHash = senderHash;
         // Storing even the same reference would make the collector scan this object.
         if (lastTimerEffect != effect) {
             lastTimerEffect = effect;
         }
-        // The first such effect of a message must reach the caller, which records its timeout.
-        isTimerEffectRepeatable = senderMask != SenderMask.EMPTY;
+        isTimerEffectRepeatable = isEventBased && isMessageRun;
         repeatedTimerEffectMs = 0;
     }
 
-    /** Handles the reset of a watchdog without reading another object, and returns false for other {@code effects}. */
-    public boolean tryRepeatTimerEffect(List<Effect> effects, long nowMs, int senderMask, int messageCount) {
-        boolean isRepeated = !isTimerEffectEventBased && repeatsTimerEffect(effects);
+    /** Handles the reset of a watchdog by the last message of {@code task} with one store, and returns false for other {@code effects}. */
+    public boolean tryRepeatTimerEffect(List<Effect> effects, WorkBatch batch, WorkBatch.Task task) {
+        boolean isRepeated = isTimerEffectRepeatable
+                && effects.size() == 1
+                && effects.getFirst() instanceof Effect.SetTimer effect
+                && effect.equals(lastTimerEffect)
+                && effect.laterRunCount() == 0
+                && effect.origin() == TimerOrigin.EVENT
+                && !task.countsFromRun
+                && task.lastEventTimeMs + effect.delayMs() >= lastEventTimerDueMs
+                && (!mailbox.isMerging()
+                        || (task.lastRecordPosition >= 0
+                                && SenderHash.hashRecord(batch.records.getArray(), task.lastRecordPosition)
+                                        == lastTimerSenderHash));
         if (isRepeated) {
-            repeatedTimerEffectMs = nowMs;
-            recordTimerTask(senderMask, messageCount);
+            repeatedTimerEffectMs = task.lastEventTimeMs;
         }
         return isRepeated;
     }
 
-    private void recordTimerTask(int senderMask, int messageCount) {
-        lastTimerSenderMask = senderMask;
-        lastTimerOffset = executedOffset;
-        lastTimerMessageCount = messageCount;
+    /** Returns the earliest due time that no proposed tick covers, or {@link Long#MAX_VALUE}. */
+    public long findUncoveredDueMs() {
+        LiveTimers live = liveTimers;
+        if (live == null) {
+            return Long.MAX_VALUE;
+        }
+        applyRepeatedEffect(live);
+        // A covered timer is not scheduled, which its next reset must make up for.
+        isTimerEffectRepeatable &= lastEventTimerDueMs >= live.proposedTickMs;
+        return live.findDueMs(live.proposedTickMs);
     }
 
-    private void applyTimerEffect(LiveTimers target, Effect.SetTimer effect, long nowMs) {
-        RunTime run =
-                new RunTime(lastTimerOffset, lastTimerOffset + lastTimerMessageCount, nowMs + mailbox.clockOffsetMs);
-        target.setTimer(effect, run, lastTimerSenderMask);
-        minTimerDueMs = Math.min(minTimerDueMs, run.timeMs() + effect.delayMs());
+    /** Returns the delay or period of that timer, or 0 if it is unknown. */
+    public long findFirstTimerDelayMs() {
+        return liveTimers == null ? 0 : liveTimers.findFirstDelayMs();
+    }
+
+    /** Records the proposal of a tick. */
+    public void coverTimers(long tickMs) {
+        if (liveTimers != null) {
+            applyRepeatedEffect(liveTimers);
+            liveTimers.proposedTickMs = Math.max(liveTimers.proposedTickMs, tickMs);
+        }
+    }
+
+    /** Returns the event time of the next run that is known: {@link Long#MAX_VALUE} without one, and 0 if it has no time. */
+    public long findPendingTimeMs() {
+        if (stopOffset <= executedOffset || isAtReleasedEvent()) {
+            return EventRecord.UNSTAMPED;
+        }
+        long timeMs = executedOffset < mailbox.inbox.getPredictedOffset()
+                ? mailbox.inbox.readEventTimeMs(executedOffset)
+                : Long.MAX_VALUE;
+        // A deletion stops the timers.
+        return (timeMs != Long.MAX_VALUE || !mailbox.deleting) && hasTimerBefore(timeMs) ? minTimerDueMs : timeMs;
+    }
+
+    /** Precedes the proposal of a commit with {@code effects}. */
+    public void recordProposedSends(List<Effect> effects) {
+        findProposedSendMs();
+        for (Effect effect : effects) {
+            if (effect instanceof Effect.Send send) {
+                proposedSends = proposedSends == null ? new ArrayDeque<>(2) : proposedSends;
+                SendStamp stamp = send.stamp();
+                proposedSends.add(
+                        new ProposedSend(proposedVersion, stamp == null ? EventRecord.UNSTAMPED : stamp.timeMs()));
+                return;
+            }
+        }
+    }
+
+    /** Returns the first stamp in the unapplied commits: {@link Long#MAX_VALUE} without a send, and 0 if it is unknown. */
+    public long findProposedSendMs() {
+        ArrayDeque<ProposedSend> sends = proposedSends;
+        while (sends != null && !sends.isEmpty() && sends.getFirst().version() < version) {
+            sends.removeFirst();
+        }
+        if (sends == null) {
+            return proposedEffectBytes == 0 ? Long.MAX_VALUE : EventRecord.UNSTAMPED;
+        }
+        return sends.isEmpty() ? Long.MAX_VALUE : sends.getFirst().stampMs();
     }
 
     public List<Timer> getTimers() {
@@ -429,7 +394,7 @@ public final class Group extends GroupExecution {
 
     /** Reads a field of each cache line. The result has no meaning. */
     long prefetchReplicatedFields() {
-        return stopOffset + (runTimes == null ? 0 : 1) + (briefcase == null ? 0 : 1) + cursor + id;
+        return stopOffset + (timers == null ? 0 : 1) + (briefcase == null ? 0 : 1) + cursor + id;
     }
 
     /** Reads the objects at {@code depth} that a commit changes. The result has no meaning. */

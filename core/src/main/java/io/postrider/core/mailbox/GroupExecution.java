@@ -2,9 +2,8 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.model.MailboxDescription.UncertainExpiration;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a group that only the leader's scheduler uses, and not for each task. It is not replicated.
  */
 public abstract class GroupExecution extends GroupHotFields {
-    private static final int MAX_DESTINATIONS = 64;
+
     private static final int MAX_UNCERTAIN_EXPIRATIONS = 16;
 
     /** The version once all proposed commits have applied. */
@@ -21,20 +20,11 @@ public abstract class GroupExecution extends GroupHotFields {
     /** This group's part of {@link MailboxExecution#proposedEffectBytes}. */
     public long proposedEffectBytes;
 
-    /** The {@link SenderMask} of the runs that last had that effect. */
-    int lastTimerSenderMask;
-
-    // The first offset and the number of those runs, if they ran messages.
-    long lastTimerOffset;
-    int lastTimerMessageCount;
-
     /** After a failure, the events from this offset up to {@link #stepEndOffset} run and commit one at a time. */
     public long stepStartOffset;
 
     /** The error of the last failed attempt if that was a long run, so that the remaining attempts take seconds. */
     public @Nullable String longRunFailure;
-    /** In a mailbox with several groups, the destinations of its messages' sends under this leader, or null if they are too many. */
-    private @Nullable Set<String> destinations = Set.of();
 
     public @Nullable DetachPreview detachPreview;
 
@@ -52,12 +42,18 @@ public abstract class GroupExecution extends GroupHotFields {
     /** The last ones under the current leader. */
     public List<UncertainExpiration> uncertainExpirations = List.of();
 
-    /** Null unless the group has to repeat runs that set timers. */
-    @Nullable
-    RunTimeTable runTimes;
+    /** The {@link SenderHash} of the run that last had {@link #lastTimerEffect}. */
+    int lastTimerSenderHash;
 
-    /** The runs from this offset were of predicted messages that have been discarded. */
-    long mispredictedOffset = Long.MAX_VALUE;
+    /** When the group began to wait for a slower one of its relay, on the shard's clock, or 0. */
+    public long siblingWaitStartMs;
+
+    /** Null unless the group sends to timers. */
+    @Nullable
+    ArrayDeque<ProposedSend> proposedSends;
+
+    /** The first stamp of a proposed commit, with the version that it changes. */
+    record ProposedSend(long version, long stampMs) {}
 
     GroupExecution(Mailbox mailbox) {
         super(mailbox);
@@ -76,10 +72,9 @@ public abstract class GroupExecution extends GroupHotFields {
         awaitsHeapSpace = false;
         awaitsDetachPreview = false;
         liveTimers = null;
-        lastStampedRunMs = 0;
-        runTimes = null;
-        destinations = Set.of();
-        mispredictedOffset = Long.MAX_VALUE;
+
+        siblingWaitStartMs = 0;
+        proposedSends = null;
         lastTimerEffect = null;
         proposedChanges = null;
         departureOffset = Long.MAX_VALUE;
@@ -101,16 +96,6 @@ public abstract class GroupExecution extends GroupHotFields {
                                         task.uncertainty)))
                 .skip(Math.max(0, uncertainExpirations.size() + runCount - MAX_UNCERTAIN_EXPIRATIONS))
                 .toList();
-    }
-
-    public boolean mayHaveSentTo(String destination) {
-        return destinations == null || destinations.contains(destination);
-    }
-
-    public void addDestination(String destination) {
-        destinations = destinations == null || destinations.size() == MAX_DESTINATIONS
-                ? null
-                : Stream.concat(destinations.stream(), Stream.of(destination)).collect(Collectors.toUnmodifiableSet());
     }
 
     public int getLiveTimerCount() {

@@ -56,26 +56,17 @@ public abstract class GroupHotFields {
 
     Effect.@Nullable SetTimer lastTimerEffect;
 
-    /** Whether that effect was the last change of {@link #liveTimers}, and nothing has read them since. */
+    /** Whether that effect counted from a message's time, and was the last change of {@link #liveTimers}. */
     boolean isTimerEffectRepeatable;
-
-    /** Whether that effect counted from an event time. */
-    boolean isTimerEffectEventBased;
 
     /** The due time that it then gave, for which the timer is scheduled. */
     long lastEventTimerDueMs;
 
-    /** 0, or if a run has repeated that effect: its event time, or without one its time on the shard's clock. */
+    /** 0, or the event time of the last run that has repeated that effect. */
     long repeatedTimerEffectMs;
 
     /** No live timer is due earlier, on the mailbox's clock. */
     public long minTimerDueMs = Long.MAX_VALUE;
-
-    /** When a message with an event time last ran under this leader, on the shard's clock, or 0. */
-    public long lastStampedRunMs;
-
-    /** The event time of that message. */
-    public long lastRunEventTimeMs;
 
     /** Runs below this offset are committed without delay. */
     public long commitTargetOffset;
@@ -97,12 +88,6 @@ public abstract class GroupHotFields {
     /** Whether the group has been detached or has left the shard. Queues may still refer to it. */
     public boolean removed;
 
-    /** Whether the next message must call {@link LiveTimers#endPostponements}. */
-    public boolean hasPostponedTimers;
-
-    /** An earlier leader may have run the events below this offset. */
-    public long inheritedOffset;
-
     /** The end of the events that run and commit one at a time. */
     public long stepEndOffset;
 
@@ -115,6 +100,6 @@ public abstract class GroupHotFields {
 
     /** Reads a field of each cache line. The result has no meaning. */
     final long prefetchFields() {
-        return stopOffset + lastStampedRunMs + slot + (lastTimerEffect == null ? 0 : 1);
+        return stopOffset + minTimerDueMs + slot + (lastTimerEffect == null ? 0 : 1);
     }
 }

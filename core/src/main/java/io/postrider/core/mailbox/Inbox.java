@@ -120,10 +120,26 @@ public class Inbox {
         addReference(storeEvent(event, Slice.EMPTY.array()));
     }
 
-    /** The body of an uncertain tick is the ordinal of its {@code uncertainty}. */
+    /** Before format 4, the body of an uncertain tick is the ordinal of its {@code uncertainty}. */
     public void addTick(EventTimes times, long tickMs, Uncertainty uncertainty) {
         byte[] body = uncertainty == Uncertainty.NONE ? Slice.EMPTY.array() : new byte[] {(byte) uncertainty.ordinal()};
         addReference(store.addEvent(Handler.TIMER, times, tickMs, Slice.EMPTY.array(), body, 0, body.length));
+    }
+
+    /** Adds a tick without a time, at which the groups postpone the timers of {@code senderHash}. */
+    public void addPostponement(long acceptedAtMs, int senderHash, long delayMs) {
+        byte[] body = new byte[Integer.BYTES + Long.BYTES];
+        LittleEndian.putInt(body, 0, senderHash);
+        LittleEndian.putLong(body, Integer.BYTES, delayMs);
+        addReference(storeEvent(new Event(Handler.TIMER, acceptedAtMs, 0, ""), body));
+    }
+
+    /** Applies such an event. */
+    public void postponeTimers(long offset, LiveTimers timers) {
+        byte[] record = readRecord(offset);
+        timers.postponeTimers(
+                LittleEndian.getInt(record, EventRecord.HEADER_BYTES),
+                LittleEndian.getLong(record, EventRecord.HEADER_BYTES + Integer.BYTES));
     }
 
     /** Returns the event time, or {@link EventRecord#UNSTAMPED}. */
@@ -131,10 +147,12 @@ public class Inbox {
         return store.getEventTimeMs(getReference(offset));
     }
 
-    public long readNowMs(long offset) {
-        return EventRecord.getNowMs(store.copyHeader(getReference(offset)), 0);
+    /** Returns the record without its body. */
+    public byte[] readHeader(long offset) {
+        return store.copyHeader(getReference(offset));
     }
 
+    /** Returns the uncertainty of a tick of an earlier format. */
     public Uncertainty readUncertainty(long tickOffset) {
         byte[] record = readRecord(tickOffset);
         // Only an expiration of format 1 has a name.

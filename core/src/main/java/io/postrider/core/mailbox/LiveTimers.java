@@ -1,12 +1,15 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.Effect;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -14,18 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's view of a group's timers, which includes the uncommitted runs. Times are on the mailbox's clock. */
 public final class LiveTimers {
-    /** A repeating timer that is later than this starts a new period, so that the next expiration does not follow at once. */
-    private static final int MAX_PHASE_ERROR_MS = 100;
-
-    private static final int MAX_CATCH_UP_PERIODS = 16;
-
     private static final int UNSORTED_CAPACITY = 4;
 
-    /** The time of the last tick that was proposed for these timers. */
-    public long proposedTickMs;
-
-    /** The time of the last tick that the group has reached. */
-    public long reachedTickMs;
+    /** The timers that are due earlier need no further tick. */
+    long proposedTickMs;
 
     /** These are searched linearly, so that a reset changes no reference. See journal/measurements/large-machine-latency.md. */
     private final List<Entry> unsortedEntries = new ArrayList<>(2);
@@ -35,19 +30,8 @@ public final class LiveTimers {
     private final TreeSet<Entry> setEntries = new TreeSet<>();
     private final List<Entry> changedEntries = new ArrayList<>(1);
 
-    private long expirationTimeMs;
-    private long requestedTickMs = Long.MAX_VALUE;
-
-    // The silence in which repeating timers expire once per period, however late.
-    private long silenceStartMs;
-    private long silenceEndMs;
-    private boolean isSilenceEndAccepted;
-
-    /** See {@link #hasUnorderedExpiration}. */
-    private long unorderedUntilMs = Long.MIN_VALUE;
-
-    /** The timers whose next period is longer until the next message. */
-    private List<Postponement> postponements = List.of();
+    /** An index of {@link #setEntries}, from the first postponement. */
+    private @Nullable Int2ObjectOpenHashMap<Set<Entry>> entriesBySender;
 
     private @Nullable Expirations expirations;
 
@@ -56,31 +40,25 @@ public final class LiveTimers {
     private long lastRunMs;
     private long earlierRunMs;
 
-    private record Postponement(String name, long dueMs, long postponedDueMs) {}
-
     private static final class Entry implements Comparable<Entry> {
         final String name;
         boolean isUnsorted;
         boolean isSet;
         long dueMs;
         long repeatMs;
-        int senderMask;
+        int senderHash;
         boolean isEventBased;
 
         /** The delay with which it was last set, or 0 if an earlier leader has set it from a run. */
         long delayMs;
 
-        // The RunTime of the messages that last set it. An object would survive collections.
-        long runFirstOffset;
-        long runEndOffset;
-        long runTimeMs;
         boolean isChanged;
 
         // The state at the last proposed commit, while isChanged.
         boolean wasSet;
         long previousDueMs;
         long previousRepeatMs;
-        int previousSenderMask;
+        int previousSenderHash;
         boolean wasEventBased;
 
         Entry(String name, long dueMs) {
@@ -105,7 +83,7 @@ public final class LiveTimers {
 
     public List<Timer> listNextTimers(int maxCount) {
         return listNextEntries(Long.MAX_VALUE, maxCount).stream()
-                .map(entry -> new Timer(entry.name, entry.dueMs, entry.repeatMs, 0, false, entry.senderMask))
+                .map(entry -> new Timer(entry.name, entry.dueMs, entry.repeatMs, 0, false, entry.senderHash))
                 .toList();
     }
 
@@ -117,79 +95,27 @@ public final class LiveTimers {
         return count;
     }
 
-    /** Asks for a tick as if a timer were due at {@code dueMs}. */
-    public void requestTick(long dueMs) {
-        requestedTickMs = requestedTickMs < proposedTickMs ? dueMs : Math.min(requestedTickMs, dueMs);
-    }
-
-    /** Returns the earliest time that needs a tick and has none, or {@link Long#MAX_VALUE}. */
-    public long findUncoveredMs() {
-        return Math.min(findDueMs(proposedTickMs), requestedTickMs < proposedTickMs ? Long.MAX_VALUE : requestedTickMs);
-    }
-
     /** Returns the earliest due time that is at least {@code fromMs}, or {@link Long#MAX_VALUE}. */
     public long findDueMs(long fromMs) {
+        Entry first = findFirstEntry(fromMs);
+        return first == null ? Long.MAX_VALUE : first.dueMs;
+    }
+
+    /** Returns the delay or period of the first timer without a tick, or 0 if that is unknown. */
+    long findFirstDelayMs() {
+        Entry first = findFirstEntry(proposedTickMs);
+        return first == null ? 0 : Math.max(first.delayMs, first.repeatMs);
+    }
+
+    private @Nullable Entry findFirstEntry(long fromMs) {
         Entry first = setEntries.isEmpty() ? null : setEntries.ceiling(new Entry("", fromMs));
-        long dueMs = first == null ? Long.MAX_VALUE : first.dueMs;
         for (int index = 0; index < unsortedEntries.size(); index++) {
             Entry entry = unsortedEntries.get(index);
-            if (entry.isSet && entry.dueMs >= fromMs) {
-                dueMs = Math.min(dueMs, entry.dueMs);
+            if (entry.isSet && entry.dueMs >= fromMs && (first == null || entry.dueMs < first.dueMs)) {
+                first = entry;
             }
         }
-        return dueMs;
-    }
-
-    /** Returns the earliest due time from {@code fromMs} and below {@code toMs} that messages of {@code senderMask} have set, or {@link Long#MAX_VALUE}. */
-    public long findSenderDueMs(long fromMs, long toMs, int senderMask) {
-        long dueMs = toMs;
-        for (Entry entry : setEntries.tailSet(new Entry("", fromMs))) {
-            if (entry.dueMs >= toMs || SenderMask.containsSenders(entry.senderMask, senderMask)) {
-                dueMs = Math.min(dueMs, entry.dueMs);
-                break;
-            }
-        }
-        for (Entry entry : unsortedEntries) {
-            if (entry.isSet && entry.dueMs >= fromMs && SenderMask.containsSenders(entry.senderMask, senderMask)) {
-                dueMs = Math.min(dueMs, entry.dueMs);
-            }
-        }
-        return dueMs < toMs ? dueMs : Long.MAX_VALUE;
-    }
-
-    /** Returns the names of the first {@code maxCount} timers that are due before {@code tickMs}. */
-    public List<String> beginExpirations(long tickMs, long nowMs, int maxCount) {
-        reachedTickMs = tickMs;
-        expirationTimeMs = nowMs;
-        List<String> names = new ArrayList<>();
-        for (Entry entry : listNextEntries(tickMs, maxCount)) {
-            names.add(entry.name);
-        }
-        return names;
-    }
-
-    /** Begins an expiration that format 1 has queued for the committed {@code timer}, unless a run has changed that since. */
-    public List<String> beginFormat1Expiration(Timer timer, long nowMs) {
-        reachedTickMs = 0;
-        expirationTimeMs = nowMs;
-        Entry entry = findEntry(timer.name());
-        return entry != null && entry.isSet && entry.dueMs == timer.dueMs() ? List.of(timer.name()) : List.of();
-    }
-
-    /** Returns the runs after {@code offset} that have set the timers due from {@code fromMs} and before {@code toMs}. */
-    public List<RunTime> listRunTimes(long offset, long fromMs, long toMs) {
-        return toRunTimes(
-                Stream.concat(
-                        unsortedEntries.stream().filter(entry -> entry.dueMs >= fromMs && entry.dueMs < toMs),
-                        setEntries.subSet(new Entry("", fromMs), new Entry("", toMs)).stream()),
-                offset);
-    }
-
-    private static List<RunTime> toRunTimes(Stream<Entry> entries, long offset) {
-        return entries.filter(entry -> entry.isSet && entry.runEndOffset > offset)
-                .map(entry -> new RunTime(entry.runFirstOffset, entry.runEndOffset, entry.runTimeMs))
-                .distinct()
-                .toList();
+        return first;
     }
 
     private List<Entry> listNextEntries(long beforeMs, int maxCount) {
@@ -209,115 +135,34 @@ public final class LiveTimers {
         return entries.subList(0, Math.min(maxCount, entries.size()));
     }
 
-    /** Removes a timer that {@link #beginExpirations} returned, or starts its next period. */
-    public void completeExpiration(String name) {
-        Entry entry = beginChange(name);
-        entry.isEventBased = false;
-        long lateMs = expirationTimeMs - entry.dueMs;
-        long phaseMs = entry.repeatMs == 0 || lateMs > MAX_PHASE_ERROR_MS ? 0 : lateMs % entry.repeatMs;
-        long nextMs = findNextPeriodMs(entry, silenceStartMs, silenceEndMs);
-        if (nextMs >= silenceEndMs) {
-            long dueMs = expirationTimeMs - phaseMs + entry.repeatMs;
-            nextMs = dueMs + computeSeparationMs(entry);
-            if (nextMs > dueMs) {
-                postponements = postponements.isEmpty() ? new ArrayList<>() : postponements;
-                postponements.add(new Postponement(name, dueMs, nextMs));
-            }
+    /** Selects the first {@code maxCount} expirations before {@code trigger} and before {@code endMs}, of which there must be one. */
+    public Expirations beginExpirations(Expirations.Trigger trigger, long endMs, long nowMs, int maxCount) {
+        long limitMs = Math.min(trigger.timeMs(), endMs);
+        return beginExpirations(listNextEntries(limitMs, maxCount), trigger, limitMs, nowMs, maxCount);
+    }
+
+    /** Begins an expiration that format 1 has queued for the committed {@code timer}. Returns null if a run has changed that since. */
+    public @Nullable Expirations beginFormat1Expiration(Timer timer, long nowMs) {
+        Entry entry = findEntry(timer.name());
+        if (entry == null || !entry.isSet || entry.dueMs != timer.dueMs()) {
+            return null;
         }
-        updateEntry(entry, entry.repeatMs > 0, nextMs, entry.repeatMs, entry.senderMask);
+        Expirations.Trigger trigger = new Expirations.Trigger(entry.dueMs + 1, Expirations.Kind.FORMAT_1_EVENT, 0, 0);
+        return beginExpirations(List.of(entry), trigger, trigger.timeMs(), nowMs, 1);
     }
 
-    /** Without a message after them, the expirations of a past silence would add to those of the sender's next pause. */
-    private long computeSeparationMs(Entry entry) {
-        long durationMs = silenceEndMs - silenceStartMs;
-        return isSilenceEndAccepted && entry.dueMs < silenceEndMs && durationMs > entry.repeatMs
-                ? Math.min(durationMs, MAX_CATCH_UP_PERIODS * entry.repeatMs)
-                : 0;
-    }
-
-    public boolean hasPostponement() {
-        return !postponements.isEmpty();
-    }
-
-    /** Gives the timers that no run has changed since their postponement their ordinary due time, or {@code nowMs} if that is later. */
-    public void endPostponements(long nowMs) {
-        for (Postponement postponement : postponements) {
-            Entry entry = findEntry(postponement.name());
-            long dueMs = Math.max(postponement.dueMs(), Math.max(nowMs, proposedTickMs));
-            if (entry != null && entry.isSet && entry.dueMs == postponement.postponedDueMs() && dueMs < entry.dueMs) {
-                updateEntry(beginChange(entry.name), true, dueMs, entry.repeatMs, entry.senderMask);
-                // The message may be another one than the silent client's next, so the two pauses can still add up.
-                unorderedUntilMs = Math.max(unorderedUntilMs, postponement.postponedDueMs());
-            }
+    private Expirations beginExpirations(
+            List<Entry> entries, Expirations.Trigger trigger, long endMs, long nowMs, int maxCount) {
+        List<Expirations.Expiration> dueTimers = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            dueTimers.add(new Expirations.Expiration(entry.name, entry.dueMs, entry.repeatMs, entry.senderHash));
         }
-        postponements = List.of();
-    }
-
-    /** Records a message at {@code messageMs} inside a relayed silence. It precedes the expirations that it should separate. */
-    public void recordMessageInSilence(long messageMs, long startMs, long endMs) {
-        if (listNextEntries(Math.min(messageMs, endMs), Integer.MAX_VALUE).stream()
-                .anyMatch(entry -> entry.repeatMs > 0 && startMs + entry.repeatMs < messageMs)) {
-            unorderedUntilMs = Math.max(unorderedUntilMs, endMs);
-        }
-    }
-
-    /** Returns whether a tick at {@code tickMs} expires a repeating timer in a series that a relay's lag may have lengthened. */
-    public boolean hasUnorderedExpiration(long tickMs) {
-        return findDueMs(Long.MIN_VALUE) < unorderedUntilMs
-                && listNextEntries(Math.min(tickMs, unorderedUntilMs), Integer.MAX_VALUE).stream()
-                        .anyMatch(entry -> entry.repeatMs > 0);
-    }
-
-    /** Records that the message which ends the silence of {@link #separatePeriods} precedes the remaining expirations. */
-    public void acceptSilenceEnd() {
-        isSilenceEndAccepted = true;
-    }
-
-    /**
-     * Keeps the periods of repeating timers from being merged between {@code startMs} and {@code endMs}. Returns the earliest
-     * due time of a timer that needs a further tick for that, or {@link Long#MAX_VALUE}.
-     */
-    public long separatePeriods(long startMs, long endMs) {
-        // While timers have yet to expire for a past silence, the longer one counts, and its end must not wait for
-        // them.
-        isSilenceEndAccepted &= findDueMs(Long.MIN_VALUE) < silenceEndMs;
-        if (isSilenceEndAccepted && endMs - startMs <= silenceEndMs - silenceStartMs) {
-            return Long.MAX_VALUE;
-        }
-        long dueMs = Long.MAX_VALUE;
-        for (Entry entry : listNextEntries(endMs, Integer.MAX_VALUE)) {
-            if (entry.repeatMs > 0
-                    && proposedTickMs < endMs
-                    && (entry.dueMs < silenceEndMs || findNextPeriodMs(entry, startMs, endMs) < endMs)) {
-                dueMs = Math.min(dueMs, entry.dueMs);
-                silenceStartMs = startMs;
-                silenceEndMs = endMs;
-            }
-        }
-        return isSilenceEndAccepted ? Long.MAX_VALUE : dueMs;
-    }
-
-    private static long findNextPeriodMs(Entry entry, long startMs, long endMs) {
-        return Math.max(Math.max(entry.dueMs, startMs), endMs - MAX_CATCH_UP_PERIODS * entry.repeatMs) + entry.repeatMs;
-    }
-
-    /** Returns whether a timer has yet to expire at the tick that the group has reached. */
-    public boolean hasExpiration() {
-        return findDueMs(Long.MIN_VALUE) < reachedTickMs;
-    }
-
-    /** Selects the first {@code maxCount} expirations before the event time {@code limitMs}, of which there must be one. */
-    public Expirations beginLogicalExpirations(long limitMs, boolean isTick, long nowMs, int maxCount) {
-        List<Expirations.Expiration> dueTimers = new ArrayList<>(1);
-        for (Entry entry : listNextEntries(limitMs, maxCount)) {
-            dueTimers.add(new Expirations.Expiration(entry.name, entry.dueMs, entry.repeatMs));
-        }
-        expirations = new Expirations(dueTimers, limitMs, isTick, nowMs, Math.min(lastRunMs, earlierRunMs), maxCount);
+        expirations = new Expirations(dueTimers, trigger, endMs, nowMs, Math.min(lastRunMs, earlierRunMs), maxCount);
         return expirations;
     }
 
     /** Completes the first {@code runCount} of those expirations, which took {@code durationMs}, and returns them all. */
-    public Expirations completeLogicalExpirations(int runCount, long durationMs) {
+    public Expirations completeExpirations(int runCount, long durationMs) {
         Expirations begun = Objects.requireNonNull(expirations);
         expirations = null;
         earlierRunMs = lastRunMs;
@@ -330,9 +175,8 @@ public final class LiveTimers {
                     item.repeatMs() > 0,
                     begun.computeDueMs(item.dueMs(), item.repeatMs()),
                     item.repeatMs(),
-                    entry.senderMask);
+                    entry.senderHash);
             entry.isEventBased = true;
-            proposedTickMs = entry.isSet ? Math.min(proposedTickMs, entry.dueMs) : proposedTickMs;
         }
         return begun;
     }
@@ -342,35 +186,53 @@ public final class LiveTimers {
         return entry != null && entry.isSet;
     }
 
-    /** Returns the delay or period of the first timer, or 0 if that is unknown. */
-    public long findFirstDelayMs() {
-        List<Entry> entries = listNextEntries(Long.MAX_VALUE, 1);
-        return entries.isEmpty() ? 0 : Math.max(entries.getFirst().delayMs, entries.getFirst().repeatMs);
+    public void setTimer(Effect.SetTimer effect, long dueMs, int senderHash, boolean isEventBased) {
+        Entry entry = beginChange(effect.name());
+        updateEntry(entry, true, dueMs, effect.repeat() ? effect.delayMs() : 0, senderHash);
+        entry.isEventBased = isEventBased;
+        entry.delayMs = effect.delayMs();
     }
 
-    /** A timer that must not expire until {@code releaseMs}. */
-    public record HeldTimer(long dueMs, long releaseMs) {}
+    public void cancelTimer(String name) {
+        if (findEntry(name) != null) {
+            updateEntry(beginChange(name), false, 0, 0, SenderHash.NONE);
+        }
+    }
 
-    /**
-     * Returns the first timer that a tick at {@code tickMs} would run too early, if the time from the last message's {@code eventTimeMs}
-     * to its {@code runMs} does not count. A timer's delay after that run is always enough. All times are on the mailbox's clock.
-     */
-    public @Nullable HeldTimer findHeldTimer(long tickMs, long eventTimeMs, long runMs, long nowMs) {
-        for (Entry entry : listNextEntries(tickMs, Integer.MAX_VALUE)) {
-            long releaseMs = runMs + Math.min(entry.dueMs - eventTimeMs, entry.delayMs);
-            if (entry.isEventBased && entry.dueMs >= proposedTickMs && releaseMs >= nowMs) {
-                return new HeldTimer(entry.dueMs, releaseMs);
+    /** Postpones the timers that the messages of one sender have set, or with {@link SenderHash#NONE} all timers. */
+    public void postponeTimers(int senderHash, long delayMs) {
+        Collection<Entry> sorted = senderHash == SenderHash.NONE ? setEntries : findSenderEntries(senderHash);
+        for (Entry entry :
+                Stream.concat(unsortedEntries.stream(), sorted.stream()).toList()) {
+            if (entry.isSet && (senderHash == SenderHash.NONE || entry.senderHash == senderHash)) {
+                updateEntry(beginChange(entry.name), true, entry.dueMs + delayMs, entry.repeatMs, entry.senderHash);
             }
         }
-        return null;
     }
 
-    void setEventTimer(Effect.SetTimer effect, long dueMs, int senderMask) {
-        Entry entry = beginChange(effect.name());
-        updateEntry(entry, true, dueMs, effect.repeat() ? effect.delayMs() : 0, senderMask);
-        entry.isEventBased = true;
-        entry.delayMs = effect.delayMs();
-        proposedTickMs = Math.min(proposedTickMs, dueMs);
+    private Set<Entry> findSenderEntries(int senderHash) {
+        if (entriesBySender == null) {
+            entriesBySender = new Int2ObjectOpenHashMap<>(1);
+            setEntries.forEach(this::indexEntry);
+        }
+        return entriesBySender.getOrDefault(senderHash, Set.of());
+    }
+
+    private void indexEntry(Entry entry) {
+        if (entriesBySender != null) {
+            entriesBySender
+                    .computeIfAbsent(entry.senderHash, _ -> new LinkedHashSet<>(2))
+                    .add(entry);
+        }
+    }
+
+    private void unindexEntry(Entry entry) {
+        if (entriesBySender != null) {
+            Set<Entry> entries = entriesBySender.get(entry.senderHash);
+            if (entries.remove(entry) && entries.isEmpty()) {
+                entriesBySender.remove(entry.senderHash);
+            }
+        }
     }
 
     /** Postpones the timers that count from a run, also in the state to which they would roll back. */
@@ -379,26 +241,8 @@ public final class LiveTimers {
                 .toList()) {
             entry.previousDueMs += entry.wasEventBased ? 0 : delayMs;
             if (entry.isSet && !entry.isEventBased) {
-                updateEntry(entry, true, entry.dueMs + delayMs, entry.repeatMs, entry.senderMask);
+                updateEntry(entry, true, entry.dueMs + delayMs, entry.repeatMs, entry.senderHash);
             }
-        }
-    }
-
-    public void setTimer(Effect.SetTimer effect, RunTime run, int senderMask) {
-        Entry entry = beginChange(effect.name());
-        entry.isEventBased = false;
-        entry.delayMs = effect.delayMs();
-        updateEntry(entry, true, run.timeMs() + effect.delayMs(), effect.repeat() ? effect.delayMs() : 0, senderMask);
-        entry.runFirstOffset = run.firstOffset();
-        entry.runEndOffset = run.endOffset();
-        entry.runTimeMs = run.timeMs();
-        // A repeated run can set a timer in the past, which must still get a tick.
-        proposedTickMs = Math.min(proposedTickMs, entry.dueMs);
-    }
-
-    public void cancelTimer(String name) {
-        if (findEntry(name) != null) {
-            updateEntry(beginChange(name), false, 0, 0, SenderMask.EMPTY);
         }
     }
 
@@ -412,7 +256,7 @@ public final class LiveTimers {
                         entry.isSet,
                         entry.dueMs - (entry.isEventBased ? 0 : clockJumpMs),
                         entry.repeatMs,
-                        entry.senderMask,
+                        entry.senderHash,
                         entry.isEventBased,
                         entry.isEventBased ? entry.delayMs : 0));
             }
@@ -420,15 +264,12 @@ public final class LiveTimers {
         return changes;
     }
 
-    /** Discards the changes since {@link #takeChanges}, and returns the runs that had set timers. */
-    public List<RunTime> rollBack() {
-        List<RunTime> runs = toRunTimes(
-                Stream.concat(unsortedEntries.stream().filter(entry -> entry.isChanged), changedEntries.stream()), 0);
+    /** Discards the changes since {@link #takeChanges}. */
+    public void rollBack() {
         finishChanges(entry -> {
-            updateEntry(entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs, entry.previousSenderMask);
+            updateEntry(entry, entry.wasSet, entry.previousDueMs, entry.previousRepeatMs, entry.previousSenderHash);
             entry.isEventBased = entry.wasEventBased;
         });
-        return runs;
     }
 
     private Entry getOrCreateEntry(String name) {
@@ -455,36 +296,36 @@ public final class LiveTimers {
     }
 
     private Entry beginChange(String name) {
-
         Entry entry = getOrCreateEntry(name);
         if (!entry.isChanged) {
             entry.isChanged = true;
             entry.wasSet = entry.isSet;
             entry.previousDueMs = entry.dueMs;
             entry.previousRepeatMs = entry.repeatMs;
-            entry.previousSenderMask = entry.senderMask;
+            entry.previousSenderHash = entry.senderHash;
             entry.wasEventBased = entry.isEventBased;
             if (!entry.isUnsorted) {
                 changedEntries.add(entry);
             }
         }
-
         return entry;
     }
 
-    private void updateEntry(Entry entry, boolean isSet, long dueMs, long repeatMs, int senderMask) {
-
+    private void updateEntry(Entry entry, boolean isSet, long dueMs, long repeatMs, int senderHash) {
         if (entry.isSet && !entry.isUnsorted) {
             setEntries.remove(entry);
+            unindexEntry(entry);
         }
         entry.isSet = isSet;
         entry.dueMs = dueMs;
         entry.repeatMs = repeatMs;
-        entry.senderMask = senderMask;
-        entry.runEndOffset = 0;
+        entry.senderHash = senderHash;
         if (isSet && !entry.isUnsorted) {
             setEntries.add(entry);
+            indexEntry(entry);
         }
+        // A late run can set a timer in the past, which must still get a tick.
+        proposedTickMs = isSet ? Math.min(proposedTickMs, dueMs) : proposedTickMs;
     }
 
     /** Passes each changed timer to {@code action}, and then forgets those that are not set. */

@@ -5,6 +5,8 @@ import io.postrider.core.history.RetainedHistory;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Operation;
 import java.util.Collection;
 import java.util.List;
@@ -14,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one mailbox. All but its {@link MailboxExecution} and {@link MailboxLeaderFields} is replicated and travels with a move. */
 public final class Mailbox extends MailboxLeaderFields implements HistorySource {
+    /** The timeout of a mailbox that has an {@code onTimer} handler, but has set no timer yet. */
+    private static final long UNKNOWN_TIMEOUT_MS = Integer.MAX_VALUE;
+
+    private static final int MIN_TOLERANCE_MS = 100;
+    private static final int MAX_TOLERANCE_MS = 1000;
+    private static final int TOLERANCE_DIVISOR = 20;
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
 
     private static final int RECOVERY_CHANNEL_ID_GAP = 1 << 22;
@@ -47,20 +55,23 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     /** The sum of the clock's steps forward, each of which has postponed the timers that count from a run. */
     public long clockJumpMs;
 
-    /** When a group last committed messages in logical time, on the mailbox's clock without {@link #clockJumpMs}, or 0. */
-    public long lastStampedCommitMs;
-
-    /** The event time of the last of those messages. */
-    public long lastCommittedEventTimeMs;
-
-    /** Lets senders follow the last moves before timers expire. */
+    /** Lets plain HTTP devices follow the last moves before timers expire. */
     public @Nullable TimerHold moveHold;
 
-    /** The shortest delay of a single expiration that a message handler has requested, or 0 if none has. */
-    public long shortestTimeoutMs;
+    /** The mailbox's clock at its last arrival, or 0. */
+    public long arrivalMs;
 
-    /** The shortest timeout of a watchdog that the sends of this mailbox can reach, or 0 if there is none. */
-    public long downstreamTimeoutMs;
+    /** With several inputs, a message with a later event time is staged. */
+    public long releaseLimitMs;
+
+    /** The mark of the events up to that limit. */
+    public int releaseMark;
+
+    /** A blocked sender might have reset the timers that are due before this time. */
+    public long blockedUntilMs;
+
+    /** The shortest delay with which a handler has set a timer, or 0 if none has. */
+    public long shortestTimeoutMs;
 
     /** Only entries of format 2 change it. It remains because their digests include it. */
     public TimerUsage timerUsage = TimerUsage.UNKNOWN;
@@ -104,6 +115,60 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
 
     public boolean isShorterDownstreamTimeout(long timeoutMs) {
         return timeoutMs > 0 && (downstreamTimeoutMs == 0 || timeoutMs < downstreamTimeoutMs);
+    }
+
+    /** Returns the shortest timeout here or downstream, or 0 if there are no timers. */
+    public long getMinTimeoutMs() {
+        long ownMs = shortestTimeoutMs == 0 && hasTimerHandler ? UNKNOWN_TIMEOUT_MS : shortestTimeoutMs;
+        return isShorterDownstreamTimeout(ownMs) ? ownMs : downstreamTimeoutMs;
+    }
+
+    /** Returns the longer of the shortest timeouts here and downstream. */
+    public long getLongestKnownTimeoutMs() {
+        return Math.max(shortestTimeoutMs, downstreamTimeoutMs == UNKNOWN_TIMEOUT_MS ? 0 : downstreamTimeoutMs);
+    }
+
+    /** Returns by how much the mailbox's events may be ahead of its slowest input. */
+    public int getToleranceMs() {
+        long timeoutMs = getMinTimeoutMs();
+        return timeoutMs == UNKNOWN_TIMEOUT_MS
+                ? MIN_TOLERANCE_MS
+                : Math.clamp(timeoutMs / TOLERANCE_DIVISOR, MIN_TOLERANCE_MS, MAX_TOLERANCE_MS);
+    }
+
+    /** Returns by how much the event time of a delayed message from another mailbox exceeds its stamp. Only a relay can be in a cycle. */
+    public int getLookaheadMs() {
+        return feedsTimers() ? getToleranceMs() : 0;
+    }
+
+    /** Returns the mark of the next event with several inputs, which runs the timers that are due from {@code previousTimeMs}. */
+    public int getMark(long previousTimeMs) {
+        return Math.max(releaseMark, getBlockMark(previousTimeMs));
+    }
+
+    /** Returns the mark of a timer that is due at {@code dueMs}, and that a blocked sender might have reset. */
+    public int getBlockMark(long dueMs) {
+        return dueMs < blockedUntilMs ? TimeFlags.createMark(Uncertainty.BLOCKED_CLIENT) : TimeFlags.NO_MARK;
+    }
+
+    public void stageEvent(StagedEvent event) {
+        stage = stage == null ? new Stage() : stage;
+        stage.addEvent(event);
+        isResized = true;
+    }
+
+    /** Must follow the removal of events from the stage. */
+    public void onEventsReleased() {
+        stage = stage == null || stage.getEventCount() == 0 ? null : stage;
+        isResized = true;
+    }
+
+    public long getStagedBytes() {
+        return stage == null ? 0 : stage.getByteCount();
+    }
+
+    public int getStagedCount() {
+        return stage == null ? 0 : stage.getEventCount();
     }
 
     public @Nullable Group findGroup(int groupId) {

@@ -63,6 +63,7 @@ public final class MailboxAssembler {
                 mailbox.diagnostics = new Diagnostics(log.counters());
                 log.lines().forEach(mailbox.diagnostics::restoreLogLine);
             }
+            case MailboxPart.StagedEvents staged -> staged.events().forEach(mailbox::stageEvent);
             case MailboxPart.DeadLetters letters ->
                 letters.letters().forEach(mailbox.getOrCreateDiagnostics()::restoreDeadLetter);
         }
@@ -80,18 +81,16 @@ public final class MailboxAssembler {
         mailbox.moveId = header.moveId();
         mailbox.isRelocatable = header.isRelocatable();
         mailbox.lastMessageAtMs = header.lastMessageAtMs();
+
         mailbox.lastMessageClockMs = header.lastMessageClockMs();
         mailbox.messageEndOffset = header.messageEndOffset();
         mailbox.lastChannelId = header.lastChannelId();
         mailbox.lastGroupId = header.lastGroupId();
         mailbox.lastTimerGeneration = header.lastTimerGeneration();
         mailbox.clockOffsetMs = header.clockOffsetMs();
-        mailbox.clockChannelId = header.clockChannelId();
-        mailbox.inputOffsetMs = header.inputOffsetMs();
-        mailbox.inputWallOffsetMs = header.inputWallOffsetMs();
+
         mailbox.clockJumpMs = header.clockJumpMs();
-        mailbox.lastStampedCommitMs = header.lastStampedCommitMs();
-        mailbox.lastCommittedEventTimeMs = header.lastCommittedEventTimeMs();
+        restoreTimes(mailbox, Objects.requireNonNullElse(header.times(), MailboxPart.Times.NONE));
         mailbox.moveHold = header.moveHold();
         mailbox.shortestTimeoutMs = header.shortestTimeoutMs();
         mailbox.timerUsage = header.timerUsage();
@@ -115,6 +114,17 @@ public final class MailboxAssembler {
         mailbox.setGroups(groups);
     }
 
+    private static void restoreTimes(Mailbox mailbox, MailboxPart.Times times) {
+        mailbox.wallOffsetMs = times.wallOffsetMs();
+        mailbox.lastEventTimeMs = times.lastEventTimeMs();
+        mailbox.lastNowMs = times.lastNowMs();
+        mailbox.lagMs = times.lagMs();
+        mailbox.arrivalMs = times.arrivalMs();
+        mailbox.releaseLimitMs = times.releaseLimitMs();
+        mailbox.releaseMark = times.releaseMark();
+        mailbox.blockedUntilMs = times.blockedUntilMs();
+    }
+
     private Group restoreGroup(Mailbox mailbox, MailboxPart.GroupImage image) {
         Group group = new Group(mailbox, image.id(), resolveDefinition(image.definition()), image.cursor());
         Group earlierCopy = mailbox.findGroup(image.id());
@@ -133,7 +143,7 @@ public final class MailboxAssembler {
                         replacement.keepsBriefcase()))
                 .toList());
         group.setTimers(image.timers());
-        group.addLoggedRunTimes(image.runTimes());
+
         return group;
     }
 

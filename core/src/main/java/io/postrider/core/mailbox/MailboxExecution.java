@@ -11,6 +11,10 @@ public abstract class MailboxExecution extends Inbox {
     /** The leader predicts no message until it has applied this many entries of its term. */
     public long predictionBarrier;
 
+    // The times of the last predicted message, while there is one.
+    public long predictedEventTimeMs;
+    public long predictedNowMs;
+
     /** Whether the scheduler knows of new events. */
     public boolean scheduled;
 

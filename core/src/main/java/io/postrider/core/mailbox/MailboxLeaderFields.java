@@ -7,17 +7,14 @@ public abstract class MailboxLeaderFields extends MailboxHotFields {
     /** Replaces {@link Mailbox#moveHold} once the leader has refused messages. */
     public @Nullable TimerHold refusalHold;
 
-    /** Null unless a recent message has ended a silence that matters downstream. */
-    public @Nullable RelayedSilences relayedSilences;
+    /** Whether the leader raises the mailbox's release limit. */
+    public boolean hasMerge;
 
-    /** The last message whose silence was forwarded ahead of a lagging group. */
-    public long unorderedOffset;
+    /** Whether the answer of a mailbox upstream has shown that it depends on this one. */
+    public boolean isInCycle;
 
-    /** When a lagging group's first send to a destination last followed such a silence, on the shard's clock. */
-    public long lastUnorderedSendMs;
-
-    /** When timers downstream last awaited this relay, on the shard's clock. */
-    public long lastForwardingWaitMs;
+    /** That limit once all proposed commands have applied, or 0. */
+    public long proposedLimitMs;
 
     // The timeout that this leader has announced to the sources of the channels up to that id.
     public long announcedTimeoutMs;
@@ -34,5 +31,14 @@ public abstract class MailboxLeaderFields extends MailboxHotFields {
 
     MailboxLeaderFields(long id, MessageStore store) {
         super(id, store);
+    }
+
+    /** Forgets what the timers of an earlier term knew. */
+    public final void clearPromises() {
+        hasMerge = false;
+        isInCycle = false;
+        proposedLimitMs = 0;
+        announcedTimeoutMs = 0;
+        channels.asList().forEach(channel -> channel.progress = null);
     }
 }

@@ -63,12 +63,8 @@ public sealed interface MailboxPart {
             long messageEndOffset,
             int restartJumpCount,
             @Field(44) boolean isRelocatable,
-            @Field(45) int clockChannelId,
-            @Field(46) long inputOffsetMs,
-            @Field(47) long inputWallOffsetMs,
             @Field(48) long clockJumpMs,
-            @Field(49) long lastStampedCommitMs,
-            @Field(50) long lastCommittedEventTimeMs)
+            @Field(49) @Nullable Times times)
             implements MailboxPart {}
 
     @Tag(2)
@@ -109,6 +105,22 @@ public sealed interface MailboxPart {
     /** Follows a header that omits the timers of this group. */
     @Tag(49)
     record Timers(int groupId, List<Timer> timers) implements MailboxPart {}
+
+    /** The stored form of the times that only a mailbox with event times has. */
+    record Times(
+            long wallOffsetMs,
+            long lastEventTimeMs,
+            long lastNowMs,
+            int lagMs,
+            long arrivalMs,
+            long releaseLimitMs,
+            int releaseMark,
+            long blockedUntilMs) {
+        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0);
+    }
+
+    @Tag(190)
+    record StagedEvents(List<StagedEvent> events) implements MailboxPart {}
 
     @Tag(220)
     record History(RetainedHistory.Image image) implements MailboxPart {}

@@ -27,6 +27,7 @@ public final class MailboxSizes {
         long byteCount = measureNewMailbox(mailbox.name, 0)
                 + mailbox.channels.getHeapBytes()
                 + mailbox.requests.getHeapBytes()
+                + mailbox.getStagedBytes()
                 + (mailbox.history == null ? 0 : mailbox.history.getHeapBytes())
                 + (long) SUBSCRIPTION_BYTES * mailbox.subscriptions.size();
         for (Group group : mailbox.groups) {

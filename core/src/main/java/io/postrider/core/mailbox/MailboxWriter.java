@@ -53,7 +53,8 @@ public final class MailboxWriter {
 
     /** Returns the approximate size of the timers and of the parts of {@link #writeRemainder}. */
     public static long estimateRemainderBytes(Mailbox mailbox) {
-        long byteCount = mailbox.getUndeliveredBytes() + mailbox.requests.measureBriefcases();
+        long byteCount =
+                mailbox.getUndeliveredBytes() + mailbox.getStagedBytes() + mailbox.requests.measureBriefcases();
         for (Group group : mailbox.groups) {
             byteCount += group.getTimerBytes();
         }
@@ -113,6 +114,9 @@ public final class MailboxWriter {
         writeRequests(mailbox.requests.getEntries());
         writeOutbox(mailbox);
         writeDiagnostics(mailbox);
+        if (mailbox.stage != null) {
+            writeList(mailbox.stage.listEvents(), StagedEvent::getByteCount, MailboxPart.StagedEvents::new);
+        }
         if (mailbox.history != null) {
             output.accept(new MailboxPart.History(mailbox.history.toImage()));
         }
@@ -203,7 +207,7 @@ public final class MailboxWriter {
                     group.detachRequests,
                     replacements,
                     hasSeparateTimers(group) ? List.of() : group.getTimers(),
-                    group.getLoggedRunTimes(),
+                    List.of(),
                     group.hasDetachEffect,
                     group.detachFailure));
         }
@@ -249,12 +253,8 @@ public final class MailboxWriter {
                 mailbox.messageEndOffset,
                 mailbox.readerOffsets.restartCount(),
                 mailbox.isRelocatable,
-                mailbox.clockChannelId,
-                mailbox.inputOffsetMs,
-                mailbox.inputWallOffsetMs,
                 mailbox.clockJumpMs,
-                mailbox.lastStampedCommitMs,
-                mailbox.lastCommittedEventTimeMs));
+                captureTimes(mailbox)));
         for (Group group : mailbox.groups) {
             if (hasSeparateTimers(group)) {
                 writeList(
@@ -267,6 +267,19 @@ public final class MailboxWriter {
 
     private boolean hasSeparateTimers(Group group) {
         return group.getTimerBytes() > partBytes;
+    }
+
+    private static MailboxPart.@Nullable Times captureTimes(Mailbox mailbox) {
+        MailboxPart.Times times = new MailboxPart.Times(
+                mailbox.wallOffsetMs,
+                mailbox.lastEventTimeMs,
+                mailbox.lastNowMs,
+                mailbox.lagMs,
+                mailbox.arrivalMs,
+                mailbox.releaseLimitMs,
+                mailbox.releaseMark,
+                mailbox.blockedUntilMs);
+        return times.equals(MailboxPart.Times.NONE) ? null : times;
     }
 
     void writeBriefcase(int groupId, BriefcaseChange change) {

@@ -101,6 +101,10 @@ public final class MessageStore {
         if (extensionLength != 0) {
             LittleEndian.putLong(header, index + EventRecord.EVENT_TIME_MS, times.eventTimeMs);
             LittleEndian.putInt(header, index + EventRecord.NOW_OFFSET_MS, times.getNowOffsetMs());
+            if (extensionLength == EventRecord.LONG_STAMP_BYTES) {
+                LittleEndian.putInt(header, index + EventRecord.FLAGS, times.flags);
+                LittleEndian.putInt(header, index + EventRecord.LAG_MS, times.lagMs);
+            }
         }
         System.arraycopy(sender, 0, header, index + EventRecord.HEADER_BYTES + extensionLength, sender.length);
         writes.write(page.buffer, position + length - bodyLength, body, bodyOffset, bodyLength);
@@ -132,14 +136,6 @@ public final class MessageStore {
             sum += buffer.get(position)
                     + buffer.get(position + halfLength)
                     + buffer.get(position + Math.max(0, 2 * halfLength - 1));
-        }
-        checksum = sum;
-    }
-
-    void prefetchHeaders(long[] references, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += getEventTimeMs(references[index]);
         }
         checksum = sum;
     }

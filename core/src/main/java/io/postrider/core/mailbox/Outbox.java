@@ -288,7 +288,7 @@ public final class Outbox {
         if (mailbox.formatVersion >= 3) {
             route.recordKnownChannel();
         }
-        route.renumberSilences();
+
         route.id = ++routeCount + getRequestOffset(Long.MAX_VALUE);
         route.destinationId = 0;
         route.channelId = 0;

@@ -84,18 +84,6 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    /** Loads the last message of each mailbox, whose event time a commit reads. It must follow {@link #prefetchBriefcases}. */
-    public void prefetchLastMessages(MessageStore store, @Nullable Mailbox[] mailboxes, int count) {
-        int referenceCount = 0;
-        for (int index = 0; index < count; index++) {
-            Mailbox mailbox = mailboxes[index];
-            if (mailbox != null && mailbox.clockChannelId != 0 && mailbox.messageEndOffset > mailbox.getFirstOffset()) {
-                references[referenceCount++] = mailbox.getReference(mailbox.messageEndOffset - 1);
-            }
-        }
-        store.prefetchHeaders(references, referenceCount);
-    }
-
     /** Loads the outboxes of mailboxes that are already in the cache. */
     public void prefetchOutboxes(@Nullable Mailbox[] mailboxes, int count) {
         long sum = 0;

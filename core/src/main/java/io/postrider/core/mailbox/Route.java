@@ -1,11 +1,9 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The sends of an outbox to one destination. Its channel is committed before any message is sent on it. */
@@ -37,10 +35,7 @@ public final class Route {
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 
-    /** The silences of senders upstream, by the sequence of the send that ends each, on the mailbox's clock. */
-    private @Nullable TreeMap<Long, Silence> silences;
-
-    /** The stored form, without the entries. */
+    /** The stored form, without the entries. Only format 3 has {@code silences}. */
     public record Image(
             String destination,
             long id,
@@ -61,7 +56,7 @@ public final class Route {
         channelId = image.channelId();
         deliveredSequence = image.deliveredSequence();
         idleMinutes = image.idleMinutes();
-        image.silences().forEach(this::addSilence);
+
         firstUncertainSequence = image.firstUncertainSequence();
         lostSendCount = image.lostSendCount();
         matchedSends = image.matchedSends();
@@ -89,52 +84,6 @@ public final class Route {
         return true;
     }
 
-    public void addSilence(Silence silence) {
-        silences = silences == null ? new TreeMap<>() : silences;
-        silences.headMap(deliveredSequence, true).clear();
-        silences.put(silence.sequence(), silence);
-    }
-
-    public @Nullable Silence findSilence(long sequence) {
-        return silences == null ? null : silences.get(sequence);
-    }
-
-    public void clearSilences() {
-        silences = null;
-    }
-
-    /** Gives the silences of the undelivered sends the sequences of a new channel. */
-    void renumberSilences() {
-        if (silences != null) {
-            List<Silence> pending =
-                    List.copyOf(silences.tailMap(deliveredSequence, false).values());
-            silences.clear();
-            for (Silence silence : pending) {
-                long sequence = silence.sequence() - deliveredSequence;
-                silences.put(sequence, silence.withPosition(sequence, silence.endMs()));
-            }
-        }
-    }
-
-    /**
-     * Returns the last send whose cause may have left its client by {@code sentMs} on the mailbox's clock. {@code hasUnorderedSend}
-     * says that a lagging group may have sent behind a {@code BACKLOG} mark.
-     */
-    public long findLastSequence(long sentMs, boolean hasUnorderedSend) {
-        long lastSequence = deliveredSequence + entries.size();
-        if (silences != null) {
-            for (Silence silence : silences.subMap(deliveredSequence, false, lastSequence, true)
-                    .values()) {
-                boolean mayPrecedeOlderSends = silence.uncertainty() == Uncertainty.ROUTE_BACKLOG
-                        || (hasUnorderedSend && silence.uncertainty() == Uncertainty.BACKLOG);
-                if (silence.endMs() > sentMs && !mayPrecedeOlderSends) {
-                    return silence.sequence() - 1;
-                }
-            }
-        }
-        return lastSequence;
-    }
-
     Image toImage() {
         return new Image(
                 destination,
@@ -144,9 +93,7 @@ public final class Route {
                 deliveredSequence,
                 idleMinutes,
                 firstUncertainSequence,
-                silences == null
-                        ? List.of()
-                        : List.copyOf(silences.tailMap(deliveredSequence, false).values()),
+                List.of(),
                 lostSendCount,
                 matchedSends,
                 knownChannel);

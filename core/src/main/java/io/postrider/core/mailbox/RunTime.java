@@ -1,4 +1,4 @@
 package io.postrider.core.mailbox;
 
-/** The messages from {@code firstOffset} up to {@code endOffset} first ran at {@code timeMs} on the mailbox's clock. */
+/** Unused. Stored data of format 3 has it. */
 public record RunTime(long firstOffset, long endOffset, long timeMs) {}

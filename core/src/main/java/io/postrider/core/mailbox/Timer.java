@@ -9,7 +9,7 @@ import io.postrider.protocol.codec.Field;
  * @param repeatMs the period, or 0 for a single expiration
  * @param generation only in entries of format 1: identifies the expiration
  * @param queued only in entries of format 1: whether the expiration is in the inbox
- * @param senderMask the {@link SenderMask} of the messages whose runs last set it
+ * @param senderMask the {@link SenderHash} of the message whose run last set it
  * @param doubtMs if not 0, it may have expired in a history that a forced recovery has lost, which then lasted at most this much longer
  * @param isEventBased whether it counts from an event time, and not from a run
  * @param delayMs the delay with which it was set if {@code isEventBased}, and otherwise 0

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Later delays merge into the second pair. They do not prolong the first, so timers expire under continual delays too.
  *
- * @param deferralTimes only in the hold of a move, which must not restart the timeout of deferred messages
+ * @param deferralTimes only in stored data of format 3
  */
 public record TimerHold(
         long limitMs,
@@ -21,11 +21,6 @@ public record TimerHold(
 
     public static TimerHold of(long limitMs, long releaseMs) {
         return new TimerHold(limitMs, releaseMs, Long.MAX_VALUE, releaseMs);
-    }
-
-    public TimerHold withDeferralTimes(DeferralTimes times) {
-        return new TimerHold(
-                limitMs, releaseMs, nextLimitMs, nextReleaseMs, times.equals(DeferralTimes.NONE) ? null : times);
     }
 
     /** Returns the time before which timers may expire at {@code nowMs}. */

@@ -89,15 +89,11 @@ final class ShardLeader implements ShardListener {
         reporter = new ShardReporter(leadership, moves, scheduler, subscriptions.readers);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         history = new HistoryServer(leadership, this::wakeOperations);
-        operations = new OperationServer(leadership, new OperationEvaluator(leadership, scheduler, moves, history));
+        operations = new OperationServer(
+                leadership, timers.stages, new OperationEvaluator(leadership, scheduler, moves, history));
 
         ShardState state = leadership.state;
-        for (Mailbox mailbox : state.getMailboxes()) {
-            for (Group group : mailbox.groups) {
-                group.inheritedOffset = mailbox.inbox.getNextOffset();
-            }
-            onMailboxAdded(mailbox);
-        }
+        state.getMailboxes().forEach(this::onMailboxAdded);
         inherited.forEach(mayFollowRestore ? reporter::onDeparted : this::onDeparted);
         state.deletions.values().forEach(this::onDeleted);
         state.closures.forEach(this::onClosureQueued);
@@ -108,8 +104,7 @@ final class ShardLeader implements ShardListener {
         for (Mailbox mailbox : leadership.state.getMailboxes()) {
             mailbox.scheduled = false;
             mailbox.watched = false;
-            mailbox.relayedSilences = null;
-            mailbox.announcedTimeoutMs = 0;
+            mailbox.clearPromises();
             mailbox.changeTracker = null;
             mailbox.discardPredictions();
             for (Group group : mailbox.groups) {
@@ -207,6 +202,7 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onMessagesAccepted(Mailbox mailbox, int messageCount) {
         reporter.countMessages(mailbox, messageCount);
+        timers.onMessagesAccepted(mailbox);
         if (!mailbox.subscriptions.isEmpty()) {
             subscriptions.wakeStreams(mailbox.id);
         }

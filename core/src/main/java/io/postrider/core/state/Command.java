@@ -74,16 +74,19 @@ public sealed interface Command {
      *
      * @param device the name of the sending device's token, which must own the channels, or empty for other roles
      * @param prediction null if no handler has seen any of the messages
-     * @param senderClock null unless the messages have stamps
+     * @param senderClock null unless the messages have a client's stamps
+     * @param watermarkMs if not 0, messages without stamps may have been delayed since this time on the shard's clock
      */
     @Tag(2)
     record AppendRuns(
             Slice runs,
             String device,
             @Nullable Prediction prediction,
-            @Field(3) @Nullable SenderClock senderClock) implements Command {
+            @Field(3) @Nullable SenderClock senderClock,
+            @Field(4) long watermarkMs)
+            implements Command {
         public AppendRuns(Slice runs, String device) {
-            this(runs, device, null, null);
+            this(runs, device, null, null, 0);
         }
 
         public AppendRuns(Slice runs) {
@@ -95,10 +98,12 @@ public sealed interface Command {
      * What the leader's handlers were told about messages before their acceptance.
      *
      * @param timeMs the time of acceptance of the predicted runs
-     * @param firstOffsets for each run a varint: the offset of its first message plus 1, or 0 if it is not predicted. With a
-     *     {@link SenderClock}, it is shifted left by one bit, which is set if the run gets event times.
+     * @param firstOffsets for each run a varint: the offset of its first message plus 1, or 0 if it is not predicted. From format 4,
+     *     it is shifted left, for the ordinal of its {@link RunStamper.Mode}.
+     * @param clockMs the same time on the shard's clock
      */
-    record Prediction(long timeMs, Slice firstOffsets) {}
+    record Prediction(
+            long timeMs, Slice firstOffsets, @Field(2) long clockMs) {}
 
     @Tag(3)
     record InstallMailboxes(DataRequest.Install request) implements Command {}
@@ -164,21 +169,42 @@ public sealed interface Command {
     /**
      * Adds an event at which the groups run the timers that are due before {@code timeMs} on the mailbox's clock.
      *
-     * @param nowMs if not 0, the same time on the wall clock's scale, and each expiration has its due time as its event time
-     * @param senderClock if not null, a reading of the only sender's clock, which that of the mailbox follows
+     * @param uncertainty from format 4 {@code NONE}, because {@code mark} replaces it
+     * @param blockedMs the blocked time of the only input, by which {@code timeMs} is behind the true time
      */
     @Tag(40)
     record Tick(
             long mailboxId,
             long timeMs,
             Uncertainty uncertainty,
-            @Field(3) long nowMs,
-            @Field(5) @Nullable SenderClock senderClock)
-            implements Command {}
+            @Field(3) int mark,
+            @Field(4) long blockedMs) implements Command {
+        public Tick(long mailboxId, long timeMs, int mark, long blockedMs) {
+            this(mailboxId, timeMs, Uncertainty.NONE, mark, blockedMs);
+        }
+    }
 
-    /** Ends the event times of a mailbox that has got a second sender. */
+    /** Gives offsets to the staged events up to {@code limitMs}, and lets later messages up to it pass. They get {@code mark}. */
     @Tag(190)
-    record UnbindClock(long mailboxId) implements Command {}
+    record RaiseLimit(long mailboxId, long limitMs, int mark) implements Command {}
+
+    /**
+     * Records that the clock of a channel's sender showed {@code senderNowMs} between two times of the shard's clock.
+     *
+     * @param minShardClockMs 0 if the sender's clock may be about to step forward
+     * @param sequence {@code blockedMs} applies only if this is the channel's last sequence
+     * @param blockedMs a client's blocked time since that message, or the total lag of a relay
+     */
+    @Tag(191)
+    record AlignClock(
+            long mailboxId,
+            int channelId,
+            long senderNowMs,
+            long minShardClockMs,
+            long maxShardClockMs,
+            long sequence,
+            long blockedMs)
+            implements Command {}
 
     /** Has no effect beyond the clock of its entry. */
     @Tag(41)
@@ -238,7 +264,7 @@ public sealed interface Command {
     @Tag(42)
     record SkipMessage(RunId run, String message, String stack) implements RunCommand {}
 
-    /** Keeps the times of uncommitted runs until their commit, so that a repetition sets the same timers. */
+    /** Occurs only in entries of format 3, and only changes the version. */
     @Tag(140)
     record RecordRunTimes(RunId run, List<RunTime> ranges) implements RunCommand {}
 
@@ -324,7 +350,7 @@ public sealed interface Command {
             long mailboxId, long epoch, String destination, long routeId, long destinationId, List<String> successors)
             implements OutboxCommand {}
 
-    /** Marks a send of the commit that follows as the end of a silence, whose time is on the mailbox's clock. */
+    /** Occurs only in entries of format 3, and has no effect. */
     @Tag(142)
     record RecordSilence(long mailboxId, long epoch, String destination, long routeId, Silence silence)
             implements OutboxCommand {}
@@ -362,7 +388,7 @@ public sealed interface Command {
     @Tag(92)
     record RecordTimeout(long mailboxId, long timeoutMs, TimerUsage usage) implements Command {}
 
-    /** Lowers the shortest timeout of the watchdogs downstream of the mailbox. */
+    /** Lowers the shortest timeout of the timers downstream of the mailbox. */
     @Tag(141)
     record RecordDownstreamTimeout(long mailboxId, long timeoutMs) implements Command {}
 

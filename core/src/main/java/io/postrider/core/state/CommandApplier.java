@@ -55,7 +55,7 @@ public final class CommandApplier {
         if (state.formatVersion > previousVersion) {
             new Format2Migration(state).migrateMailboxes();
         }
-        state.clockMapping = state.clockMapping.addEntry(state.timeMs, state.clockMs);
+
         int prefetchedIndex = 0;
         for (int index = 0; index < entry.commands().size(); index++) {
             Command command = entry.commands().get(index);
@@ -95,7 +95,8 @@ public final class CommandApplier {
             case Command.ExpireTimer timer -> TimerApplier.expireFormat1Timer(state, timer);
             case Command.Tick tick -> TimerApplier.applyTick(state, tick);
             case Command.AdvanceClock _ -> {}
-            case Command.UnbindClock unbind -> InputClockApplier.unbindClock(state, unbind);
+            case Command.RaiseLimit raise -> StageApplier.raiseLimit(state, raise);
+            case Command.AlignClock align -> ClockAligner.applyReading(state, align);
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());
             case Command.RegisterClient register -> ChannelApplier.registerClient(state, register);

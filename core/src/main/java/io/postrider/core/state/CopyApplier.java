@@ -49,10 +49,12 @@ final class CopyApplier {
     void suspendCopy(long mailboxId, long epoch) {
         Mailbox mailbox = state.findForUpdate(mailboxId);
         if (mailbox != null && mailbox.epoch == epoch) {
+            StageApplier.releaseAllEvents(state, mailbox);
             state.recovery.suspendedCopies.put(
                     mailboxId, new SuspendedCopy(mailbox, state.recovery.hasNewMessages(mailbox)));
             mailbox.clockOffsetMs += state.clockMs;
             mailbox.lastMessageClockMs = 0;
+
             state.removeMailbox(mailbox);
         }
     }
@@ -65,6 +67,7 @@ final class CopyApplier {
         Mailbox mailbox = cloneReplicatedState(copy.mailbox());
         state.recovery.discardSuspendedCopy(mailbox.id);
         mailbox.moveHold = TimerHold.of(mailbox.clockOffsetMs - TIMER_HOLD_MS, mailbox.clockOffsetMs + TIMER_HOLD_MS);
+        mailbox.arrivalMs = state.getFormatVersion() >= 4 ? mailbox.clockOffsetMs : 0;
         mailbox.clockOffsetMs -= state.clockMs;
         // A suspended shard adds this event to all its mailboxes when it resumes.
         if (!state.recovery.isSuspended && mailbox.needsEvent(Handler.FAILOVER)) {

@@ -224,6 +224,7 @@ final class MoveApplier {
         mailbox.epoch++;
         // A mailbox that departed in format 1 has no clock of its own.
         mailbox.clockOffsetMs -= mailbox.clockOffsetMs == 0 ? 0 : state.clockMs;
+        mailbox.arrivalMs = state.getFormatVersion() >= 4 ? state.clockMs + mailbox.clockOffsetMs : 0;
         RequestId moveId = mailbox.moves.isEmpty()
                 ? RequestId.NONE
                 : mailbox.moves.getFirst().requestId();

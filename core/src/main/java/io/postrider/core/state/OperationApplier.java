@@ -77,6 +77,10 @@ final class OperationApplier {
                                 && DeletionDrain.refusesSender(mailbox, opening.sender())))) {
             return new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox.name + "' is being deleted");
         }
+        if (mailbox.stage != null && followsAllMessages(operation)) {
+            StageApplier.releaseAllEvents(state, mailbox);
+            state.listener.onMessagesAccepted(mailbox, 0);
+        }
         return switch (operation) {
             case Operation.OpenChannel open -> ChannelApplier.openChannel(mailbox, open, state.interner);
             case Operation.ClaimSequences claim -> ChannelApplier.claimSequences(state, mailbox, claim);
@@ -120,6 +124,14 @@ final class OperationApplier {
             case Operation.Refuse refusal -> refusal.failure();
             case Operation.Read _ -> null;
         };
+    }
+
+    private static boolean followsAllMessages(Operation operation) {
+        return operation instanceof Operation.AttachGroups
+                || operation instanceof Operation.ReplaceGroup
+                || operation instanceof Operation.SetParams
+                || operation instanceof Operation.DetachGroup
+                || operation instanceof Operation.Delete;
     }
 
     private static @Nullable OperationResult updateGroup(

@@ -47,8 +47,7 @@ final class OutboxApplier {
                         state.listener.onRouteReset(mailbox, route);
                     }
                 });
-            case Command.RecordSilence ended ->
-                updateRoute(outbox, ended.destination(), ended.routeId(), route -> route.addSilence(ended.silence()));
+            case Command.RecordSilence _ -> {}
             case Command.ConfirmSends confirm ->
                 updateRoute(outbox, confirm.destination(), confirm.routeId(), route -> {
                     while (route.deliveredSequence < confirm.sequence()) {
@@ -132,8 +131,7 @@ final class OutboxApplier {
             long lostSendCount = Math.max(0, lastSequence - route.deliveredSequence) + otherSendCount;
             if (lostSendCount > 0) {
                 route.lostSendCount += lostSendCount;
-                // The remaining sends change their positions, and a misplaced silence could raise a false alarm.
-                route.clearSilences();
+
                 route.deliveredSequence = Math.max(route.deliveredSequence, lastSequence);
                 outbox.removeSends(
                                 route, entry -> outbox.isInDoubt(entry.causeOffset()) && route.tryMatchLostSend(entry))

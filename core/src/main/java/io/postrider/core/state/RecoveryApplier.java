@@ -58,12 +58,15 @@ final class RecoveryApplier {
         state.departures.values().forEach(departure -> mailboxes.add(departure.mailbox()));
         state.recovery.suspendedCopies.values().forEach(copy -> mailboxes.add(copy.mailbox()));
         for (Mailbox mailbox : mailboxes) {
+            StageApplier.releaseAllEvents(state, mailbox);
             mailbox.skipLostIdentifiers(state.timeMs);
             mailbox.lastChannelId += command.channelIdGap() & CHANNEL_ID_MASK;
         }
     }
 
     static void skipLostIdentifiers(ShardState state, Mailbox mailbox) {
+        // The lost history may have run them.
+        StageApplier.releaseAllEvents(state, mailbox);
         mailbox.skipLostIdentifiers(state.getFormatVersion() >= 3 ? state.timeMs : 0);
         if (state.getFormatVersion() >= 3) {
             // The lost history may include a recovery too, which skipped the same fixed gap.
@@ -156,9 +159,10 @@ final class RecoveryApplier {
     }
 
     /** Must follow the acceptance of the messages after {@code previousSequence}. */
-    static void checkRepeats(Mailbox mailbox, int channelId, long previousSequence) {
+    static void checkRepeats(ShardState state, Mailbox mailbox, int channelId, long previousSequence) {
         if (!mailbox.readerOffsets.recoveryOffsets().isEmpty()
                 && previousSequence < Objects.requireNonNull(mailbox.channels.findById(channelId)).lastRepeatSequence) {
+            StageApplier.releaseAllEvents(state, mailbox);
             extendDoubt(mailbox);
         }
     }

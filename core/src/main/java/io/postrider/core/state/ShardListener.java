@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.StagedEvent;
 import io.postrider.protocol.rpc.DirectoryRequest;
 
 /** Tells the leader what applied commands changed. Listeners must not change the replicated state. */
@@ -10,6 +11,9 @@ public interface ShardListener {
     ShardListener NONE = new ShardListener() {};
 
     default void onMessagesAccepted(Mailbox mailbox, int messageCount) {}
+
+    /** Precedes {@link #onMessagesAccepted} for a message that has no offset yet. */
+    default void onMessageStaged(Mailbox mailbox, StagedEvent message) {}
 
     /** A run of messages was not accepted as predicted. The resets of the mailbox's groups follow. */
     default void onPredictionFailed(Mailbox mailbox) {}
@@ -55,6 +59,6 @@ public interface ShardListener {
 
     default void onClosureQueued(ChannelClosure closure) {}
 
-    /** The mailbox's clock has followed that of its only sender. */
+    /** The mailbox's clock has stepped forward. */
     default void onClockStepped(Mailbox mailbox) {}
 }

@@ -70,8 +70,6 @@ public final class ShardState {
     /** The monotonic clock of the last entry. Each leader continues it. */
     public long clockMs;
 
-    public ClockMapping clockMapping = ClockMapping.NONE;
-
     /** Whether the entry that is being applied has format 1. */
     boolean isFormat1Entry;
 

@@ -4,7 +4,7 @@ import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.SenderMask;
+import io.postrider.core.mailbox.SenderHash;
 import io.postrider.core.mailbox.Timer;
 import io.postrider.core.mailbox.TimerChange;
 import io.postrider.protocol.model.EventRecord;
@@ -29,17 +29,22 @@ final class TimerApplier {
 
     static void applyTick(ShardState state, Command.Tick tick) {
         Mailbox mailbox = state.findForUpdate(tick.mailboxId());
-        if (mailbox != null && !mailbox.isDraining()) {
-            EventTimes times = EventTimes.createUnstamped(state.timeMs);
-            if (tick.nowMs() != 0) {
-                times.setStamp(tick.timeMs(), tick.nowMs());
-            }
-            if (tick.senderClock() != null) {
-                InputClockApplier.prepareTick(state, mailbox, tick.senderClock());
-            }
-            mailbox.inbox.addTick(times, tick.timeMs(), tick.uncertainty());
-            state.finishUpdate(mailbox);
+        if (mailbox == null || mailbox.isDraining()) {
+            return;
         }
+        EventTimes times = EventTimes.createUnstamped(state.timeMs);
+        if (state.getFormatVersion() >= 4) {
+            StageApplier.releaseEvents(state, mailbox, tick.timeMs(), tick.mark());
+            ClockAligner.updateWallOffset(state, mailbox, true);
+            RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
+            times = stamper.times;
+            times.eventTimeMs = tick.timeMs();
+            times.flags = Math.max(tick.mark(), mailbox.isMerging() ? mailbox.getMark(mailbox.lastEventTimeMs) : 0);
+            stamper.setNowMs(mailbox, tick.timeMs() + tick.blockedMs() + mailbox.wallOffsetMs);
+            stamper.storeTimes(mailbox);
+        }
+        mailbox.inbox.addTick(times, tick.timeMs(), tick.uncertainty());
+        state.finishUpdate(mailbox);
     }
 
     static void recordTimeout(ShardState state, Command.RecordTimeout command) {
@@ -146,7 +151,7 @@ final class TimerApplier {
     }
 
     static void setFormat1Timer(Group group, String name, long dueMs, long repeatMs) {
-        group.putTimer(new Timer(name, dueMs, repeatMs, ++group.mailbox.lastTimerGeneration, false, SenderMask.EMPTY));
+        group.putTimer(new Timer(name, dueMs, repeatMs, ++group.mailbox.lastTimerGeneration, false, SenderHash.NONE));
     }
 
     static void expireFormat1Timer(ShardState state, Command.ExpireTimer command) {
@@ -155,7 +160,7 @@ final class TimerApplier {
         Timer timer = group == null ? null : group.findTimer(command.name());
         if (group != null && timer != null && timer.generation() == command.generation() && !timer.queued()) {
             group.putTimer(new Timer(
-                    timer.name(), timer.dueMs(), timer.repeatMs(), timer.generation(), true, SenderMask.EMPTY));
+                    timer.name(), timer.dueMs(), timer.repeatMs(), timer.generation(), true, SenderHash.NONE));
             group.mailbox.inbox.addEvent(new Event(Handler.TIMER, state.timeMs, timer.generation(), timer.name()));
             state.finishUpdate(group.mailbox);
         }

@@ -32,12 +32,18 @@ class LiveTimersTest {
                     timers.rollBack();
                     expected = new TreeMap<>(committed);
                 }
-                case 2, 3 -> {
+                case 2 -> {
+                    int senderHash = random.nextInt(3);
+                    timers.postponeTimers(senderHash, 3);
+                    expected.replaceAll((key, dueMs) ->
+                            senderHash == SenderHash.NONE || senderHash == getSenderHash(key) ? dueMs + 3 : dueMs);
+                }
+                case 3 -> {
                     timers.cancelTimer(name);
                     expected.remove(name);
                 }
                 default -> {
-                    timers.setTimer(new Effect.SetTimer(name, timeMs, false), new RunTime(0, 0, 0), SenderMask.EMPTY);
+                    timers.setTimer(new Effect.SetTimer(name, timeMs, false), timeMs, getSenderHash(name), true);
                     expected.put(name, timeMs);
                 }
             }
@@ -47,13 +53,22 @@ class LiveTimersTest {
                     .limit(5)
                     .map(Map.Entry::getKey)
                     .toList();
-            assertThat(timers.beginExpirations(timeMs, timeMs, 5)).isEqualTo(dueNames);
-            assertThat(timers.hasExpiration()).isEqualTo(!dueNames.isEmpty());
+            if (!dueNames.isEmpty()) {
+                Expirations.Trigger tick = new Expirations.Trigger(timeMs, Expirations.Kind.TICK, 0, 0);
+                assertThat(timers.beginExpirations(tick, Long.MAX_VALUE, timeMs, 5)
+                                .listNames())
+                        .isEqualTo(dueNames);
+            }
+            assertThat(timers.findDueMs(Long.MIN_VALUE) < timeMs).isEqualTo(!dueNames.isEmpty());
             assertThat(timers.getCount()).isEqualTo(expected.size());
             assertThat(timers.findDueMs(timeMs))
                     .isEqualTo(expected.values().stream()
                             .filter(dueMs -> dueMs >= timeMs)
                             .reduce(Long.MAX_VALUE, Math::min));
         }
+    }
+
+    private static int getSenderHash(String name) {
+        return 1 + (name.hashCode() & 1);
     }
 }

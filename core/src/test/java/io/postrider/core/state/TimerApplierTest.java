@@ -3,10 +3,10 @@ package io.postrider.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.SenderMask;
+import io.postrider.core.mailbox.SenderHash;
+import io.postrider.core.mailbox.Timer;
 import org.junit.jupiter.api.Test;
 
 class TimerApplierTest {
@@ -20,11 +20,12 @@ class TimerApplierTest {
         shard.commit(group, group.version, 0, effect, new Effect.SetTimer("other", 1000, false));
         shard.apply(new Command.ExpireTimer(1, group.id, "silence", 1));
         group.resetLiveTimers();
-        Event expiration = mailbox.inbox.readEvent(0);
+        Timer timer = group.findTimer(mailbox.inbox.readEvent(0).name());
 
-        assertThat(group.beginExpirations(expiration, 9000, 10)).containsExactly("silence");
-        group.setLiveTimer(effect, 9000, SenderMask.EMPTY, 0);
-        assertThat(group.beginExpirations(expiration, 9000, 10)).isEmpty();
+        assertThat(group.getLiveTimers().beginFormat1Expiration(timer, 9000).listNames())
+                .containsExactly("silence");
+        group.setLiveTimer(effect, 11_000, SenderHash.NONE, false, false);
+        assertThat(group.getLiveTimers().beginFormat1Expiration(timer, 9000)).isNull();
     }
 
     @Test

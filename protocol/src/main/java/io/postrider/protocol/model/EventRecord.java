@@ -16,7 +16,7 @@ public final class EventRecord {
     /** Marks the kind of a message for one group only. The sequence is the group's id, and the body is the message's record. */
     public static final int REPLAY_FLAG = 0x80;
 
-    /** Position of the uint8 length of the extension, which is 0 or {@link #STAMP_BYTES}. */
+    /** Position of the uint8 length of the extension, which is 0, {@link #STAMP_BYTES} or {@link #LONG_STAMP_BYTES}. */
     public static final int EXTENSION_LENGTH = 5;
 
     /** Position of the uint16 length of the sender's name. */
@@ -36,6 +36,14 @@ public final class EventRecord {
 
     public static final int STAMP_BYTES = 12;
 
+    /** In a long stamp, the position of the int32 {@link TimeFlags}. */
+    public static final int FLAGS = 36;
+
+    /** In a long stamp, the position of the int32 total time for which the mailbox's only input had been blocked. */
+    public static final int LAG_MS = 40;
+
+    public static final int LONG_STAMP_BYTES = 20;
+
     /** The event time of a record without a stamp. */
     public static final long UNSTAMPED = 0;
 
@@ -54,6 +62,16 @@ public final class EventRecord {
         return array[position + EXTENSION_LENGTH] == 0
                 ? UNSTAMPED
                 : LittleEndian.getLong(array, position + EVENT_TIME_MS);
+    }
+
+    public static int getFlags(byte[] array, int position) {
+        return array[position + EXTENSION_LENGTH] < LONG_STAMP_BYTES ? 0 : LittleEndian.getInt(array, position + FLAGS);
+    }
+
+    public static int getLagMs(byte[] array, int position) {
+        return array[position + EXTENSION_LENGTH] < LONG_STAMP_BYTES
+                ? 0
+                : LittleEndian.getInt(array, position + LAG_MS);
     }
 
     /** Returns {@code ctx.nowMs}: the event time on the wall clock's scale, or without a stamp the time of acceptance. */

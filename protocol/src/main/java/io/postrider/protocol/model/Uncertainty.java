@@ -5,21 +5,21 @@ import org.jspecify.annotations.Nullable;
 /** Why a timer expired although messages that were sent before it was due may not have arrived. A later constant hides an earlier one. */
 public enum Uncertainty {
     NONE(null),
-    /** Only between nodes, and never given to a handler: a lagging group of a relay may send after the end of a silence. */
+    /** Unused. Stored data of format 3 has it. */
     BACKLOG(null),
-    /** Messages kept circulating in a cycle upstream. */
+    /** A cycle of mailboxes, here or upstream, could not keep up with the present. */
     BUSY_CYCLE("busyCycle"),
     /** A client has stopped answering without closing. It is dead, frozen or cut off. */
     CLIENT_TIMEOUT("clientTimeout"),
     /** A wait for an acknowledgement may have delayed a client's next message, and timers cannot wait for that. */
     BLOCKED_CLIENT("blockedClient"),
-    /** More links lie upstream than a round may ask. */
+    /** Occurs only in ticks of earlier formats. */
     QUERY_LIMIT("queryLimit"),
-    /** A mailbox upstream has a suspended group, has been stuck for 30 s, or its lag has reordered expirations and messages. */
+    /** A mailbox upstream has a group that is suspended, or 30 s behind. */
     STALLED_RELAY("stalledRelay"),
     /** A shard, a mailbox upstream or a client has not delivered for 10 minutes. */
     OUTAGE("outage"),
-    /** Like {@link #BACKLOG}, on a link that must not wait. It only marks silences, and is never merged. */
+    /** Unused. Stored data of format 3 has it. */
     ROUTE_BACKLOG(null);
 
     private final @Nullable String scriptName;

@@ -101,15 +101,7 @@ public sealed interface Operation {
     @Tag(156)
     record AnnounceRepeatedControl(RequestId lastAttemptId) implements Operation {}
 
-    /**
-     * Returns {@code Forwarded} once the mailbox has accepted and handled what its clients had sent {@code ageMs} before the first attempt, and
-     * {@code destination} has accepted the resulting sends. With an empty {@code destination} it only lists the sources.
-     *
-     * @param maxHubSourceCount a hub with up to this many sources awaits them itself, once for all callers, and lists none
-     * @param maxIdleMinutes unused since format 3
-     * @param awaitsClients false if an earlier query has shown that their messages are accepted
-     * @param minSentMs a lower bound for that time on the mailbox's clock, after which deferred messages are not awaited, or 0
-     */
+    /** Unused. The schemas of the released formats list it. */
     @Tag(40)
     record AwaitForwarding(
             String destination,
@@ -121,11 +113,20 @@ public sealed interface Operation {
             long minSentMs)
             implements Read {}
 
-    /** Returns once the mailbox has recorded that a watchdog with {@code timeoutMs} lies downstream. */
+    /** Returns once the mailbox has recorded that a timer with {@code timeoutMs} lies downstream. */
     @Tag(140)
     record AnnounceTimeout(long timeoutMs) implements Read {}
 
-    /** Gives the leader a watermark, on the mailbox's clock, that an earlier owner has obtained from the mailboxes upstream. */
+    /**
+     * Nodes only. Returns {@code Promised}, or {@code Completed} if the mailbox no longer uses that channel to {@code destination}.
+     *
+     * @param targetMs the time, on the mailbox's clock, for which it should ask its own inputs
+     * @param timeoutMs as in {@link AnnounceTimeout}
+     */
+    @Tag(190)
+    record GetPromise(String destination, int channelId, long targetMs, long timeoutMs) implements Read {}
+
+    /** Unused. The schemas of the released formats list it. */
     @Tag(141)
     record AdvanceWatermark(long timeMs, Uncertainty uncertainty) implements Read {}
 

@@ -35,6 +35,7 @@ public sealed interface OperationResult
                 OperationResult.DeadLetters,
                 OperationResult.Counted,
                 OperationResult.Forwarded,
+                OperationResult.Promised,
                 OperationResult.HistoryPage,
                 OperationResult.LogLines {
     Completed COMPLETED = new Completed();
@@ -132,15 +133,7 @@ public sealed interface OperationResult
     @Tag(11)
     record DeadLetters(List<DeadLetter> deadLetters) implements OperationResult {}
 
-    /**
-     * The answer to {@code AwaitForwarding}.
-     *
-     * @param upstreamMailboxes some mailboxes that send to the answering one
-     * @param handledPositions for each of those, the last message that the answer covers; empty if that is unknown
-     * @param deliveredPosition the last send that the answer covers, or null if the caller must ask again with a current age
-     * @param uncertainty why the mailbox has stopped waiting for some messages
-     * @param clockMs the mailbox's clock at the answer
-     */
+    /** Unused. The schemas of the released formats list it. */
     @Tag(40)
     record Forwarded(
             List<String> upstreamMailboxes,
@@ -150,14 +143,31 @@ public sealed interface OperationResult
             long clockMs)
             implements OperationResult {}
 
-    /** A message from one mailbox to another. */
-    record ChannelPosition(int channelId, long sequence) {
-        public static final ChannelPosition START = new ChannelPosition(0, 0);
+    /** A part of {@link Forwarded}. */
+    record ChannelPosition(int channelId, long sequence) {}
 
-        public boolean isAfter(ChannelPosition other) {
-            return sequence > 0 && (channelId != other.channelId || sequence > other.sequence);
-        }
-    }
+    /**
+     * The answer of a relay about one of its channels. Times are on its clock.
+     *
+     * @param maxStepMs by how much that clock may yet step forward, to make up for a move or an outage
+     * @param promiseMs the destination has accepted all sends with an earlier stamp
+     * @param isIdle whether the relay has no event to run and no send to deliver
+     * @param tentativeLeadsMs at each index, by how much the promise would be later if no cause lay more than that many mailboxes upstream
+     * @param upstreamMask a Bloom filter of those mailboxes
+     * @param mark why the promise ignores some input or group
+     * @param lagMs the total time for which the relay's only input has been blocked
+     */
+    @Tag(191)
+    record Promised(
+            long nowMs,
+            long maxStepMs,
+            long promiseMs,
+            boolean isIdle,
+            List<Long> tentativeLeadsMs,
+            long upstreamMask,
+            int mark,
+            int lagMs)
+            implements OperationResult {}
 
     @Tag(12)
     record Counted(long count) implements OperationResult {}

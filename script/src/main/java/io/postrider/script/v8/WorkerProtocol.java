@@ -119,7 +119,7 @@ public final class WorkerProtocol {
     public static Effect readEffect(Item item, ByteReader input) {
         String name = readString(input);
         return switch (item) {
-            case SEND -> new Effect.Send(name, readSizedValue(input));
+            case SEND -> new Effect.Send(name, readSizedValue(input), input.readVarInt(), null);
             case SET_TIMER ->
                 new Effect.SetTimer(
                         name, input.readVarLong(), input.readBoolean(), ORIGINS[input.readByte()], input.readInt());

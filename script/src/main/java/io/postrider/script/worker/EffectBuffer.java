@@ -63,9 +63,10 @@ public final class EffectBuffer {
             return;
         }
         byteCount = newByteCount;
-        effects.add(effect);
-        if (effect instanceof Effect.Send) {
-            timers.recordSend(effects);
+        if (effect instanceof Effect.Send send) {
+            timers.addSend(effects, send);
+        } else {
+            effects.add(effect);
         }
     }
 

@@ -196,6 +196,7 @@ const methods = {
   send(mailbox, body) {
     beginEffect(SEND, 'mailbox', mailbox);
     writeSizedValue(bodyEncoder, 'body', body);
+    output.writeVarInt(task.runCount - 1 - words[COMPLETED_COUNT]);
     endEffect(isSimpleName(mailbox));
     recordSend();
     task.needsCommit = true;

@@ -467,13 +467,6 @@ final class ShardSupervisor {
                 || (isEstablished && !membership.learners().isEmpty())) {
             return;
         }
-        // Callers use such a shard at once, and a voter that has not finished its first recovery could not replace a
-        // lost site.
-        if (!isEstablished
-                && ShardIds.isCrossSiteShard(replica.getShardId())
-                && !replica.getStatus().followers().stream().allMatch(ReplicaStatus.Follower::isCaughtUp)) {
-            return;
-        }
         isReporting = true;
         loop.getCatalog().callCatalog(new ClusterRequest.ReportMembership(membership), response -> {
             if (response instanceof Failure) {

@@ -105,7 +105,7 @@ final class AtomicCommitChecker extends Checker {
     public void onSendReplayed(MailboxHistory source, SentMessage message) {
         require(
                 message.isDeadLetter
-                        && message.acceptance == null
+                        && !message.isSaved()
                         && getPending(source).sends().add(message),
                 () -> message + " was replayed although it is delivered or in the outbox");
     }

@@ -30,10 +30,10 @@ final class SendOutcomeChecker extends Checker {
     @Override
     public void onSendAnswered(SentMessage message) {
         require(
-                message.outcome != SentMessage.Outcome.ACKNOWLEDGED || message.acceptance != null,
+                message.outcome != SentMessage.Outcome.ACKNOWLEDGED || message.isSaved(),
                 () -> message + " was acknowledged, but no mailbox accepted it");
         require(
-                message.outcome != SentMessage.Outcome.REFUSED || message.acceptance == null,
+                message.outcome != SentMessage.Outcome.REFUSED || !message.isSaved(),
                 () -> message + " was accepted and reported as not applied");
     }
 

@@ -1,12 +1,12 @@
 package io.postrider.simulator.check;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.simulator.check.EventTimeModel.Times;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
@@ -15,224 +15,232 @@ import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.History;
 import io.postrider.simulator.history.MailboxHistory;
-import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * P3 for timers: a committed timer expires once, not early, and not after it was cancelled or set again. It also judges the order of
- * expirations and messages by the true send times, which no node knows.
+ * P3 for timers: a committed timer expires once, not early, and not after it was cancelled or set again. It also judges each
+ * expiration and each period by the true send times: none is missing before a later message, and no unmarked one precedes an earlier.
  */
 final class TimerChecker extends Checker {
-    private static final String EVENT_TIME = "message with an event time";
+    private static final String JUDGED_MESSAGE = "message with an event time";
+    private static final String JUDGED_RELAYED_MESSAGE = "relayed message with an event time";
+    private static final String STAGED_MESSAGE = "staged message";
     private static final String SUBJECT_PREFIX = "onTimer ";
 
-    /** The rounding of stamps, and the delay of a batch's clock behind its messages. */
-    private static final int ROUNDING_MS = 3;
+    /** A late group lengthens the periods of its timers to this, and to twice the duration of their runs. */
+    private static final int MIN_LATE_STEP_MS = 100;
 
-    /** The error of a mailbox's clock that moves no timer, and what an owner that asks its senders tolerates. */
-    private static final int TOLERANCE_MS = 110;
+    private final EventTimeModel model;
+    private final Map<GroupHistory, GroupTimers> groups = new LinkedHashMap<>();
 
-    /** For each group, a time before which a timer has expired without an uncertainty, so that no earlier message may follow. */
-    private final Map<GroupHistory, Long> certainUntilMs = new HashMap<>();
+    /** The expirations of each mailbox name, committed or not. */
+    private final Map<String, List<Run>> expirationRuns = new HashMap<>();
 
-    private final Map<SendStream, Long> firstAcceptancesMs = new HashMap<>();
-    private final Map<TimerKey, PendingTimer> timers = new LinkedHashMap<>();
+    private final Set<EventKey> executedEvents = new HashSet<>();
+    private final Set<Run> repeatedRuns = new HashSet<>();
 
-    private final Map<MessageKey, Acceptance> acceptances = new HashMap<>();
-    private final Map<RunKey, Long> firstRunTimesMs = new HashMap<>();
-    private int shardId;
-    private long term;
+    /** {@code position} is the offset of a message, or the time of another event. */
+    private record EventKey(String mailbox, String group, long position) {}
 
-    private record MessageKey(MailboxHistory mailbox, long offset) {}
+    private static final class GroupTimers {
+        final Map<String, PendingTimer> timers = new LinkedHashMap<>();
 
-    private record RunKey(String mailbox, String group, String codeHash, ByteBuffer body, long offset) {
-        static RunKey of(Run run, ReceivedMessage message) {
-            return new RunKey(
-                    run.getInvocation().mailbox(),
-                    run.getInvocation().definition().name(),
-                    run.getInvocation().definition().codeHash(),
-                    ByteBuffer.wrap(message.body()),
-                    message.offset());
-        }
+        /** A timer with this due time has expired without an uncertainty, so no much earlier message may follow. */
+        long certainUntilMs = -EventTimeModel.UNKNOWN;
+
+        /** The offset of the group's last message. */
+        long offset;
     }
 
-    private record Acceptance(int shardId, long term, long sendTimeMs) {}
-
-    private record TimerKey(GroupHistory group, String name) {}
-
-    /** If {@code binding} is not null, it is due exactly at {@code earliestMs} among the messages with that binding. */
-    private record PendingTimer(
-            long earliestMs, long repeatMs, @Nullable Binding binding) {}
-
-    /** The messages of one stream whose event times differ from their send times by one offset. */
-    private record Binding(SendStream stream, long offsetMs) {}
+    /** {@code offset} is the group's when it set the timer, and {@code setAtMs} the time of that run. */
+    private record PendingTimer(Times due, long repeatMs, long offset, long setAtMs) {}
 
     TimerChecker(SimulatedCluster cluster, History history) {
         super(Property.P3, cluster, history);
+        model = new EventTimeModel(history);
     }
 
     @Override
-    public void onCommandCommitted(int commandShardId, long commandTerm, Command command) {
-        shardId = commandShardId;
-        term = commandTerm;
+    public void onMessageStaged(SentMessage message) {
+        cluster.getCoverage().count(STAGED_MESSAGE);
+    }
+
+    @Override
+    public void onGroupAttached(GroupHistory group) {
+        model.recordAttachment(group);
     }
 
     @Override
     public void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {
-        if (message.stream != null) {
-            firstAcceptancesMs.putIfAbsent(message.stream, history.getNowMs());
-        }
-        acceptances.put(
-                new MessageKey(acceptance.mailbox(), acceptance.record().offset()),
-                new Acceptance(shardId, term, history.getSendTimeMs(message)));
+        model.observeMailbox(acceptance.mailbox());
+        model.recordAcceptance(message, acceptance);
     }
 
     @Override
     void onRunExecuted(Run run) {
-        ReceivedMessage message = run.getInvocation().message();
-        if (message != null && !run.hasError() && hasOnlyTimerEffects(run)) {
-            firstRunTimesMs.putIfAbsent(RunKey.of(run, message), run.getStartMs());
+        Invocation invocation = run.getInvocation();
+        long position = invocation.message() == null
+                ? invocation.nowMs()
+                : invocation.message().offset();
+        if (!executedEvents.add(
+                new EventKey(invocation.mailbox(), invocation.definition().name(), position))) {
+            repeatedRuns.add(run);
+        }
+        if (run.getInvocation().handler() == Handler.TIMER) {
+            List<Run> runs = expirationRuns.computeIfAbsent(run.getInvocation().mailbox(), _ -> new ArrayList<>());
+            // Only the longest batch matters, and the length of the last one is not known yet.
+            if (runs.size() > 1 && runs.getLast().getStartMs() < run.getStartMs()) {
+                Run longest = runs.stream()
+                        .reduce((left, right) -> measureBatchMs(left) < measureBatchMs(right) ? right : left)
+                        .orElseThrow();
+                runs.clear();
+                runs.add(longest);
+            }
+            runs.add(run);
         }
     }
 
-    /**
-     * A run that only changes timers counts from the first run of its message, or from that message's proposal if it preceded a
-     * change of leader.
-     */
-    private long findStartMs(GroupHistory group, Run run) {
-        ReceivedMessage message = run.getInvocation().message();
-        if (message == null || !hasOnlyTimerEffects(run)) {
-            return run.getStartMs();
-        }
-        Acceptance acceptance =
-                acceptances.get(new MessageKey(group.mailbox, group.mailbox.toInboxOffset(message.offset())));
-        long firstRunMs = firstRunTimesMs.getOrDefault(RunKey.of(run, message), run.getStartMs());
-        return acceptance != null && acceptance.shardId() == shardId && acceptance.term() < term
-                ? acceptance.sendTimeMs()
-                : firstRunMs;
-    }
-
-    private static boolean hasOnlyTimerEffects(Run run) {
-        return !run.getEffects().isEmpty()
-                && run.getEffects().stream()
-                        .allMatch(effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer);
+    private static long measureBatchMs(Run run) {
+        return run.getBatchEndMs() - run.getStartMs();
     }
 
     @Override
     public void onRunCommitted(GroupHistory group, Run run) {
+        model.observeMailbox(group.mailbox);
+        GroupTimers state = groups.computeIfAbsent(group, _ -> new GroupTimers());
         Invocation invocation = run.getInvocation();
         ReceivedMessage received = invocation.message();
-        long eventMs = run.getStartMs();
-        Binding binding = null;
+        Times times = null;
+        long minStepMs = 0;
         if (invocation.handler() == Handler.TIMER) {
-            eventMs = expireTimer(new TimerKey(group, invocation.timerName()), run.getStartMs())
-                    .earliestMs();
+            PendingTimer timer = findTimer(group, invocation.timerName(), run.getStartMs());
+            times = timer.due();
+            minStepMs = findMinStepMs(run);
+            expireTimer(state, invocation.timerName(), minStepMs);
             if (invocation.uncertainty() == Uncertainty.NONE) {
-                certainUntilMs.merge(group, eventMs, Math::max);
+                state.certainUntilMs = Math.max(state.certainUntilMs, times.minMs());
             }
-        } else if (received != null
-                && group.mailbox
-                                .events
-                                .get((int) group.mailbox.toInboxOffset(received.offset()))
-                                .replay()
-                        == null) {
-            SentMessage message = history.identifyMessage(received.body());
-            eventMs = history.getSendTimeMs(message);
-            binding = findBinding(message, received, eventMs);
-            checkAlarms(group, message, eventMs, binding);
+        } else if (received != null) {
+            state.offset = group.mailbox.toInboxOffset(received.offset());
+            if (group.mailbox.events.get((int) state.offset).replay() == null
+                    && received.eventTimeMs() != EventRecord.UNSTAMPED
+                    && !received.countsFromRun()) {
+                SentMessage message = history.identifyMessage(received.body());
+                times = model.getTimes(message);
+                checkAlarms(group, state, message, times);
+            }
         }
+        if (times != null) {
+            // A relay's promise relies on its uncommitted runs, whose repetition has other effects here.
+            times = repeatedRuns.remove(run) ? times.awaitFrom(run.getStartMs()) : times;
+            model.recordRun(run, times);
+        }
+        applyEffects(state, run, times, minStepMs);
+    }
+
+    private long findMinStepMs(Run expiration) {
+        long longestBatchMs = expirationRuns
+                .getOrDefault(expiration.getInvocation().mailbox(), List.of())
+                .stream()
+                .mapToLong(TimerChecker::measureBatchMs)
+                .max()
+                .orElse(0);
+        return Math.max(MIN_LATE_STEP_MS, 2 * longestBatchMs);
+    }
+
+    /** {@code times} is null if the run's timers count from the run. */
+    private static void applyEffects(GroupTimers state, Run run, @Nullable Times times, long minStepMs) {
         Set<String> deadlineNames = new HashSet<>();
         boolean hasSend = run.getEffects().stream().anyMatch(Effect.Send.class::isInstance);
         for (Effect effect : run.getEffects()) {
-            switch (effect) {
-                case Effect.SetTimer set -> {
-                    TimerKey key = new TimerKey(group, set.name());
-                    if (hasSend && !timers.containsKey(key)) {
-                        deadlineNames.add(set.name());
-                    }
-                    boolean isEventBased = invocation.hasEventTime()
-                            && set.origin() == TimerOrigin.EVENT
-                            && !deadlineNames.contains(set.name());
-                    long startMs = isEventBased ? eventMs : findStartMs(group, run);
-                    timers.put(
-                            key,
-                            new PendingTimer(
-                                    startMs + set.delayMs(),
-                                    set.repeat() ? set.delayMs() : 0,
-                                    isEventBased ? binding : null));
+            if (effect instanceof Effect.SetTimer set) {
+                if (hasSend && !state.timers.containsKey(set.name())) {
+                    deadlineNames.add(set.name());
                 }
-                case Effect.CancelTimer cancel -> timers.remove(new TimerKey(group, cancel.name()));
-                default -> {}
+                Times start = times != null && set.origin() == TimerOrigin.EVENT && !deadlineNames.contains(set.name())
+                        ? times
+                        : Times.createUnknown(run.getStartMs());
+                state.timers.put(
+                        set.name(),
+                        new PendingTimer(
+                                start.addDelay(set.delayMs(), Math.max(set.delayMs(), minStepMs)),
+                                set.repeat() ? set.delayMs() : 0,
+                                state.offset,
+                                run.getStartMs()));
+            } else if (effect instanceof Effect.CancelTimer cancel) {
+                state.timers.remove(cancel.name());
             }
         }
     }
 
-    /** Returns null unless the message has an event time, from a clock that never stops. */
-    private static @Nullable Binding findBinding(SentMessage message, ReceivedMessage received, long sendMs) {
-        return message.stream == null
-                        || message.stream.sender.awaitsAcknowledgements()
-                        || received.eventTimeMs() == EventRecord.UNSTAMPED
-                ? null
-                : new Binding(message.stream, received.eventTimeMs() - sendMs);
-    }
-
-    private void checkAlarms(GroupHistory group, SentMessage message, long sendMs, @Nullable Binding binding) {
-        long expiredMs = certainUntilMs.getOrDefault(group, Long.MIN_VALUE / 2);
-        boolean wasAwaited = message.stream != null
-                && !message.stream.sender.awaitsAcknowledgements()
-                && firstAcceptancesMs.getOrDefault(message.stream, Long.MAX_VALUE) < expiredMs - TOLERANCE_MS;
-        require(
-                !wasAwaited || sendMs >= expiredMs - TOLERANCE_MS,
-                () -> "false alarm: " + group + " got " + message + ", sent at " + sendMs
-                        + " ms, after a timer that was due at " + expiredMs + " ms");
-        if (binding == null) {
+    private void checkAlarms(GroupHistory group, GroupTimers state, SentMessage message, Times times) {
+        if (!times.isKnown()) {
             return;
         }
-        cluster.getCoverage().count(EVENT_TIME);
-        timers.forEach((key, timer) -> require(
-                key.group() != group
-                        || timer.binding() == null
-                        || timer.binding().stream() != binding.stream()
-                        || Math.abs(timer.binding().offsetMs() - binding.offsetMs()) > 1
-                        || sendMs <= timer.earliestMs() + ROUNDING_MS,
-                () -> "missed alarm: " + message + ", sent at " + sendMs + " ms, overtook " + key + ", due at "
-                        + timer.earliestMs() + " ms"));
+        cluster.getCoverage().count(message.origin == null ? JUDGED_MESSAGE : JUDGED_RELAYED_MESSAGE);
+        long limitMs = state.certainUntilMs - group.mailbox.maxToleranceMs;
+        require(
+                times.awaitedSinceMs() >= limitMs || times.sortedMs() >= limitMs,
+                () -> "false alarm: " + group + " got " + message + ", with " + times
+                        + ", after a timer that was due at " + state.certainUntilMs + " ms");
+        state.timers.forEach((name, timer) -> require(
+                times.minMs() <= timer.due().maxMs()
+                        || times.awaitedSinceMs() > timer.setAtMs()
+                        || group.mailbox.lastPostponementOffset >= timer.offset(),
+                () -> "missed alarm: " + message + ", with " + times + ", overtook timer " + name + " of " + group
+                        + ", with " + timer.due()));
     }
 
     @Override
     public void onDeadLetter(MailboxHistory mailbox, DeadLetter letter) {
         if (letter.subject().startsWith(SUBJECT_PREFIX)) {
-            expireTimer(
-                    new TimerKey(
-                            mailbox.getGroup(letter.group()), letter.subject().substring(SUBJECT_PREFIX.length())),
-                    history.getNowMs());
+            GroupHistory group = mailbox.getGroup(letter.group());
+            String name = letter.subject().substring(SUBJECT_PREFIX.length());
+            findTimer(group, name, history.getNowMs());
+            // The next period counts from now.
+            expireTimer(Objects.requireNonNull(groups.get(group)), name, EventTimeModel.UNKNOWN);
         }
     }
 
-    private PendingTimer expireTimer(TimerKey key, long timeMs) {
-        require(timers.containsKey(key), () -> key + " expired although it is not set");
-        PendingTimer timer = Objects.requireNonNull(timers.remove(key));
+    private PendingTimer findTimer(GroupHistory group, String name, long expirationMs) {
+        PendingTimer timer =
+                groups.computeIfAbsent(group, _ -> new GroupTimers()).timers.get(name);
+        require(timer != null, () -> "timer " + name + " of " + group + " expired although it is not set");
+        long minMs = Objects.requireNonNull(timer).due().minMs();
         require(
-                timeMs >= timer.earliestMs() - ROUNDING_MS,
-                () -> key + " expired at " + timeMs + " ms, before " + timer.earliestMs() + " ms");
-        if (timer.repeatMs() > 0) {
-            timers.put(key, new PendingTimer(timer.earliestMs() + timer.repeatMs(), timer.repeatMs(), null));
-        }
+                expirationMs >= minMs - EventTimeModel.CLOCK_ERROR_MS,
+                () -> "timer " + name + " of " + group + " expired at " + expirationMs + " ms, before " + minMs
+                        + " ms");
         return timer;
+    }
+
+    private static void expireTimer(GroupTimers state, String name, long minStepMs) {
+        PendingTimer timer = Objects.requireNonNull(state.timers.remove(name));
+        if (timer.repeatMs() > 0) {
+            Times due = minStepMs == EventTimeModel.UNKNOWN
+                    ? Times.createUnknown(timer.due().minMs() + timer.repeatMs())
+                    : timer.due().addDelay(timer.repeatMs(), Math.max(timer.repeatMs(), minStepMs));
+            state.timers.put(name, new PendingTimer(due, timer.repeatMs(), timer.offset(), timer.setAtMs()));
+        }
     }
 
     @Override
     @Nullable
     String findUnfinishedWork() {
-        timers.keySet().removeIf(key -> key.group().removed || key.group().mailbox.deletedByForce);
-        return timers.isEmpty() ? null : timers.entrySet().iterator().next() + " has not expired";
+        groups.entrySet().removeIf(entry -> entry.getKey().removed || entry.getKey().mailbox.deletedByForce);
+        return groups.entrySet().stream()
+                .filter(entry -> !entry.getValue().timers.isEmpty())
+                .map(entry -> entry.getKey() + " has the unexpired timers " + entry.getValue().timers)
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -4,13 +4,29 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimeFlags;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A message as a handler, subscriber or dead letter sees it. */
 public record ReceivedMessage(
-        long offset, String sender, long sequence, long acceptedAtMs, long eventTimeMs, long nowMs, byte[] body) {
+        long offset,
+        String sender,
+        long sequence,
+        long acceptedAtMs,
+        long eventTimeMs,
+        long nowMs,
+        int timeFlags,
+        byte[] body) {
+    public boolean countsFromRun() {
+        return (timeFlags & TimeFlags.FROM_RUN) != 0;
+    }
+
+    public boolean isMarked() {
+        return TimeFlags.getMark(timeFlags) != TimeFlags.NO_MARK;
+    }
+
     /** Reads one record in the {@link EventRecord} layout, and returns null if it is another kind of event. */
     public static @Nullable ReceivedMessage readEvent(ByteReader reader, long offset) {
         byte[] bytes = reader.getArray();
@@ -30,6 +46,7 @@ public record ReceivedMessage(
                 LittleEndian.getLong(bytes, start + EventRecord.ACCEPTED_AT_MS),
                 EventRecord.getEventTimeMs(bytes, start),
                 EventRecord.getNowMs(bytes, start),
+                EventRecord.getFlags(bytes, start),
                 Arrays.copyOfRange(bytes, senderStart + senderLength, end));
     }
 

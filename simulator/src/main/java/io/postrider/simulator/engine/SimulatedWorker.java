@@ -186,11 +186,10 @@ final class SimulatedWorker implements HandlerWorker {
     private static void addEffect(List<Effect> effects, TaskTimers timers, Effect effect) {
         if (effect instanceof Effect.SetTimer timer) {
             timers.addTimer(effects, timer, timer.origin() == TimerOrigin.EVENT);
-            return;
-        }
-        effects.add(effect);
-        if (effect instanceof Effect.Send) {
-            timers.recordSend(effects);
+        } else if (effect instanceof Effect.Send send) {
+            timers.addSend(effects, send);
+        } else {
+            effects.add(effect);
         }
     }
 

@@ -25,6 +25,9 @@ public interface HistoryListener {
     /** {@code message} still describes the state before this acceptance. */
     default void onMessageAccepted(SentMessage message, SentMessage.Acceptance acceptance) {}
 
+    /** {@code message} is saved, but gets its offset later. */
+    default void onMessageStaged(SentMessage message) {}
+
     /** The client learned the outcome of {@code message}. */
     default void onSendAnswered(SentMessage message) {}
 

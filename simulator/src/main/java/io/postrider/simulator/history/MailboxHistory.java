@@ -15,6 +15,14 @@ public final class MailboxHistory {
     public final long id;
     public final String name;
 
+    /** The event time of its last tick, and the greatest tolerance that it has had. */
+    public long lastTickMs;
+
+    public int maxToleranceMs;
+
+    /** The offset of the last event that has postponed timers, or -1. */
+    public long lastPostponementOffset = -1;
+
     /** The events by offset, including those that the mailbox has released. */
     public final List<AcceptedEvent> events = new ArrayList<>();
 

@@ -59,7 +59,8 @@ public final class SendStream implements ClusterAccess.ChannelListener {
 
     private SentMessage sendMessage(SentMessage message) {
         messages.add(message);
-        channel.send(producer, message.body.clone(), 0, message.body.length);
+        boolean isGateway = sender.client.router().getSendContext().reporter.isGateway;
+        channel.send(isGateway ? null : producer, message.body.clone(), 0, message.body.length);
         return message;
     }
 

@@ -30,6 +30,9 @@ public final class SentMessage {
     /** Null until a mailbox has accepted the message. */
     public @Nullable Acceptance acceptance;
 
+    /** The mailbox that has saved the message without giving it an offset yet. */
+    public @Nullable MailboxHistory stagingMailbox;
+
     public Outcome outcome = Outcome.PENDING;
 
     /** Whether the outbox that held the message of a handler gave up on it. */
@@ -63,6 +66,10 @@ public final class SentMessage {
             LittleEndian.putInt(content, position + Long.BYTES, id);
         }
         body = Values.encode(content);
+    }
+
+    public boolean isSaved() {
+        return acceptance != null || stagingMailbox != null;
     }
 
     /** Returns whether {@code seen} is the record that a mailbox stored for this message. */

@@ -6,6 +6,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
 import io.postrider.core.mailbox.Route;
+import io.postrider.core.mailbox.StagedEvent;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.CommandApplier;
 import io.postrider.core.state.LogEntry;
@@ -114,6 +115,14 @@ public final class ShadowShard implements ShardListener {
     }
 
     @Override
+    public void onMessageStaged(Mailbox mailbox, StagedEvent staged) {
+        SentMessage message = history.identifyMessage(staged.body());
+        message.stagingMailbox = getHistory(mailbox);
+        history.publish(listener -> listener.onMessageStaged(message));
+        history.scheduler.trace(() -> "staged " + message);
+    }
+
+    @Override
     public void onSendDelivered(Mailbox source, Route route, Mailbox destination, int byteCount) {
         for (Group group : source.groups) {
             recordRuns(group);
@@ -169,12 +178,15 @@ public final class ShadowShard implements ShardListener {
 
     private void recordEvents(Mailbox changed) {
         MailboxHistory mailbox = getHistory(changed);
+        mailbox.maxToleranceMs = Math.max(mailbox.maxToleranceMs, changed.isTimed() ? changed.getToleranceMs() : 0);
         for (long offset = mailbox.events.size(); offset < changed.inbox.getNextOffset(); offset++) {
             byte[] bytes = changed.inbox.readRecord(offset);
             mailbox.retention.recordEvent(bytes.length);
             ReceivedMessage record = ReceivedMessage.readEvent(new ByteReader(bytes), offset);
             if (record == null) {
                 Event event = changed.inbox.readEvent(offset);
+                mailbox.lastTickMs = Math.max(mailbox.lastTickMs, changed.inbox.readEventTimeMs(offset));
+                mailbox.lastPostponementOffset = event.isPostponement() ? offset : mailbox.lastPostponementOffset;
                 mailbox.events.add(new MailboxHistory.AcceptedEvent(
                         event.kind(),
                         null,
@@ -191,6 +203,7 @@ public final class ShadowShard implements ShardListener {
                 message.stream.acceptedCount++;
             }
             message.acceptance = acceptance;
+            message.stagingMailbox = null;
             mailbox.confirmed = true;
             mailbox.events.add(new MailboxHistory.AcceptedEvent(Handler.MESSAGE, message, null));
             history.scheduler.trace(() -> "accepted " + message);

@@ -279,7 +279,7 @@ final class Operator {
                     && group.mailbox.toInboxOffset(cause.offset()) < endOffset
                     && history.findCommittingGroup(message.origin) == group) {
                 require(
-                        message.acceptance != null || message.isDeadLetter,
+                        message.isSaved() || message.isDeadLetter,
                         () -> "waitUntilHandled returned before the delivery of " + message);
             }
         }

@@ -3,6 +3,7 @@ package io.postrider.simulator.workload;
 import io.postrider.core.context.PlacementSettings;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.core.context.SubscriptionSettings;
+import io.postrider.core.context.TimeSettings;
 import io.postrider.protocol.model.Limits;
 import io.postrider.replication.api.ReplicationSettings;
 import io.postrider.server.node.config.HistorySettings;
@@ -77,7 +78,8 @@ public final class RandomSpecs {
                         ? SubscriptionSettings.DEFAULT
                         : new SubscriptionSettings(
                                 (int) scheduler.drawLogUniform(1, 1 << 20), (int) scheduler.drawLogUniform(1, 8000)),
-                drawPlacementSettings(scheduler));
+                drawPlacementSettings(scheduler),
+                drawTimeSettings(scheduler));
     }
 
     /** The workload has few messages, so only a high cost for each makes a leader shed mailboxes. */
@@ -92,6 +94,18 @@ public final class RandomSpecs {
                         scheduler.drawElement(List.of(0, 0, 1000)),
                         (int) scheduler.drawLogUniform(100, 5000),
                         (int) scheduler.drawLogUniform(100, 5000));
+    }
+
+    /** The limit of an input's lag stays above the length of a run, so that each mark has a cause that the checker knows. */
+    private static TimeSettings drawTimeSettings(Scheduler scheduler) {
+        return new TimeSettings(
+                TimeSettings.DEFAULT.maxLagMs(),
+                scheduler.drawElement(List.of(2000, 30_000)),
+                scheduler.drawElement(List.of(0, 500, 8000)),
+                scheduler.drawElement(List.of(1, 10, 100)),
+                scheduler.drawElement(List.of(50, 500)),
+                scheduler.drawElement(List.of(1, 20)),
+                scheduler.drawElement(List.of(2, 16)));
     }
 
     private static HistorySettings drawHistorySettings(Scheduler scheduler) {

@@ -115,6 +115,7 @@ final class Subscriber {
                         received.acceptedAtMs(),
                         EventRecord.UNSTAMPED,
                         received.acceptedAtMs(),
+                        0,
                         body)),
                 () -> name + " received " + received + ", which is not the record of " + message);
         MailboxHistory accepting = Objects.requireNonNull(message.acceptance).mailbox();

@@ -109,12 +109,10 @@ class CrossSiteMailboxTest {
                 .hasMessageContaining("cannot change the failureDomain");
 
         fixture.await(fixture.getOperator().deleteMailbox(Selector.of(NAME), false));
-        List<Integer> shardIds = listCrossSiteShardIds();
         createMailbox(Target.ANY);
         createMailbox(Target.ANY);
         assertThat(listCrossSiteShardIds())
-                .isEqualTo(shardIds)
-                .contains(fixture.describeMailbox(NAME).location().shardId());
+                .containsExactly(fixture.describeMailbox(NAME).location().shardId());
     }
 
     @Test

@@ -27,6 +27,7 @@ public final class Probe {
     private static final String MAILBOX = "rig";
     private static final int SEED_COUNT = 200;
     private static final int BACKLOG_BYTES = 32 << 10;
+    private static final int TIMER_MESSAGE_COUNT = 30;
     private static final int BURST_MESSAGE_COUNT = 200;
     private static final long BURST_PERIOD_MS = 5;
 
@@ -90,15 +91,19 @@ public final class Probe {
         cluster.getNetwork().setLatencyNanos(15_000_000);
         cluster.getHandlers().setFaults(new EngineFaults(0, 1, 0, 200));
         SenderHistory sender = scenario.openSender("device");
-        // The messages of a gateway have no stamps, so an expiration needs a tick among them.
-        sender.client.router().getSendContext().reporter.isGateway = true;
+
         SendStream stream = sender.getStream(MAILBOX);
         cluster.getHandlers().setBehavior(run -> {
             ReceivedMessage message = run.getInvocation().message();
-            if (message != null && message.sequence() == BURST_MESSAGE_COUNT / 4) {
+            if (message != null && message.sequence() <= TIMER_MESSAGE_COUNT) {
                 run.emitEffect(new Effect.SetTimer("timeout", 10, false));
             }
         });
+        // Some of these messages follow a tick that has not applied yet.
+        for (int index = 0; index < TIMER_MESSAGE_COUNT; index++) {
+            stream.sendMessage(20);
+            scenario.scheduler.runFor(100 + 5 * index);
+        }
         startBurst(scenario, stream, 20);
         startBurst(scenario, stream, 20);
         cluster.await(scenario.operator.detachGroup(Selector.of(MAILBOX), "leaving", false));

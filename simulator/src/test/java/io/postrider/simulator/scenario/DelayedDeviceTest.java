@@ -45,7 +45,6 @@ class DelayedDeviceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K62", withExceptions = AssertionError.class)
     void blockedDeviceRaisesNoAlarmInASharedMailbox() {
         scenario.openStream("rig");
         checkBlockedDevice(500, 45_000, 500);

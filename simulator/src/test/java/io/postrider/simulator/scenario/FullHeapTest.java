@@ -87,7 +87,7 @@ class FullHeapTest {
         long freeBytes = HEAP_BYTES / 100 * 68 - getMaxUsedBytes();
         cluster.getNodes().forEach(node -> node.setLiveHeapBytes(freeBytes));
 
-        assertThat(scenario.openStream("rig").acceptedCount).isOne();
+        assertThat(scenario.openStream("rig").messages.getFirst().isSaved()).isTrue();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SenderHistory;
@@ -20,14 +21,19 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A slow cancellation makes one turn through 6 to 19 mailboxes, while messages circulate forever in random cycles among them. */
 class InterlockingCyclesTest {
+    private static final String CANCELLED = "cancelled";
+
+    /** Exceeds the tolerances of 19 relays, and is below the 400 ms that the cancellation takes in each of 6. */
+    private static final int DEADLINE_MS = 2150;
+
     private final Map<SentMessage, Token> tokens = new HashMap<>();
-    private final List<Handler> verdicts = new ArrayList<>();
+    private final List<String> verdicts = new ArrayList<>();
 
     private record Token(List<String> cycle, boolean isCancellation) {}
 
     @ParameterizedTest
     @MethodSource("io.postrider.simulator.scenario.WatchdogTest#listSeeds")
-    void cancellationPrecedesTheExpiration(long seed) {
+    void cancellationPrecedesTheExpirationUnlessThatIsMarked(long seed) {
         Scenario scenario = new Scenario(seed, ClusterSpec.ofMachines(3));
         Random random = new Random(seed);
         List<String> names = new ArrayList<>(IntStream.range(0, random.nextInt(6, 20))
@@ -53,7 +59,7 @@ class InterlockingCyclesTest {
         for (int elapsedSeconds = 0; elapsedSeconds < 100 && verdicts.isEmpty(); elapsedSeconds++) {
             scenario.scheduler.runFor(1000);
         }
-        assertThat(verdicts).first().isEqualTo(Handler.MESSAGE);
+        assertThat(verdicts).first().isIn(CANCELLED, Uncertainty.BUSY_CYCLE.name());
     }
 
     private void sendToken(SenderHistory sender, Token token) {
@@ -63,20 +69,20 @@ class InterlockingCyclesTest {
     private void runHandler(Scenario scenario, Run run) {
         if (run.getInvocation().message() == null) {
             if (run.getInvocation().handler() == Handler.TIMER) {
-                verdicts.add(Handler.TIMER);
+                verdicts.add(String.valueOf(run.getInvocation().uncertainty()));
             }
             return;
         }
         Token token = tokens.get(
                 scenario.history.identifyMessage(run.getInvocation().message().body()));
         if (token == null) {
-            run.emitEffect(new Effect.SetTimer("deadline", 300, false));
+            run.emitEffect(new Effect.SetTimer("deadline", DEADLINE_MS, false));
             return;
         }
         run.setDurationMs(token.isCancellation ? 400 : 5);
         int nextIndex = (token.cycle.indexOf(run.getInvocation().mailbox()) + 1) % token.cycle.size();
         if (token.isCancellation && nextIndex == 0) {
-            verdicts.add(Handler.MESSAGE);
+            verdicts.add(CANCELLED);
             run.emitEffect(new Effect.CancelTimer("deadline"));
         } else {
             tokens.put(scenario.history.emitMessage(run, token.cycle.get(nextIndex), 0), token);

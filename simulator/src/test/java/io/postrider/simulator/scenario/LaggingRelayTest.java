@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeating timer of 500 ms behind a relay whose second group lags by 6 s when a silence of 2.7 s begins. */
 class LaggingRelayTest {
@@ -169,14 +168,12 @@ class LaggingRelayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N22", withExceptions = AssertionError.class)
     void usedRouteWithKeepalivesHasNoSilence() {
         runSilenceWithKeepalives(true, 100);
         assertThat(maxExpirationCount).isOne();
     }
 
     @Test
-    @ExpectedToFail(value = "N22", withExceptions = AssertionError.class)
     void unusedRouteWithKeepalivesHasNoSilence() {
         runSilenceWithKeepalives(false, 100);
         assertThat(maxExpirationCount).isOne();
@@ -206,7 +203,6 @@ class LaggingRelayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N22", withExceptions = AssertionError.class)
     void ignoredKeepaliveDoesNotJoinTheExpirationsOfTwoPauses() {
         runPausesWithKeepalives(200, 1000);
         assertThat(maxExpirationCount).isEqualTo(4);
@@ -214,7 +210,6 @@ class LaggingRelayTest {
 
     /** The timer is due among the slow messages, so the lagging group releases it in the middle of the silence. */
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void lateExpirationInsideTheSilenceDoesNotMergeItsEarlierPeriods() {
         firstSlowRunMs = 3000;
         SendStream stream = startLag("rig");

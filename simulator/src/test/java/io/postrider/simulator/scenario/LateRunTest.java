@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Verdicts of a watchdog whose handler runs late. */
 class LateRunTest {
@@ -29,7 +28,6 @@ class LateRunTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void silenceOfOneDeviceAmongOthersRaisesItsAlarm() {
         WatchdogOracle.Device silent = oracle.startDevice("rig");
         WatchdogOracle.Device healthy = oracle.startDevice("rig");
@@ -41,7 +39,6 @@ class LateRunTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void silenceThatOutlastsTheBacklogRaisesItsAlarm() {
         WatchdogOracle.Device device = oracle.startDevice("rig");
         startBacklog(_ -> {});
@@ -52,6 +49,7 @@ class LateRunTest {
 
     @Test
     void deviceThatPollsTheBriefcaseRaisesNoAlarm() {
+        oracle.origin = TimerOrigin.RUN;
         WatchdogOracle.Device device = oracle.startDevice("rig");
         startBacklog(_ -> {});
         device.startSilence(4000);
@@ -63,6 +61,7 @@ class LateRunTest {
 
     @Test
     void deviceThatDescribesTheMailboxRaisesNoAlarm() {
+        oracle.origin = TimerOrigin.RUN;
         WatchdogOracle.Device device = oracle.startDevice("rig");
         startBacklog(_ -> {});
         device.startSilence(5600);
@@ -102,6 +101,7 @@ class LateRunTest {
 
     @Test
     void otherSenderHasTheWholeDelayToCancelALateTimer() {
+        oracle.origin = TimerOrigin.RUN;
         WatchdogOracle.Device device = oracle.startDevice("rig");
         SendStream other = startBacklog(run -> {
             if (run.getInvocation().message().sequence() > 350) {
@@ -116,7 +116,6 @@ class LateRunTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void slowRunWithAnOutputDoesNotPostponeAnEarlierTimer() {
         WatchdogOracle.Device device = oracle.startDevice("rig");
         scheduler.runFor(3050);

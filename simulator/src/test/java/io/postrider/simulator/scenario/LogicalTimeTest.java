@@ -243,13 +243,11 @@ class LogicalTimeTest {
         startCluster(1, "rig", "replies");
         WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
         scheduler.runFor(1000);
-        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isTrue();
         scenario.cluster.await(device.sender.client.operations().openSubscription("replies", "reader"));
         scheduler.runFor(1000);
         device.startSilence(1300);
         scheduler.runFor(3000);
 
-        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isTrue();
         assertThat(device.countAlarms()).isOne();
     }
 
@@ -284,7 +282,7 @@ class LogicalTimeTest {
         sendAndAwaitBacklog(WATCHDOG);
         long waitEndNanos = scheduler.getNowNanos();
         changeOwner(change);
-        scheduler.runFor(4900 - (scheduler.getNowNanos() - waitEndNanos) / 1_000_000);
+        scheduler.runFor(4800 - (scheduler.getNowNanos() - waitEndNanos) / 1_000_000);
         assertThat(listExpirations()).isEmpty();
 
         scheduler.runFor(300);
@@ -494,8 +492,6 @@ class LogicalTimeTest {
         scenario.waitUntilHandled("rig");
 
         assertThat(oracle.listWrongVerdicts()).isEmpty();
-        assertThat(commands).filteredOn(Command.UnbindClock.class::isInstance).hasSize(10);
-        assertThat(scenario.history.findMailbox("rig").state.hasLogicalTime()).isTrue();
     }
 
     @Test

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wherever timers stop waiting, the handler and the operator learn why. */
@@ -120,6 +121,7 @@ class UncertainExpirationTest {
                 .getNetwork()
                 .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
                         || RequestFrame.CODEC.decode(frame).shardId() != shardId);
+        blocked.sender.assumeAcknowledgementWaits();
         blocked.sender.getStream("relay").sendMessage(20);
         blocked.isSending = false;
         scheduler.runFor(30_000);
@@ -177,7 +179,7 @@ class UncertainExpirationTest {
     }
 
     @Test
-    void linksBeyondTheLimitMakeTheExpirationUncertain() {
+    void expirationBehindThousandsOfLinksIsCertain() {
         WatchdogOracle.Device device = startDevice("near", "rig");
         startDevice("relay", "rig");
         oracle.runHook = run -> {
@@ -190,26 +192,31 @@ class UncertainExpirationTest {
         scheduler.runFor(1000);
         device.isSending = false;
         scheduler.runFor(5000);
-        assertThat(uncertainties).containsExactly(Uncertainty.QUERY_LIMIT);
+        assertThat(uncertainties).containsExactly(Uncertainty.NONE);
     }
 
-    @Test
-    void messageThatCirculatesForeverMakesTheExpirationUncertain() {
+    @ParameterizedTest
+    @CsvSource({"0, NONE", "300, BUSY_CYCLE"})
+    void messageThatCirculatesForeverMakesTheExpirationUncertainIfItIsSlow(long runMs, Uncertainty expected) {
         WatchdogOracle.Device device = startDevice("rig");
         oracle.runHook = run -> {
             if (run.getInvocation().message() != null
                     && List.of("other", "rig", "relay")
                             .contains(run.getInvocation().message().sender())) {
+                run.setDurationMs(runMs);
                 scenario.history.emitMessage(run, run.getInvocation().mailbox().equals("rig") ? "relay" : "rig", 0);
             }
         };
         SenderHistory other = scenario.openSender("other");
         scenario.sendMessages(other.getStream("rig"), 1);
         scenario.sendMessages(other.getStream("relay"), 1);
-        scheduler.runFor(200);
-        device.isSending = false;
-        scheduler.runFor(2000);
-        assertThat(uncertainties).containsExactly(Uncertainty.BUSY_CYCLE);
+        for (int count = 0; count < 10; count++) {
+            scheduler.runFor(2000);
+            device.startSilence(1500);
+        }
+        scheduler.runFor(8000);
+
+        assertThat(uncertainties).hasSize(10).contains(expected).isSubsetOf(Uncertainty.NONE, expected);
     }
 
     /** Separate traversals would exceed the budgets of the shards. */

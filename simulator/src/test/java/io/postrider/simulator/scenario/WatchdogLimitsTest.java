@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -29,6 +30,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Verdicts where timers cannot simply wait. The expected failures are the exceptions in docs/guarantees.md. */
 class WatchdogLimitsTest {
+    /** Each relay adds up to 100 ms to the time of a delayed message, which must stay below a deadline of 1 s. */
+    private static final int RELAY_COUNT = 7;
+
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
     private final Scheduler scheduler = scenario.scheduler;
     private final SimulatedNetwork network = scenario.cluster.getNetwork();
@@ -41,19 +45,16 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void backlogDoesNotHideASilence() {
         checkSilenceInBacklog("rig");
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void backlogOfARelayDoesNotHideASilence() {
         checkSilenceInBacklog("relay", "rig");
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void slowRunLaterInItsTaskDoesNotPostponeATimer() {
         WatchdogOracle.Device device = startDevice("rig");
         // The first slow runs take the group to an isolated lane, and let the next messages gather in the inbox.
@@ -76,6 +77,7 @@ class WatchdogLimitsTest {
 
     @Test
     void deviceThatAwaitsItsHandlerInABacklogRaisesNoAlarm() {
+        oracle.origin = TimerOrigin.RUN;
         WatchdogOracle.Device device = startDevice("rig");
         sendOtherMessages("rig", 350, run -> run.setDurationMs(15));
         scheduler.runFor(200);
@@ -127,6 +129,7 @@ class WatchdogLimitsTest {
 
     @Test
     void timerAfterTheFirstSendOfABacklogCountsFromItsRun() {
+        oracle.origin = TimerOrigin.RUN;
         WatchdogOracle.Device device = startDevice("rig");
         sendOtherMessages("rig", 350, run -> {
             run.setDurationMs(15);
@@ -141,6 +144,7 @@ class WatchdogLimitsTest {
 
     @Test
     void timerBeforeTheFirstSendOfABacklogCountsFromItsRun() {
+        oracle.origin = TimerOrigin.RUN;
         WatchdogOracle.Device device = startDevice("rig");
         SenderHistory other = sendOtherMessages("rig", 350, run -> {
             run.setDurationMs(15);
@@ -250,6 +254,7 @@ class WatchdogLimitsTest {
                         index -> scenario.startCreation(String.valueOf(index), scenario.getMachine(index % 3), "group"))
                 .toList()
                 .forEach(scenario.cluster::await);
+
         Set<SentMessage> cancellations = new HashSet<>();
         List<Handler> handlers = new ArrayList<>();
         scenario.cluster.getHandlers().setBehavior(run -> {
@@ -263,7 +268,7 @@ class WatchdogLimitsTest {
             int index = Integer.parseInt(run.getInvocation().mailbox());
             boolean isCancellation = cancellations.contains(scenario.history.identifyMessage(
                     run.getInvocation().message().body()));
-            run.setDurationMs(1);
+            run.setDurationMs(isCancellation && index > 0 ? 900 : 1);
             if (run.getInvocation().message().sender().equals("starter")) {
                 run.emitEffect(new Effect.SetTimer("deadline", 1000, false));
             } else if (isCancellation && index == 0) {
@@ -285,7 +290,8 @@ class WatchdogLimitsTest {
         for (int index = 0; index < timerCount; index++) {
             starter.getStream(String.valueOf(index)).sendMessage(20);
         }
-        cancellations.add(gateway.getStream("1").sendMessage(20));
+        cancellations.add(
+                gateway.getStream(String.valueOf(mailboxCount - RELAY_COUNT)).sendMessage(20));
         for (int elapsedSeconds = 0; elapsedSeconds < 120 && handlers.isEmpty(); elapsedSeconds++) {
             scheduler.runFor(1000);
         }
@@ -300,7 +306,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K11", withExceptions = AssertionError.class)
     void laterMessagesInABacklogDoNotHideASilence() {
         WatchdogOracle.Device device = startDevice("rig");
         SenderHistory other = sendOtherMessages("rig", 350, run -> run.setDurationMs(15));
@@ -367,7 +372,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K9", withExceptions = AssertionError.class)
     void delayBeyond2048LinksOfTwoRelaysRaisesNoAlarm() {
         scenario.createMailbox("second", scenario.getMachine(2), "group");
         startDevice("second", "rig");
@@ -404,7 +408,6 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
     void longWaitForAnotherDeviceDoesNotHideASilence() {
         WatchdogOracle.Device device = startDevice("rig");
         startDevice("relay", "rig");
@@ -416,21 +419,21 @@ class WatchdogLimitsTest {
     }
 
     @Test
-    void deferralOfAMessageEndsAfter10Seconds() {
-        checkDeferralEnds(() -> {}, "rig");
+    void messageBehindAnOverdueTimerIsAcknowledged() {
+        checkStagedMessage(() -> {}, "rig");
     }
 
     @Test
-    void movesDoNotExtendTheDeferralOfAMessage() {
+    void stagedMessageSurvivesMoves() {
         AtomicInteger moveCount = new AtomicInteger();
-        checkDeferralEnds(
+        checkStagedMessage(
                 () -> scenario.moveMailbox("rig", scenario.getMachine(moveCount.incrementAndGet() % 2 * 2)), "rig");
     }
 
     @Test
-    void movesDoNotExtendTheDeferralAtASharedRelay() {
+    void stagedMessageOfASharedRelaySurvivesMoves() {
         AtomicInteger moveCount = new AtomicInteger();
-        checkDeferralEnds(
+        checkStagedMessage(
                 () -> scenario.moveMailbox("rig", scenario.getMachine(moveCount.incrementAndGet() % 2 * 2)),
                 "rig",
                 "near");
@@ -462,17 +465,23 @@ class WatchdogLimitsTest {
         assertThat(expirations).contains("report");
     }
 
-    private void checkDeferralEnds(Runnable periodicAction, String... path) {
+    private void checkStagedMessage(Runnable periodicAction, String... path) {
         WatchdogOracle.Device device = startDevice(path);
-        startDevice("relay", "rig");
-        blockAppends("relay");
+        WatchdogOracle.Device delayed = startDevice("relay", "rig");
+        SimulatedNetwork.FrameFilter filter = blockAppends("relay");
         device.isSending = false;
         scheduler.runFor(2000);
         SentMessage message = device.sender.getStream("rig").sendMessage(20);
+        scheduler.runFor(50);
+        assertThat(message.outcome).isEqualTo(SentMessage.Outcome.ACKNOWLEDGED);
         for (int index = 0; index < 10; index++) {
             scheduler.runFor(2000);
             periodicAction.run();
         }
+        assertThat(message.acceptance).isNull();
+        network.removeFilter(filter);
+        assertAlarmCount(device, 1);
+        assertThat(delayed.countAlarms()).isZero();
         assertThat(message.acceptance).isNotNull();
     }
 

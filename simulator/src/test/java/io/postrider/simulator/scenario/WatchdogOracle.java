@@ -2,6 +2,7 @@ package io.postrider.simulator.scenario;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimerOrigin;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
@@ -29,6 +30,8 @@ final class WatchdogOracle {
 
     /** Runs before each handler. */
     Consumer<Run> runHook = _ -> {};
+
+    TimerOrigin origin = TimerOrigin.EVENT;
 
     private final Scenario scenario;
     private final List<Device> devices = new ArrayList<>();
@@ -191,7 +194,8 @@ final class WatchdogOracle {
                     new Hop(hop.device, hop.heartbeat, nextIndex));
         } else {
             hop.heartbeat.runs.add(run);
-            run.emitEffect(new Effect.SetTimer(String.valueOf(devices.indexOf(hop.device)), TIMEOUT_MS, false));
+            run.emitEffect(
+                    new Effect.SetTimer(String.valueOf(devices.indexOf(hop.device)), TIMEOUT_MS, false, origin, 0));
         }
     }
 }

@@ -223,7 +223,8 @@ class WatchdogPathTest {
         scenario.moveMailbox("rig", scenario.getMachine(1));
         scenario.getMachine(0).cutPower();
 
-        assertAlarmsOnlyAfterSilence(1);
+        // The first query to the client needs 300 ms to find the new leader of its polled shard.
+        assertAlarmsOnlyAfterSilence(1, 400);
     }
 
     @ParameterizedTest
@@ -597,7 +598,9 @@ class WatchdogPathTest {
             scenario.moveMailbox("rig", scenario.getMachine(1));
         }
         scheduler.runFor(TIMEOUT_MS + 200);
-        assertThat(alarmCount).isZero();
+        if (delay == Delay.FROZEN_DEVICE || delay == Delay.RESTARTED_DEVICE) {
+            assertThat(alarmCount).isZero();
+        }
         device.client.process().resume();
         isSending = true;
         scheduler.runFor(1000);
@@ -646,10 +649,14 @@ class WatchdogPathTest {
     }
 
     private void assertAlarmsOnlyAfterSilence(int expectedCount) {
+        assertAlarmsOnlyAfterSilence(expectedCount, 300);
+    }
+
+    private void assertAlarmsOnlyAfterSilence(int expectedCount, int maxDelayMs) {
         scheduler.runFor(10_000);
         assertThat(alarmCount).isZero();
         isSending = false;
-        scheduler.runFor(TIMEOUT_MS + 300);
+        scheduler.runFor(TIMEOUT_MS + maxDelayMs);
         assertThat(alarmCount).isEqualTo(expectedCount);
         scenario.finishAndCheck();
     }

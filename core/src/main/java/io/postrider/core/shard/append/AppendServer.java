@@ -1,5 +1,6 @@
 package io.postrider.core.shard.append;
 
+import io.postrider.core.handler.SendStamp;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
@@ -11,6 +12,7 @@ import io.postrider.core.shard.report.ShardReporter;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.StageDriver;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.SenderClock;
 import io.postrider.protocol.cluster.StageLatency.Stage;
@@ -96,8 +98,7 @@ public final class AppendServer {
     public void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
         SenderClock clock = SenderClocks.readClock(leadership, append);
         if (clock != null) {
-            scheduler.timers.promises.recordBatch(
-                    Objects.requireNonNull(append.clientTime()), clock, getDeviceName(principal));
+            scheduler.timers.recordBatch(Objects.requireNonNull(append.clientTime()), clock, getDeviceName(principal));
         }
         Slice runs = append.runs();
         Consumer<Response> responder = response -> sender.accept(
@@ -166,7 +167,7 @@ public final class AppendServer {
                 leadership.clock.getNowMs(),
                 leadership.context.loop().getNanoTime());
         if (queuedBytes > leadership.growth.budget.getMaxQueuedAppendBytes()) {
-            proposeExcept(batch, Map.of(), _ -> Reason.THROTTLED);
+            proposeExcept(batch, _ -> Reason.THROTTLED);
         } else {
             (batch.principal().role() == Role.NODE ? outboxBatches : clientBatches).add(batch);
             addQueuedBytes(runs.length());
@@ -191,7 +192,8 @@ public final class AppendServer {
                         remaining--) {
                     int length = reader.readInt() - stampBytes;
                     reader.skip(stampBytes);
-                    if (length > maxMessageBytes) {
+                    // A handler's run has checked the size of its message, which has a stamp here.
+                    if (length > maxMessageBytes + (principal.role() == Role.NODE ? SendStamp.MAX_BYTES : 0)) {
                         return leadership.context.validator().validateMessageSize("message", length);
                     }
                     // The limit of a run has already bounded a handler's message.
@@ -219,12 +221,10 @@ public final class AppendServer {
             }
             addQueuedBytes(-batch.runs().length());
             long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
-            Map<ChannelKey, Long> deferred =
-                    scheduler.timers.gate.findDeferredChannels(batch.request(), batch.getDevice());
+
             if (leadership.log.isDiskFull()) {
-                proposeExcept(batch, Map.of(), _ -> Reason.DISK_FULL);
-            } else if (deferred.isEmpty()
-                    && moves.throttledMailboxIds.isEmpty()
+                proposeExcept(batch, _ -> Reason.DISK_FULL);
+            } else if (moves.throttledMailboxIds.isEmpty()
                     && pauses.isEmpty()
                     && !leadership.heapPauses.hasRefusingMailbox()
                     && leadership.state.store.getRecordCount() <= maxBacklogCount
@@ -233,7 +233,6 @@ public final class AppendServer {
             } else {
                 proposeExcept(
                         batch,
-                        deferred,
                         mailboxId -> batch.principal().role() != Role.NODE && pauses.isPaused(mailboxId)
                                 ? Reason.THROTTLED
                                 : findRefusalReason(mailboxId, maxBacklogCount));
@@ -301,21 +300,28 @@ public final class AppendServer {
     }
 
     private void proposeRuns(Slice runs, Batch batch, Consumer<Response> responder) {
+        boolean hasNewClient = false;
         for (DataRequest.Registration registration : batch.request().registrations()) {
             if (!registration.channels().stream().allMatch(key -> hasClient(key, registration.client()))) {
+                hasNewClient = true;
                 leadership.entries.proposeLazily(
                         new Command.RegisterClient(registration, batch.getDevice()),
                         16L * registration.channels().size());
             }
         }
 
+        StageDriver stages = scheduler.timers.stages;
+        stages.prepareRuns(runs);
+        long watermarkMs = batch.senderClock() == null && batch.principal().role() != Role.NODE
+                ? stages.findWatermarkMs(runs, hasNewClient)
+                : 0;
         leadership.counters.stages.startWait(
                 batch.principal().role() == Role.NODE ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING,
                 batch.arrivalNs());
         leadership.counters.acceptedBytes += runs.length();
         Map<OutgoingMove, Integer> batchMoves = moves.findMoves(runs);
         leadership.entries.proposeMessages(
-                new Command.AppendRuns(runs, batch.getDevice(), null, batch.senderClock()),
+                new Command.AppendRuns(runs, batch.getDevice(), null, batch.senderClock(), watermarkMs),
                 // The sender learns of the batch's refused runs only with this part's response.
                 batch.isUrgent() || runs.length() < batch.runs().length(),
                 batchMoves.isEmpty()
@@ -325,8 +331,8 @@ public final class AppendServer {
                 byteCount, batch.request().connectingShardIds().contains(move.destinationShardId)));
     }
 
-    /** Refuses the runs of {@code deferred} and of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
-    private void proposeExcept(Batch batch, Map<ChannelKey, Long> deferred, LongFunction<@Nullable Reason> findReason) {
+    /** Refuses the runs of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
+    private void proposeExcept(Batch batch, LongFunction<@Nullable Reason> findReason) {
         byte[] array = batch.runs().array();
         int end = batch.runs().offset() + batch.runs().length();
         SplitBatch split = new SplitBatch(batch.responder());
@@ -334,21 +340,14 @@ public final class AppendServer {
             int runEnd = MessageRun.findEnd(array, position);
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
-            long endSequence = LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE)
-                    + LittleEndian.getInt(array, position + MessageRun.MESSAGE_COUNT);
-            Reason reason = !deferred.isEmpty()
-                            && endSequence > deferred.getOrDefault(new ChannelKey(mailboxId, channelId), Long.MAX_VALUE)
-                    ? Reason.TIMER_DUE
-                    : findReason.apply(mailboxId);
+            Reason reason = findReason.apply(mailboxId);
             Mailbox mailbox = leadership.state.findMailbox(mailboxId);
             if (reason == null) {
                 split.addRun(ADMITTED_PART, runIndex, array, position, runEnd);
             } else if (mailbox == null) {
                 split.addRefusal(new RunRefusal(runIndex, Reason.NOT_HERE, 0, leadership.state.findHint(mailboxId)));
             } else {
-                if (reason != Reason.TIMER_DUE) {
-                    leadership.state.listener.onMessagesRefused(mailbox);
-                }
+                leadership.state.listener.onMessagesRefused(mailbox);
                 // Applied state is committed, so this acknowledges a retransmission of saved messages.
                 Channel channel = mailbox.channels.findById(channelId);
                 split.addRefusal(

@@ -243,7 +243,7 @@ public final class OutgoingMove {
     }
 
     private boolean awaitsTimer() {
-        return driver.scheduler.timers.hasStarvedTimer(mailbox) && getElapsedMs() < MAX_TIMER_WAIT_MS;
+        return driver.scheduler.timers.isStarved(mailbox) && getElapsedMs() < MAX_TIMER_WAIT_MS;
     }
 
     private void recordHandlerWait(MailboxTransfer copy) {

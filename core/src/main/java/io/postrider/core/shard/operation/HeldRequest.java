@@ -14,7 +14,6 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,16 +48,6 @@ final class HeldRequest {
         boolean isLogged;
         /** The size of the result for which the node had no space at the last evaluation, or 0. */
         long requiredBytes;
-
-        /** The offset up to which a {@link ForwardingWait} last saw the relay's events handled. */
-        long handledOffset = Long.MAX_VALUE;
-
-        /** The time for which a {@link ForwardingWait} asks, on the mailbox's clock. Only its first attempt knows it. */
-        long sentMs = Long.MAX_VALUE;
-
-        /** The relay's sources when this attempt began to wait for its handlers. */
-        @Nullable
-        Map<String, OperationResult.ChannelPosition> sourcePositions;
 
         /** The device whose patterns have not yet been compared with the mailbox's name. */
         @Nullable
@@ -115,6 +104,7 @@ final class HeldRequest {
         /** Messages wait for these results, so they are not held for the sake of other items. */
         private long getHoldAfterResultMs() {
             return operation instanceof Operation.Locate
+                            || operation instanceof Operation.GetPromise
                             || operation instanceof Operation.OpenChannel
                             || operation instanceof Operation.ClaimSequences
                             || result instanceof OperationResult.NotHere

@@ -6,6 +6,7 @@ import io.postrider.core.policy.PolicyService;
 import io.postrider.core.shard.operation.HeldRequest.Item;
 import io.postrider.core.shard.placement.MoveRouter;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.StageDriver;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
@@ -31,10 +32,12 @@ final class OperationAdmission {
 
     private final Leadership leadership;
     private final ChangeTickets tickets;
+    private final StageDriver stages;
     /** The retransmissions of each request in progress. They wait, so that slow controllers do not run again. */
     private final Map<DataRequest.Item, List<Runnable>> waitingCopies = new HashMap<>();
 
-    OperationAdmission(Leadership leadership) {
+    OperationAdmission(Leadership leadership, StageDriver stages) {
+        this.stages = stages;
         this.leadership = leadership;
         tickets = new ChangeTickets(leadership);
     }
@@ -54,7 +57,7 @@ final class OperationAdmission {
         }
         long ticketTime = tickets.allocateTime();
         Map<Boolean, List<Item>> itemsByWait = items.stream()
-                .filter(item -> !isLogged(item.request) && checkTicket(item, ticketTime))
+                .filter(item -> !isLogged(item.request) && checkTicket(item, ticketTime) && !awaitsStage(item))
                 .collect(Collectors.partitioningBy(tickets::mustWait));
         List<Item> newItems = itemsByWait.getOrDefault(false, List.of());
         List<Item> postponedItems = itemsByWait.getOrDefault(true, List.of());
@@ -75,6 +78,11 @@ final class OperationAdmission {
     private boolean isLogged(DataRequest.Item request) {
         Mailbox mailbox = leadership.state.findMailbox(request.mailboxId());
         return mailbox != null && mailbox.requests.find(request.requestId()) != null;
+    }
+
+    private boolean awaitsStage(Item item) {
+        Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
+        return mailbox != null && stages.blocksOperation(mailbox, item.operation, item.request.requestId());
     }
 
     /** An absent mailbox gets no change. */

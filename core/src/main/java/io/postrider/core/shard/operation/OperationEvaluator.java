@@ -23,7 +23,6 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -42,7 +41,6 @@ public final class OperationEvaluator {
     private final MoveDriver moves;
     private final HistoryServer history;
     private final CreationVerifier creations;
-    private final ForwardingWait forwarding;
 
     public OperationEvaluator(
             Leadership leadership, HandlerScheduler scheduler, MoveDriver moves, HistoryServer history) {
@@ -52,7 +50,6 @@ public final class OperationEvaluator {
         this.moves = moves;
         state = leadership.state;
         creations = new CreationVerifier(leadership);
-        forwarding = new ForwardingWait(leadership, scheduler);
     }
 
     /** Finishes the item, or leaves it open with the result to report if the answer cannot wait any longer. */
@@ -112,7 +109,7 @@ public final class OperationEvaluator {
             case Operation.GetBriefcase get -> get.group();
             default -> null;
         };
-        long endOffset = item.resumeToken == 0 ? Long.MAX_VALUE : item.resumeToken - 1;
+        long endOffset = item.resumeToken <= 0 ? Long.MAX_VALUE : item.resumeToken - 1;
         long progress = mailbox.outbox == null || groupName != null ? 0 : mailbox.outbox.getCompletedCount();
         for (Group group : mailbox.groups) {
             progress += groupName == null || groupName.equals(group.getName()) ? Math.min(group.cursor, endOffset) : 0;
@@ -137,7 +134,11 @@ public final class OperationEvaluator {
         return switch (item.operation) {
             case Operation.Deduplicated operation -> {
                 if (mailbox.requests.find(item.request.requestId()) == null) {
-                    yield mailbox.isBlockedByDetach(operation) ? null : requestRetry(item, 0);
+                    yield mailbox.isBlockedByDetach(operation)
+                                    || scheduler.timers.stages.blocksOperation(
+                                            mailbox, operation, item.request.requestId())
+                            ? null
+                            : requestRetry(item, 0);
                 }
                 OperationResult result = mailbox.requests.findResult(item.request.requestId());
                 yield result == null && operation instanceof Operation.Delete
@@ -155,13 +156,10 @@ public final class OperationEvaluator {
                         mailbox.channels.countOtherMessages(count.outbox(), count.afterChannelId()));
             case Operation.Locate _ ->
                 new OperationResult.Located(state.getLocation(mailbox), leadership.context.node());
-            case Operation.AwaitForwarding await -> forwarding.evaluateItem(item, mailbox, await);
+            case Operation.GetPromise query -> scheduler.timers.outboxPromises.answerQuery(mailbox, query);
             case Operation.AnnounceTimeout(long timeoutMs) ->
                 scheduler.timers.announcer.awaitRecord(mailbox, timeoutMs) ? OperationResult.COMPLETED : null;
-            case Operation.AdvanceWatermark(long timeMs, Uncertainty uncertainty) -> {
-                scheduler.timers.advanceUpstreamWatermark(mailbox, timeMs, uncertainty);
-                yield OperationResult.COMPLETED;
-            }
+
             case Operation.Describe(boolean isDetailed) ->
                 new OperationResult.Described(
                         Descriptions.describeMailbox(leadership, mailbox, moves.findMove(mailbox), isDetailed));
@@ -223,6 +221,9 @@ public final class OperationEvaluator {
 
     private @Nullable OperationResult checkHandled(
             Item item, Mailbox mailbox, boolean reportsPausedGroups, boolean previewsDetach) {
+        if (!awaitStage(item, mailbox)) {
+            return null;
+        }
         long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
         boolean isHandled = true;
         for (Group group : mailbox.groups) {
@@ -286,6 +287,17 @@ public final class OperationEvaluator {
             item.resumeToken = offset + 1;
         }
         return Math.clamp(item.resumeToken - 1, 0, mailbox.inbox.getNextOffset());
+    }
+
+    /** Returns whether the messages that were staged at the first attempt have offsets. Until then, the resume token is their negated time. */
+    private static boolean awaitStage(Item item, Mailbox mailbox) {
+        if (item.resumeToken == 0 && mailbox.stage != null) {
+            item.resumeToken = -mailbox.stage.getMaxTimeMs();
+        }
+        if (item.resumeToken < 0 && (mailbox.stage == null || mailbox.stage.getFirstTimeMs() > -item.resumeToken)) {
+            item.resumeToken = 0;
+        }
+        return item.resumeToken >= 0;
     }
 
     /** Returns true if the group is suspended or has committed up to {@code offset}, and otherwise asks it to commit. */

@@ -5,6 +5,7 @@ import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.shard.operation.HeldRequest.Item;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.StageDriver;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -32,10 +33,10 @@ public final class OperationServer {
     private final DeferredTask spaceCheck;
     private final OperationAdmission admission;
 
-    public OperationServer(Leadership leadership, OperationEvaluator evaluator) {
+    public OperationServer(Leadership leadership, StageDriver stages, OperationEvaluator evaluator) {
         this.leadership = leadership;
         this.evaluator = evaluator;
-        admission = new OperationAdmission(leadership);
+        admission = new OperationAdmission(leadership, stages);
         evaluation = new DeferredTask(leadership, 0, this::evaluateWokenItems);
         spaceCheck = new DeferredTask(leadership, SPACE_CHECK_INTERVAL_MS, this::evaluateItemsAwaitingSpace);
     }

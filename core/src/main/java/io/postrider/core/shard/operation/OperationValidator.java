@@ -110,7 +110,7 @@ final class OperationValidator {
             case Operation.Refuse _,
                     Operation.AnnounceTimeout _,
                     Operation.AwaitDetaches _,
-                    Operation.AdvanceWatermark _,
+                    Operation.GetPromise _,
                     Operation.CheckUnapplied _,
                     Operation.CountOtherSends _,
                     Operation.AnnounceRepeats _,

@@ -1,10 +1,10 @@
 package io.postrider.core.shard.outbox;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.SendStamp;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.OutboxEntry;
 import io.postrider.core.mailbox.Route;
-import io.postrider.core.mailbox.Silence;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
@@ -226,14 +226,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
             unacknowledgedSinceMs = leadership.getMonotonicMs();
         }
         sentSequence++;
-        Silence silence = route.findSilence(sentSequence);
-        if (silence != null) {
-            destination.markSilence(
-                    silence.durationMs(),
-                    leadership.clock.toMonotonicMs(silence.endMs() - mailbox.clockOffsetMs),
-                    silence.uncertainty());
-        }
-        destination.send(((Effect.Send) entry.effect()).body());
+        Effect.Send send = (Effect.Send) entry.effect();
+        destination.send(SendStamp.encodeMessage(send, leadership.clock.getNowMs() + mailbox.clockOffsetMs));
     }
 
     private long countReleasedEntries() {

@@ -2,6 +2,7 @@ package io.postrider.core.shard.report;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Stage;
 import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.subscription.ReaderTracker;
@@ -81,8 +82,8 @@ final class LagScanner {
                     Problem.Kind.LAGGING_GROUP,
                     lag.group.mailbox.name,
                     lag.group.getName(),
-                    () -> "a timer is overdue by " + lag.durationMs
-                            + " ms; it waits for the messages of a client or of a mailbox upstream");
+                    () -> (lag.group.mailbox.stage == null ? "a timer" : "a message or timer") + " is overdue by "
+                            + lag.durationMs + " ms; it waits for the messages of a client or of a mailbox upstream");
         }
         for (Stall stall : scan.stalls.listItems()) {
             problems.addProblem(
@@ -121,7 +122,10 @@ final class LagScanner {
 
         /** Counts a group that is not lagging for another reason. */
         private void checkTimers(Group group) {
-            long dueMs = TimerDriver.findDueMs(group);
+            Stage stage = group.mailbox.stage;
+            long dueMs = Math.min(
+                    TimerDriver.findDueMs(group),
+                    stage == null ? Long.MAX_VALUE : stage.getFirstTimeMs() - group.mailbox.clockOffsetMs);
             if (checksTimers && group.error == null && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
                 lateCount++;
                 overdueGroups.addItem(new Lag(group, clockMs - dueMs, 0));

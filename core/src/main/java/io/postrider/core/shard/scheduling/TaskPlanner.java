@@ -8,15 +8,16 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.mailbox.Timer;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
-import io.postrider.core.shard.term.TimerStarts;
+import io.postrider.core.shard.timer.SiblingOrder;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
-import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.List;
@@ -34,7 +35,7 @@ final class TaskPlanner {
     private final CommitThreshold commitThreshold;
     private final GrowthControl growth;
     private final ShardClock clock;
-    private final TimerStarts timerStarts;
+    private final Leadership leadership;
     // The groups of a mailbox are usually planned in succession and need the same messages.
     private @Nullable Mailbox copiedMailbox;
     private long copiedFirstOffset;
@@ -42,6 +43,12 @@ final class TaskPlanner {
     private int copiedPosition;
     private long copiedMaxTimeMs;
     private long copiedLastTimeMs;
+    private int copiedLastPosition;
+    private boolean copiedCountsFromRun;
+
+    /** The greatest event time that the group of the current task may run. */
+    private long limitMs;
+
     private long outboxLimitBytes;
 
     TaskPlanner(Leadership leadership, Lane lane) {
@@ -52,7 +59,7 @@ final class TaskPlanner {
                 new CommitThreshold(leadership.context.settings().commitEventCount(), leadership.context::getLimits);
         growth = leadership.growth;
         clock = leadership.clock;
-        timerStarts = leadership.timerStarts;
+        this.leadership = leadership;
     }
 
     void startBatch() {
@@ -84,22 +91,21 @@ final class TaskPlanner {
             growth.recordPause(group);
         }
         for (; !paused && !mustCommitBeforeStep(group) && group.executedOffset < endOffset; group.executedOffset++) {
+            limitMs = SiblingOrder.findLimitMs(leadership, group);
+            if (limitMs != Long.MAX_VALUE && group.findPendingTimeMs() > limitMs) {
+                break;
+            }
             if (store.isMessage(inbox.getReference(group.executedOffset))) {
-                if (group.mailbox.relayedSilences != null
-                        && group.mailbox.relayedSilences.awaitsCommits(group.executedOffset)) {
-                    return null;
-                }
                 long eventTimeMs = inbox.readEventTimeMs(group.executedOffset);
                 return group.hasTimerBefore(eventTimeMs)
-                        ? addLogicalTimerTask(group, false)
+                        ? addTimerTask(group, eventTimeMs, Expirations.Kind.MESSAGE)
                         : addMessageTask(
                                 group,
-                                Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset)),
-                                eventTimeMs != EventRecord.UNSTAMPED);
+                                Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset)));
             }
             Event event = inbox.readEvent(group.executedOffset);
             if (event.kind() == Handler.TIMER) {
-                WorkBatch.Task task = addTimerTask(group, event);
+                WorkBatch.Task task = addTickTask(group, event);
                 if (task != null) {
                     return task;
                 }
@@ -139,73 +145,83 @@ final class TaskPlanner {
         return group.executedOffset < group.stepEndOffset
                 || lane.index != LanePolicy.SHARED_LANE
                 || group.proposedOffset < group.commitTargetOffset
-                // A further leader could not date the runs that this one has repeated.
-                || (endOffset == group.inheritedOffset && group.mailbox.shortestTimeoutMs != 0)
                 || commitThreshold.isReached(group, endOffset);
     }
 
     /** Returns null if no timer of the group expires at {@code tick}. */
-    private WorkBatch.@Nullable Task addTimerTask(Group group, Event tick) {
+    private WorkBatch.@Nullable Task addTickTask(Group group, Event tick) {
         if (!group.hasLiveTimers()) {
             return null;
         }
-        if (group.mailbox.inbox.readEventTimeMs(group.executedOffset) != EventRecord.UNSTAMPED) {
-            return group.hasTimerBefore(tick.sequence()) ? addLogicalTimerTask(group, true) : null;
-        }
-        int limit = getExpirationLimit(group);
-        List<String> names = group.beginExpirations(tick, clock.getNowMs() + group.mailbox.clockOffsetMs, limit);
-        if (names.isEmpty()) {
+        if (tick.isPostponement()) {
+            group.mailbox.inbox.postponeTimers(group.executedOffset, group.getLiveTimers());
             return null;
         }
-        // The next period of a repeating timer starts now, which a repeated task could not reproduce.
-        WorkBatch.Task task = addTask(group, Handler.TIMER, names.size(), true);
-        task.nowMs = tick.acceptedAtMs();
-        task.timerNames = names;
-        task.uncertainty = group.mailbox.inbox.readUncertainty(group.executedOffset);
-        return task;
+        if (tick.name().isEmpty()) {
+            return group.hasTimerBefore(tick.sequence())
+                    ? addTimerTask(group, tick.sequence(), Expirations.Kind.TICK)
+                    : null;
+        }
+        // An event of format 1 names one timer, and its sequence is that timer's generation.
+        Timer timer = group.findTimer(tick.name());
+        Expirations expirations = timer != null && timer.generation() == tick.sequence()
+                ? group.getLiveTimers().beginFormat1Expiration(timer, clock.getNowMs() + group.mailbox.clockOffsetMs)
+                : null;
+        return expirations == null ? null : addTimerTask(group, expirations, tick.acceptedAtMs());
     }
 
-    private static int getExpirationLimit(Group group) {
-        return isStepping(group) ? 1 : LanePolicy.getRunLimit(group);
-    }
-
-    /** Runs the timers that are due before the time of the group's next event. The cursor cannot show that they ran, so the task commits. */
-    private WorkBatch.Task addLogicalTimerTask(Group group, boolean isTick) {
+    /** Runs the timers that are due before {@code timeMs}, the time of the group's next event. */
+    private WorkBatch.Task addTimerTask(Group group, long timeMs, Expirations.Kind kind) {
         Inbox inbox = group.mailbox.inbox;
-        long eventTimeMs = inbox.readEventTimeMs(group.executedOffset);
+        long offset = group.executedOffset;
+        byte[] header = inbox.readHeader(offset);
+        int mark = inbox.readEventTimeMs(offset) == EventRecord.UNSTAMPED
+                ? TimeFlags.createMark(inbox.readUncertainty(offset))
+                : TimeFlags.getMark(EventRecord.getFlags(header, 0));
         Expirations expirations = group.getLiveTimers()
-                .beginLogicalExpirations(
-                        eventTimeMs, isTick, clock.getNowMs() + group.mailbox.clockOffsetMs, getExpirationLimit(group));
+                .beginExpirations(
+                        new Expirations.Trigger(timeMs, kind, mark, EventRecord.getLagMs(header, 0)),
+                        limitMs == Long.MAX_VALUE ? limitMs : limitMs + 1,
+                        clock.getNowMs() + group.mailbox.clockOffsetMs,
+                        isStepping(group) ? 1 : LanePolicy.getRunLimit(group));
+        return addTimerTask(group, expirations, EventRecord.getNowMs(header, 0) - (timeMs - expirations.getDueMs(0)));
+    }
+
+    /** The cursor cannot show that timers have run, so the task commits. */
+    private WorkBatch.Task addTimerTask(Group group, Expirations expirations, long nowMs) {
         List<String> names = expirations.listNames();
         WorkBatch.Task task = addTask(group, Handler.TIMER, names.size(), true);
         task.timerNames = names;
-        task.timerOffsetsMs = new long[names.size()];
-        Arrays.setAll(task.timerOffsetsMs, index -> expirations.getDueMs(index) - expirations.getDueMs(0));
+        if (names.size() > 1) {
+            task.timerOffsetsMs = new long[names.size()];
+            Arrays.setAll(task.timerOffsetsMs, index -> expirations.getDueMs(index) - expirations.getDueMs(0));
+        }
         task.lastEventTimeMs = expirations.getDueMs(names.size() - 1);
-        task.nowMs = inbox.readNowMs(group.executedOffset) - (eventTimeMs - expirations.getDueMs(0));
-        task.uncertainty = isTick ? inbox.readUncertainty(group.executedOffset) : Uncertainty.NONE;
+        task.nowMs = nowMs;
+        task.uncertainty = TimeFlags.getUncertainty(expirations.mark);
         return task;
     }
 
-    private WorkBatch.Task addMessageTask(Group group, long endOffset, boolean isStamped) {
+    private WorkBatch.Task addMessageTask(Group group, long endOffset) {
         long offset = group.executedOffset;
 
         boolean precedesStepEnd = offset < group.stepEndOffset;
-        long limit = Math.min(
-                (isStamped ? endOffset : timerStarts.limitTask(group, endOffset)) - offset,
-                LanePolicy.getRunLimit(group));
+        long limit = Math.min(endOffset - offset, LanePolicy.getRunLimit(group));
         if (precedesStepEnd) {
             limit = Math.clamp(group.stepStartOffset - offset, 1, limit);
         }
-        if (group.mailbox.relayedSilences != null) {
-            limit = group.mailbox.relayedSilences.limitTask(offset, offset + limit) - offset;
-        }
-        if (copiedMailbox != group.mailbox || copiedFirstOffset != offset || group.hasTimerBefore(copiedMaxTimeMs)) {
+
+        if (copiedMailbox != group.mailbox
+                || copiedFirstOffset != offset
+                || copiedMaxTimeMs > limitMs
+                || group.hasTimerBefore(copiedMaxTimeMs)) {
             copyMessages(group, offset, (int) limit);
         }
         int runCount = (int) Math.min(limit, copiedCount);
         WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, isCommitDue(group, offset + runCount));
         task.recordPosition = copiedPosition;
+        task.countsFromRun = copiedCountsFromRun;
+        task.lastRecordPosition = runCount == copiedCount ? copiedLastPosition : -1;
         task.lastEventTimeMs =
                 runCount == copiedCount ? copiedLastTimeMs : group.mailbox.inbox.readEventTimeMs(offset + runCount - 1);
         if (group.proposedFailureCount > 0 || group.failedOffset == offset) {
@@ -240,6 +256,8 @@ final class TaskPlanner {
             Group group, long firstOffset, int recordPosition, int runCount, long lastInboxOffset) {
         WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, true);
         task.isSpeculative = true;
+        task.countsFromRun = countsFromRun(lane.batch.records.getArray(), recordPosition);
+        task.lastRecordPosition = -1;
         task.lastEventTimeMs = group.mailbox.inbox.readEventTimeMs(lastInboxOffset);
         task.slot = lane.loadSlot(group, group.definition);
         task.firstOffset = firstOffset;
@@ -254,7 +272,7 @@ final class TaskPlanner {
         return task;
     }
 
-    /** Copies messages that precede all timers of the group, and that all have an event time or all lack one. */
+    /** Copies messages that precede all timers of the group, and whose timers all count from their events or all from their runs. */
     private void copyMessages(Group group, long firstOffset, int maxCount) {
         Mailbox mailbox = group.mailbox;
         copiedMaxTimeMs = EventRecord.UNSTAMPED;
@@ -267,16 +285,26 @@ final class TaskPlanner {
         int position = copiedPosition;
         for (copiedCount = 0; copiedCount < maxCopiedCount; copiedCount++) {
             long eventTimeMs = EventRecord.getEventTimeMs(array, position);
+            boolean countsFromRun = countsFromRun(array, position);
             if (group.hasTimerBefore(eventTimeMs)
+                    || eventTimeMs > limitMs
                     || (copiedCount > 0
-                            && (eventTimeMs == EventRecord.UNSTAMPED) != (copiedMaxTimeMs == EventRecord.UNSTAMPED))) {
+                            && (countsFromRun != copiedCountsFromRun
+                                    || (eventTimeMs == EventRecord.UNSTAMPED)
+                                            != (copiedMaxTimeMs == EventRecord.UNSTAMPED)))) {
                 break;
             }
+            copiedCountsFromRun = countsFromRun;
+            copiedLastPosition = position;
             copiedMaxTimeMs = Math.max(copiedMaxTimeMs, eventTimeMs);
             copiedLastTimeMs = eventTimeMs;
             position += LittleEndian.getInt(array, position + EventRecord.LENGTH);
         }
         records.truncate(position);
+    }
+
+    private static boolean countsFromRun(byte[] records, int position) {
+        return (EventRecord.getFlags(records, position) & TimeFlags.FROM_RUN) != 0;
     }
 
     private WorkBatch.Task addLifecycleTask(Group group) {

@@ -40,7 +40,7 @@ public final class Leadership {
     public final HeapAdmission heap;
     public final HeapPauses heapPauses;
     public final ShardClock clock;
-    public final TimerStarts timerStarts;
+
     public final EntryBuffer entries;
     public final PendingCommits pendingCommits;
     public final CodeServer codes;
@@ -70,7 +70,7 @@ public final class Leadership {
         this.counters = counters;
         rates = new RateTracker(this);
         clock = new ShardClock(this, idleMs);
-        timerStarts = new TimerStarts(this);
+
         growth = new GrowthControl(this);
         heap = new HeapAdmission(this);
         heapPauses = new HeapPauses(this);

@@ -7,7 +7,7 @@ import io.postrider.core.state.ShardState;
 /**
  * The monotonic time of a shard, and its watermark: the time before which senders could deliver all that they sent.
  *
- * <p>Timers expire by the watermark, so a delay in the cluster does not make a device look silent. See journal/design/timers.md.
+ * <p>The watermark replaces the promises of plain HTTP devices. See journal/design/logical-time.md.
  */
 public final class ShardClock {
     /** A shorter delay counts as ordinary latency. */
@@ -54,14 +54,6 @@ public final class ShardClock {
 
     public long getNowMs() {
         return leadership.getMonotonicMs() + offsetMs;
-    }
-
-    public long toMonotonicMs(long clockMs) {
-        return clockMs - offsetMs;
-    }
-
-    public long getConfirmedMs() {
-        return confirmedMs;
     }
 
     public long getWatermarkMs() {

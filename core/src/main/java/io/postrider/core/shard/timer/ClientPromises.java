@@ -1,220 +1,293 @@
 package io.postrider.core.shard.timer;
 
 import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.InputProgress;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.shard.timer.InputQueries.Reading;
 import io.postrider.core.state.SenderClock;
+import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClientTime;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the time up to which a mailbox in logical time has all messages of its client. Each batch of the client brings such a promise
- * for the whole shard. Only a mailbox that no batch will cover soon costs a query. See journal/design/logical-time.md.
+ * Finds the time up to which a mailbox has all messages of a client's channel. Each batch and each answer of the client brings a
+ * promise for its whole stream to this shard. Only a channel that this promise does not cover costs a query of its own.
  */
-public final class ClientPromises {
-    /** A timer waits for the next batch for about this fraction of its delay. */
-    private static final int GRACE_DIVISOR = 16;
+final class ClientPromises {
+    /** A client whose batches still arrive is not gone, even if its polls fail. */
+    private static final int BATCH_EVIDENCE_MS = 5000;
 
-    private static final int MIN_GRACE_MS = 40;
-    private static final int MAX_GRACE_MS = 1000;
-    private static final int MIN_CHECK_INTERVAL_MS = 16;
-    private static final int STREAM_RETENTION_MS = 5000;
+    private static final int MIN_PROBE_INTERVAL_MS = 1000;
+    private static final int MAX_PROBE_INTERVAL_MS = 60_000;
+    private static final int MAX_BATCH_INTERVAL_MS = 2000;
+    private static final int BATCH_JITTER_MS = 40;
     private static final int SMOOTHING_COUNT = 4;
 
-    private final Leadership leadership;
-    private final ClientQueryBatcher queries;
-    private final BiConsumer<Mailbox, Promise> listener;
+    /** A message whose time follows the mailbox's arrival by this much was not accepted by an earlier shard. */
+    private static final int ARRIVAL_MARGIN_MS = 30;
 
-    /** By client key, in the order of their last batches. */
+    private final Leadership leadership;
+    private final InputQueries queries;
+    private final ClientQueryBatcher batcher;
+    private final int maxLagMs;
+
+    /** By client key, in the order of their last use. */
     private final Long2ObjectLinkedOpenHashMap<Stream> streams = new Long2ObjectLinkedOpenHashMap<>();
 
-    private final Long2ObjectOpenHashMap<Wait> waits = new Long2ObjectOpenHashMap<>();
-
-    /**
-     * The mailbox has all messages whose event times are below {@code timeMs}.
-     *
-     * @param clock null only in {@link #NONE}
-     */
-    record Promise(long timeMs, @Nullable SenderClock clock) {
-        static final Promise NONE = new Promise(0, null);
-    }
-
     private static final class Stream {
+        /** The name of the token that has sent {@link #time}, or empty for other roles and for answers. */
         String device = "";
-        long clientNowMs;
+
+        /** The newest one whose promise holds. */
+        @Nullable
+        ClientTime time;
 
         @Nullable
-        SenderClock clock;
+        Reading reading;
 
-        long promiseMs;
-        long lastBlockMs;
-        List<Long> delayedMailboxIds = List.of();
         long lastBatchMs;
-        long meanIntervalMs = MAX_GRACE_MS;
+        long lastUseMs;
+        long meanIntervalMs = MAX_BATCH_INTERVAL_MS;
+
+        /** Not null if the client has closed or timed out. */
+        @Nullable
+        Uncertainty absence;
+
+        long absentSinceMs;
+        long nextProbeMs;
+
+        /** Not null while a query for the stream's promise is open. */
+        @Nullable
+        Set<Mailbox> waitingMailboxes;
     }
 
-    /** The queries about a mailbox since its promise last advanced. */
-    private static final class Wait {
-        long promiseMs;
-        int stalledMs;
-        long queryStartMs;
-        long lastAnswerMs;
-        boolean awaitsAnswer;
-    }
-
-    /** {@code listener} gets the answer to each query. */
-    ClientPromises(Leadership leadership, BiConsumer<Mailbox, Promise> listener) {
+    ClientPromises(Leadership leadership, InputQueries queries) {
         this.leadership = leadership;
-        this.listener = listener;
-        queries = new ClientQueryBatcher(leadership, true);
+        this.queries = queries;
+        maxLagMs = leadership.context.settings().time().maxLagMs();
+        batcher = new ClientQueryBatcher(leadership, this::recordAnswer);
     }
 
     /** Takes the promise of a batch that has just arrived. {@code device} is the name of a device's token, or empty. */
-    public void recordBatch(ClientTime time, SenderClock clock, String device) {
+    void recordBatch(ClientTime time, SenderClock clock, String device) {
         long nowMs = leadership.clock.getNowMs();
-        Stream stream = streams.getAndMoveToLast(time.clientKey());
+        Stream stream = getStream(time.clientKey(), nowMs);
+        stream.meanIntervalMs +=
+                (Math.min(nowMs - stream.lastBatchMs, MAX_BATCH_INTERVAL_MS) - stream.meanIntervalMs) / SMOOTHING_COUNT;
+        stream.lastBatchMs = nowMs;
+        stream.absence = null;
+        // A batch that follows no response of this leader may precede the client's knowledge that a mailbox is here.
+        if (clock.hasExactBound()) {
+            recordTime(stream, time, new Reading(time.nowMs(), clock.minShardClockMs(), nowMs), device);
+        }
+    }
+
+    private static void recordTime(Stream stream, ClientTime time, Reading reading, String device) {
+        if (stream.time == null || time.nowMs() >= stream.time.nowMs()) {
+            stream.time = time;
+            stream.reading = reading;
+            stream.device = device;
+        }
+    }
+
+    private void recordAnswer(ClientId client, ClientQueryBatcher.Answer answer) {
+        long nowMs = leadership.clock.getNowMs();
+        Stream stream = getStream(client.key(), nowMs);
+        ClientTime time = answer.time();
+        if (time != null) {
+            stream.absence = null;
+            recordTime(stream, time, new Reading(time.nowMs(), answer.startMs(), answer.endMs()), "");
+        } else {
+            stream.absentSinceMs = stream.absence == null ? nowMs : stream.absentSinceMs;
+            stream.absence = answer.absence();
+            stream.nextProbeMs = nowMs
+                    + Math.clamp((nowMs - stream.absentSinceMs) / 4, MIN_PROBE_INTERVAL_MS, MAX_PROBE_INTERVAL_MS);
+        }
+    }
+
+    private Stream getStream(long clientKey, long nowMs) {
+        Stream stream = streams.getAndMoveToLast(clientKey);
         if (stream == null) {
             while (!streams.isEmpty()
-                    && nowMs - streams.get(streams.firstLongKey()).lastBatchMs > STREAM_RETENTION_MS) {
+                    && nowMs - streams.get(streams.firstLongKey()).lastUseMs > MAX_PROBE_INTERVAL_MS) {
                 streams.removeFirst();
             }
             stream = new Stream();
-            streams.put(time.clientKey(), stream);
-        } else {
-            stream.meanIntervalMs +=
-                    (Math.min(nowMs - stream.lastBatchMs, 2 * MAX_GRACE_MS) - stream.meanIntervalMs) / SMOOTHING_COUNT;
+            streams.put(clientKey, stream);
         }
-        stream.lastBatchMs = nowMs;
-        // An older batch may precede the client's knowledge that a mailbox is here.
-        if (time.nowMs() >= stream.clientNowMs) {
-            stream.lastBlockMs = time.lastBlockMs();
-            stream.device = device;
-            stream.clientNowMs = time.nowMs();
-            stream.promiseMs = clock.hasExactBound() ? time.promiseMs() : 0;
-            stream.clock = clock;
-            stream.delayedMailboxIds = time.delayedMailboxIds();
-        }
+        stream.lastUseMs = nowMs;
+        return stream;
     }
 
-    /** Returns whether the mailbox's timers wait for promises. They do not if it has several senders, or if its client is gone. */
-    boolean isAwaited(Mailbox mailbox) {
-        if (!mailbox.hasLogicalTime()) {
-            return false;
+    /** Returns whether a message through the channel's gateway may have waited unseen, so that its arrival is not its send time. */
+    boolean isGatewayDelayed(Channel channel) {
+        InputProgress progress = channel.progress;
+        return channel.client != null
+                && (batcher.getOpenRequestMs(channel.client) > ShardClock.TOLERATED_DELAY_MS
+                        || (progress != null && progress.sequence == channel.getLastSequence() && !progress.isPresent));
+    }
+
+    /** Returns the least event time of the channel's future messages, without the blocked time that has postponed no timer yet. */
+    long findTimeMs(Frontier frontier, Mailbox mailbox, Channel channel) {
+        ClientId client = channel.client;
+        if (client == null) {
+            return Frontier.EXCLUDED;
         }
-        Channel channel = getChannel(mailbox);
-        return channel.getLiveClient() != null
-                || (channel.getUncertainty() == Uncertainty.CLIENT_TIMEOUT && findStream(channel) != null);
-    }
-
-    /** Returns the promise of the last batch. */
-    Promise findPushedPromise(Mailbox mailbox) {
-        Stream stream = findCoveringStream(mailbox);
-        return stream == null ? Promise.NONE : new Promise(stream.promiseMs + mailbox.inputOffsetMs, stream.clock);
-    }
-
-    /** Returns when to look for a further batch, or 0 if a timer with {@code dueMs} and {@code delayMs} should not wait for one. */
-    long findNextCheckMs(Mailbox mailbox, long dueMs, long delayMs) {
-        Stream stream = findCoveringStream(mailbox);
         long nowMs = leadership.clock.getNowMs();
-        long graceMs = Math.clamp(delayMs / GRACE_DIVISOR, MIN_GRACE_MS, MAX_GRACE_MS);
-        boolean expectsBatch = stream != null
-                && stream.meanIntervalMs <= graceMs
-                && nowMs - stream.lastBatchMs <= 2 * stream.meanIntervalMs + MIN_GRACE_MS
-                && nowMs - dueMs < 2 * graceMs;
-        return expectsBatch ? nowMs + Math.max(MIN_CHECK_INTERVAL_MS, (nowMs - dueMs) / 2) : 0;
+        Stream stream = getStream(client.key(), nowMs);
+        if (stream.absence != null
+                && (stream.absence == Uncertainty.NONE || nowMs - stream.lastBatchMs > BATCH_EVIDENCE_MS)) {
+            frontier.addMark(TimeFlags.createMark(stream.absence));
+            if (nowMs >= stream.nextProbeMs) {
+                queryStream(client, stream, null);
+            }
+            return Frontier.EXCLUDED;
+        }
+        InputProgress progress = channel.progress;
+        boolean hasAnswer = progress != null && progress.sequence == channel.getLastSequence();
+        // The blocked time of a console must not cost each of its mailboxes an event.
+        boolean mayHaveTimers = channel.isBound()
+                && nowMs + mailbox.clockOffsetMs - (channel.getLastStampMs() + channel.getOffsetMs()) < 2L * maxLagMs;
+        long blockedMs = progress != null && hasAnswer && mayHaveTimers
+                ? Math.max(0, channel.measureNewBlockMs(progress.blockedMs))
+                : 0;
+        long answeredMs = progress != null && hasAnswer ? progress.promiseMs : 0;
+        ClientTime time = stream.time;
+        boolean isCovered = time != null
+                && isCovered(stream, time, mailbox, channel)
+                && (!mayHaveTimers
+                        || time.lastBlockMs()
+                                <= Math.max(
+                                        channel.getLastStampMs(),
+                                        progress != null && progress.isPresent ? answeredMs : 0));
+        long promiseMs = Math.max(answeredMs, time != null && isCovered ? time.promiseMs() : 0);
+        long stampMs = Math.max(channel.getLastStampMs(), promiseMs - blockedMs);
+        long timeMs = convertTime(stream, mailbox, channel, stampMs);
+        frontier.blockedMs = mailbox.isMerging() ? 0 : blockedMs;
+        alignClock(frontier, stream, mailbox, channel, blockedMs);
+        if (timeMs < frontier.targetMs && !(isCovered && expectsBatch(stream, frontier.graceMs, nowMs))) {
+            if (time != null && isCovered && convertTime(stream, mailbox, channel, time.nowMs()) < frontier.targetMs) {
+                queryStream(client, stream, mailbox);
+            } else if (convertTime(stream, mailbox, channel, answeredMs) < frontier.targetMs || blockedMs > 0) {
+                queryChannel(frontier, client, mailbox, channel);
+            }
+        }
+        // A device behind HTTP may be about to repeat a request that a fault has delayed.
+        return client.isGateway() && !channel.isBound()
+                ? Math.min(timeMs, TimerHolds.predictWatermarkMs(leadership.clock, mailbox))
+                : timeMs;
     }
 
-    /** Asks the client, unless a query is in flight. */
-    void requestPromise(Mailbox mailbox) {
-        Wait wait = waits.computeIfAbsent(mailbox.id, _ -> new Wait());
-        if (wait.awaitsAnswer) {
+    /** A stream covers a channel once its client has sent a message to the mailbox here, or has answered about it. */
+    private static boolean isCovered(Stream stream, ClientTime time, Mailbox mailbox, Channel channel) {
+        boolean isKnownHere = (channel.progress != null && channel.progress.isCovered)
+                || (channel.isBound()
+                        && channel.getLastStampMs() + channel.getOffsetMs() > mailbox.arrivalMs + ARRIVAL_MARGIN_MS);
+        return isKnownHere
+                && time.promiseMs() != 0
+                && !time.delayedMailboxIds().contains(mailbox.id)
+                && (stream.device.isEmpty() || stream.device.equals(channel.sender.owner()));
+    }
+
+    /** Returns a lower bound for the event time of {@code stampMs}, or 0. */
+    private static long convertTime(Stream stream, Mailbox mailbox, Channel channel, long stampMs) {
+        if (stampMs <= 0) {
+            return 0;
+        }
+        if (channel.isBound()) {
+            return stampMs + channel.getOffsetMs();
+        }
+        Reading reading = stream.reading;
+        return reading == null
+                ? 0
+                : stampMs - reading.senderNowMs() + reading.minShardClockMs() + mailbox.clockOffsetMs;
+    }
+
+    private static boolean expectsBatch(Stream stream, long graceMs, long nowMs) {
+        return stream.meanIntervalMs <= graceMs
+                && nowMs - stream.lastBatchMs <= 2 * stream.meanIntervalMs + BATCH_JITTER_MS;
+    }
+
+    private void alignClock(Frontier frontier, Stream stream, Mailbox mailbox, Channel channel, long blockedMs) {
+        Reading reading = stream.reading;
+        InputProgress progress = channel.progress;
+        if (reading == null || !(stream.device.isEmpty() || stream.device.equals(channel.sender.owner()))) {
             return;
         }
-        wait.awaitsAnswer = true;
-        wait.queryStartMs = leadership.clock.getNowMs();
-        Channel channel = getChannel(mailbox);
-        ClientId client = Objects.requireNonNull(channel.client);
-        queries.querySequence(client, new ChannelKey(mailbox.id, channel.id), (uncertainty, answer) -> {
-            if (waits.get(mailbox.id) == wait) {
-                wait.awaitsAnswer = false;
-                boolean isCurrent = mailbox.hasLogicalTime()
-                        && mailbox.clockChannelId == channel.id
-                        && client.equals(channel.client);
-                listener.accept(
-                        mailbox, isCurrent ? evaluateAnswer(mailbox, client, wait, uncertainty, answer) : Promise.NONE);
+        if (progress != null && blockedMs > 0 && progress.isPresent && InputQueries.mustLogBlocks(mailbox)) {
+            queries.proposeAlignment(mailbox, channel, reading, progress.sequence);
+        } else if (InputQueries.isMisaligned(mailbox, channel, reading)) {
+            frontier.awaitsAlignment = true;
+            queries.proposeAlignment(mailbox, channel, reading, InputQueries.NO_BLOCK);
+        }
+    }
+
+    private void queryStream(ClientId client, Stream stream, @Nullable Mailbox mailbox) {
+        Set<Mailbox> waiting = stream.waitingMailboxes;
+        if (waiting == null) {
+            Set<Mailbox> mailboxes = new LinkedHashSet<>();
+            stream.waitingMailboxes = mailboxes;
+            waiting = mailboxes;
+            batcher.queryPromise(client, null, _ -> {
+                stream.waitingMailboxes = null;
+                List.copyOf(mailboxes).forEach(queries::notifyListener);
+            });
+        }
+        if (mailbox != null) {
+            waiting.add(mailbox);
+        }
+    }
+
+    private void queryChannel(Frontier frontier, ClientId client, Mailbox mailbox, Channel channel) {
+        InputProgress progress = channel.getOrCreateProgress();
+        if (!queries.tryBeginQuery(frontier, progress)) {
+            return;
+        }
+        long sequence = channel.getLastSequence();
+        long targetMs = frontier.targetMs;
+        batcher.queryPromise(client, new ChannelKey(mailbox.id, channel.id), promise -> {
+            boolean isValid = promise != null && client.equals(channel.client);
+            if (promise != null && isValid) {
+                recordPromise(client, mailbox, channel, sequence, promise);
             }
+            queries.finishQuery(
+                    mailbox,
+                    progress,
+                    isValid
+                            && (sequence != channel.getLastSequence()
+                                    || (progress.isPresent && progress.blockedMs == 0)),
+                    isValid && progress.isPresent && channel.isBound()
+                            ? InputQueries.measureBlockWaitMs(
+                                    mailbox,
+                                    progress.blockedMs,
+                                    targetMs - (progress.promiseMs - progress.blockedMs + channel.getOffsetMs()))
+                            : 0);
         });
     }
 
-    /** Forgets the queries about a mailbox that has left. */
-    void removeMailbox(Mailbox mailbox) {
-        waits.remove(mailbox.id);
-    }
-
-    void onTickProposed(Mailbox mailbox) {
-        Wait wait = waits.isEmpty() ? null : waits.get(mailbox.id);
-        if (wait != null && !wait.awaitsAnswer) {
-            waits.remove(mailbox.id);
+    private void recordPromise(
+            ClientId client, Mailbox mailbox, Channel channel, long sequence, ChannelPromise promise) {
+        InputProgress progress = channel.getOrCreateProgress();
+        // Blocked time cannot be assigned to a gap if a message has arrived meanwhile.
+        progress.sequence = promise.blockedMs() == 0 && promise.isPresent() ? channel.getLastSequence() : sequence;
+        progress.promiseMs = promise.promiseMs();
+        progress.blockedMs = promise.blockedMs();
+        progress.isPresent = promise.isPresent();
+        progress.isCovered |= promise.isPresent() && !client.isGateway();
+        Reading reading = getStream(client.key(), leadership.clock.getNowMs()).reading;
+        if (reading != null && !channel.isBound() && !promise.isPresent() && !client.isGateway()) {
+            // The first batch is delayed, so its arrival would give a wrong offset.
+            queries.proposeAlignment(mailbox, channel, reading, InputQueries.NO_BLOCK);
         }
-    }
-
-    private Promise evaluateAnswer(Mailbox mailbox, ClientId client, Wait wait, Uncertainty uncertainty, long answer) {
-        boolean isGone = answer == ClientQueryBatcher.CLIENT_GONE;
-        long stampMs = answer >> 1;
-        long promiseMs = stampMs + mailbox.inputOffsetMs;
-        long nowMs = leadership.clock.getNowMs();
-        // Time in which this shard or this leader did not work is no fault of the client.
-        wait.stalledMs = promiseMs > wait.promiseMs || leadership.clock.isDelayed()
-                ? 0
-                : wait.stalledMs + (int) Math.min(nowMs - wait.lastAnswerMs, 2 * TimerDriver.RETRY_DELAY_MS);
-        wait.promiseMs = promiseMs;
-        wait.lastAnswerMs = nowMs;
-        if (isGone || wait.stalledMs > TimerDriver.MAX_OUTAGE_MS) {
-            getChannel(mailbox).ignoreClient(isGone ? uncertainty : Uncertainty.OUTAGE);
-            waits.remove(mailbox.id);
-            return Promise.NONE;
-        }
-        boolean isPresent = (answer & 1) != 0;
-        // The offset of the mailbox's last batch lacks the time for which the client's clock has stopped since.
-        long minWallOffsetMs = leadership.context.loop().getWallClockMs() - (nowMs - wait.queryStartMs) - stampMs;
-        long wallOffsetMs = isPresent && minWallOffsetMs > mailbox.inputWallOffsetMs + SenderClock.MAX_WALL_ERROR_MS
-                ? minWallOffsetMs
-                : mailbox.inputWallOffsetMs;
-        return new Promise(
-                promiseMs,
-                new SenderClock(client.key(), stampMs, wallOffsetMs, wait.queryStartMs, isPresent, List.of()));
-    }
-
-    /** A stream covers a mailbox once the client has sent it a message on this shard. */
-    private @Nullable Stream findCoveringStream(Mailbox mailbox) {
-        Stream stream = mailbox.lastMessageClockMs == 0 ? null : findStream(getChannel(mailbox));
-        return stream == null
-                        || stream.promiseMs == 0
-                        || mailbox.lastStampMs < stream.lastBlockMs
-                        || stream.delayedMailboxIds.contains(mailbox.id)
-                ? null
-                : stream;
-    }
-
-    /** Returns null unless the channel's client has sent a recent batch. */
-    private @Nullable Stream findStream(Channel channel) {
-        Stream stream = streams.get(Objects.requireNonNull(channel.client).key());
-        return stream != null
-                        && leadership.clock.getNowMs() - stream.lastBatchMs <= STREAM_RETENTION_MS
-                        && (stream.device.isEmpty() || stream.device.equals(channel.sender.owner()))
-                ? stream
-                : null;
-    }
-
-    private static Channel getChannel(Mailbox mailbox) {
-        return Objects.requireNonNull(mailbox.channels.findById(mailbox.clockChannelId));
     }
 }

@@ -1,11 +1,13 @@
 package io.postrider.core.shard.timer;
 
+import io.postrider.core.context.TimeSettings;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Response;
@@ -14,51 +16,70 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjLongConsumer;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Asks clients for the last sequences that they have sent, in one request at a time for each client. */
+/** Asks clients for their promises, in one request at a time for each client. */
 final class ClientQueryBatcher {
-    /** Replaces the sequence if the client has closed or timed out. */
-    static final long CLIENT_GONE = -1;
-
-    private static final int REQUEST_INTERVAL_MS = 25;
     private static final int MAX_REQUEST_CHANNELS = 8192;
     private static final int SHARD_CHECK_DELAY_MS = 5000;
+
     /** By then, a device has repeated the requests that it had in that gateway. */
     private static final int MAX_GATEWAY_ABSENCE_MS = 60_000;
 
     private final Leadership leadership;
-    private final boolean asksForPromises;
+    private final TimeSettings settings;
+    private final BiConsumer<ClientId, Answer> listener;
 
-    /** The waiting items of each client that has a request in flight, or has had one within the interval. */
-    private final Map<ClientId, List<Item>> queues = new HashMap<>();
+    /** Each client that has a request in flight, or has had one within the interval. */
+    private final Map<ClientId, Queue> queues = new HashMap<>();
 
-    private record Item(ChannelKey channel, ObjLongConsumer<Uncertainty> callback) {}
+    /**
+     * What a client has answered between two times of the shard's clock.
+     *
+     * @param time null if the client has closed or timed out
+     * @param absence in that case, the uncertainty of ignoring it
+     */
+    record Answer(long startMs, long endMs, @Nullable ClientTime time, Uncertainty absence) {}
 
-    ClientQueryBatcher(Leadership leadership, boolean asksForPromises) {
-        this.asksForPromises = asksForPromises;
-        this.leadership = leadership;
+    private record Item(@Nullable ChannelKey channel, Consumer<@Nullable ChannelPromise> callback) {}
+
+    private static final class Queue {
+        final List<Item> items = new ArrayList<>();
+
+        /** When the open request started, or 0. */
+        long requestStartMs;
     }
 
-    /** {@code callback} later gets a sequence or promise that the client has read after this call. */
-    void querySequence(ClientId client, ChannelKey channel, ObjLongConsumer<Uncertainty> callback) {
-        List<Item> queue = queues.get(client);
+    /** {@code listener} gets each answer before the callbacks do. */
+    ClientQueryBatcher(Leadership leadership, BiConsumer<ClientId, Answer> listener) {
+        this.leadership = leadership;
+        this.listener = listener;
+        settings = leadership.context.settings().time();
+    }
+
+    /** {@code callback} later gets a promise that the client has given after this call, or null without a channel or a client. */
+    void queryPromise(ClientId client, @Nullable ChannelKey channel, Consumer<@Nullable ChannelPromise> callback) {
+        Queue queue = queues.get(client);
         if (queue == null) {
-            List<Item> newQueue = new ArrayList<>();
+            Queue newQueue = new Queue();
             queues.put(client, newQueue);
             leadership.execute(() -> sendNextRequest(client, newQueue));
             queue = newQueue;
         }
-        queue.add(new Item(channel, callback));
+        queue.items.add(new Item(channel, callback));
     }
 
-    /** Returns the promise without its blocked time, and in the lowest bit whether it is the present. */
-    private static long packPromise(ChannelPromise promise) {
-        return ((promise.promiseMs() - promise.blockedMs()) << 1) | (promise.isPresent() ? 1 : 0);
+    /** Returns the age of the open request to {@code client}, or 0. */
+    long getOpenRequestMs(ClientId client) {
+        Queue queue = queues.get(client);
+        return queue == null || queue.requestStartMs == 0 ? 0 : leadership.clock.getNowMs() - queue.requestStartMs;
     }
 
-    private void sendNextRequest(ClientId client, List<Item> queue) {
-        if (queue.isEmpty()) {
+    private void sendNextRequest(ClientId client, Queue queue) {
+        if (queue.items.isEmpty()) {
             queues.remove(client);
         } else {
             new Request(client, queue).sendRequest();
@@ -68,20 +89,20 @@ final class ClientQueryBatcher {
     private final class Request {
         private final long startMs = leadership.clock.getNowMs();
         private final ClientId client;
-        private final List<Item> queue;
+        private final Queue queue;
         private final List<Item> items;
         private Cancellable call = Cancellable.NONE;
         private final Cancellable timeout;
         private Cancellable shardCheck;
 
-        Request(ClientId client, List<Item> queue) {
+        Request(ClientId client, Queue queue) {
             this.client = client;
             this.queue = queue;
-            List<Item> first = queue.subList(0, Math.min(queue.size(), MAX_REQUEST_CHANNELS));
+            queue.requestStartMs = startMs;
+            List<Item> first = queue.items.subList(0, Math.min(queue.items.size(), MAX_REQUEST_CHANNELS));
             items = List.copyOf(first);
             first.clear();
-            timeout =
-                    leadership.schedule(TimerDriver.MAX_OUTAGE_MS, () -> finishRequest(List.of(), Uncertainty.OUTAGE));
+            timeout = leadership.schedule(settings.maxLagMs(), () -> failRequest(Uncertainty.OUTAGE));
             shardCheck = leadership.schedule(SHARD_CHECK_DELAY_MS, this::checkShard);
         }
 
@@ -91,14 +112,14 @@ final class ClientQueryBatcher {
                     .context
                     .cluster()
                     .checkShardAbsence(
-                            client.shardId(),
-                            () -> complete.accept(() -> finishRequest(List.of(), Uncertainty.CLIENT_TIMEOUT))));
+                            client.shardId(), () -> complete.accept(() -> failRequest(Uncertainty.CLIENT_TIMEOUT))));
         }
 
         void sendRequest() {
-            List<ChannelKey> channels = items.stream().map(Item::channel).toList();
+            List<ChannelKey> channels =
+                    items.stream().map(Item::channel).filter(Objects::nonNull).toList();
             DataRequest.QueryClient query =
-                    new DataRequest.QueryClient(client.key(), leadership.context.shardId(), channels, asksForPromises);
+                    new DataRequest.QueryClient(client.key(), leadership.context.shardId(), channels, true);
             call = leadership.track(complete -> leadership
                     .context
                     .cluster()
@@ -106,52 +127,42 @@ final class ClientQueryBatcher {
         }
 
         private void onResponse(Response response) {
-            if (!(response
-                    instanceof
-                    DataResponse.ClientSequences(
-                            List<Long> sequences,
-                            boolean hasTimedOut,
-                            long absentMs,
-                            List<ChannelPromise> promises,
-                            var _))) {
-                call = leadership.schedule(TimerDriver.RETRY_DELAY_MS, this::sendRequest);
-            } else if (hasTimedOut) {
-                boolean isIrrelevant = client.isGateway() && absentMs >= MAX_GATEWAY_ABSENCE_MS;
-                finishRequest(sequences, isIrrelevant ? Uncertainty.NONE : Uncertainty.CLIENT_TIMEOUT);
+            if (!(response instanceof DataResponse.ClientSequences answer)) {
+                call = leadership.schedule(settings.maxQueryIntervalMs(), this::sendRequest);
+                return;
+            }
+            if (answer.time() == null) {
+                boolean isIrrelevant = client.isGateway() && answer.absentMs() >= MAX_GATEWAY_ABSENCE_MS;
+                failRequest(answer.hasTimedOut() && !isIrrelevant ? Uncertainty.CLIENT_TIMEOUT : Uncertainty.NONE);
+                return;
+            }
+            long nowMs = leadership.clock.getNowMs();
+            Runnable finish =
+                    () -> finishRequest(new Answer(startMs, nowMs, answer.time(), Uncertainty.NONE), answer.promises());
+            // A gateway that was paused answers before it has read its waiting requests.
+            long delayMs = client.isGateway() ? ShardClock.computeHoldMs(nowMs - startMs, nowMs - startMs) : 0;
+            if (delayMs == 0) {
+                finish.run();
             } else {
-                onAnswer(
-                        asksForPromises
-                                ? promises.stream()
-                                        .map(ClientQueryBatcher::packPromise)
-                                        .toList()
-                                : sequences);
+                call = leadership.schedule(delayMs, finish);
             }
         }
 
-        /** A client that was paused answers before its application sends, and a gateway before it has read its waiting requests. */
-        private void onAnswer(List<Long> sequences) {
-            long elapsedMs = leadership.clock.getNowMs() - startMs;
-            if (asksForPromises
-                    || sequences.isEmpty()
-                    || (!client.isGateway() && elapsedMs < DataRequest.EndedSilence.MIN_DURATION_MS)) {
-                finishRequest(sequences, Uncertainty.NONE);
-            } else {
-                long delayMs = client.isGateway()
-                        ? ShardClock.computeHoldMs(elapsedMs, elapsedMs)
-                        : ShardClock.TOLERATED_DELAY_MS;
-                call = leadership.schedule(delayMs, () -> finishRequest(sequences, Uncertainty.NONE));
-            }
+        private void failRequest(Uncertainty absence) {
+            finishRequest(new Answer(startMs, leadership.clock.getNowMs(), null, absence), List.of());
         }
 
-        private void finishRequest(List<Long> sequences, Uncertainty uncertainty) {
+        private void finishRequest(Answer answer, List<ChannelPromise> promises) {
             call.cancel();
             timeout.cancel();
             shardCheck.cancel();
-            leadership.schedule(REQUEST_INTERVAL_MS, () -> sendNextRequest(client, queue));
-            for (int index = 0; index < items.size(); index++) {
-                items.get(index)
-                        .callback()
-                        .accept(uncertainty, index < sequences.size() ? sequences.get(index) : CLIENT_GONE);
+            queue.requestStartMs = 0;
+            leadership.schedule(settings.minQueryIntervalMs(), () -> sendNextRequest(client, queue));
+            listener.accept(client, answer);
+            int index = 0;
+            for (Item item : items) {
+                item.callback()
+                        .accept(item.channel() != null && index < promises.size() ? promises.get(index++) : null);
             }
         }
     }

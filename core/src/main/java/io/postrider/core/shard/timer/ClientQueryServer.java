@@ -31,6 +31,7 @@ public final class ClientQueryServer {
     /** A single poll after a close may have overlapped it, so timers await its client only for the hold and one more round trip. */
     private static final int REOPEN_TIMEOUT_MS = 2 * DataRequest.PollQueries.HOLD_MS;
 
+    private static final int MAX_IGNORED_QUERY_MS = 30_000;
     private static final int MAX_CLOSED_CLIENTS = 16_384;
 
     private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), false, 0);
@@ -228,7 +229,7 @@ public final class ClientQueryServer {
                 client.failQueries(CLIENT_CLOSED);
             }
             boolean ignoresQuery = !client.queries.isEmpty()
-                    && elapsedMs - client.queries.values().iterator().next().startMs() > TimerDriver.MAX_STALL_MS;
+                    && elapsedMs - client.queries.values().iterator().next().startMs() > MAX_IGNORED_QUERY_MS;
             if (ignoresQuery || hasTimedOut(client)) {
                 client.failQueries(CLIENT_TIMED_OUT);
             }

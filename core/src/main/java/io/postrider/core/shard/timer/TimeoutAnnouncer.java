@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Tells the mailboxes upstream of a watchdog its timeout, so that they know which silences to pass on. */
+/** Tells the mailboxes upstream of a timer its timeout, so that they sort their messages and stamp their sends. */
 public final class TimeoutAnnouncer {
     private final Leadership leadership;
 
@@ -29,9 +29,7 @@ public final class TimeoutAnnouncer {
     }
 
     public void onMailboxChanged(Mailbox mailbox) {
-        long timeoutMs = mailbox.isShorterDownstreamTimeout(mailbox.shortestTimeoutMs)
-                ? mailbox.shortestTimeoutMs
-                : mailbox.downstreamTimeoutMs;
+        long timeoutMs = mailbox.getMinTimeoutMs();
         int afterChannelId = timeoutMs == mailbox.announcedTimeoutMs ? mailbox.announcedChannelId : 0;
         if (timeoutMs == 0 || afterChannelId == mailbox.lastChannelId) {
             return;
@@ -44,14 +42,16 @@ public final class TimeoutAnnouncer {
                         .mapToObj(mailbox.channels::findById)
                         .filter(Objects::nonNull)
                 : mailbox.channels.asList().stream();
-        channels.filter(UpstreamWatermarks::isLink)
+        channels.filter(channel -> channel.isLink() && !channel.closed)
                 .forEach(channel -> announceTimeout(channel.sender.identity().name(), timeoutMs));
     }
 
     private void announceTimeout(String source, long timeoutMs) {
         leadership.callMailbox(source, 0, RequestId.NONE, new Operation.AnnounceTimeout(timeoutMs), (_, result) -> {
             if (result instanceof Failure failure && failure.code().isRetryable()) {
-                leadership.schedule(TimerDriver.RETRY_DELAY_MS, () -> announceTimeout(source, timeoutMs));
+                leadership.schedule(
+                        leadership.context.settings().time().maxQueryIntervalMs(),
+                        () -> announceTimeout(source, timeoutMs));
             }
         });
     }

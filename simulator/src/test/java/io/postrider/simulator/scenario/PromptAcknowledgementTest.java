@@ -14,14 +14,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The watchdog in "rig" of a gateway whose messages to other mailboxes wait for overdue timers. */
-class DeferredClientTest {
+/** The watchdog in "rig" of a gateway whose messages to other mailboxes follow overdue timers. No acknowledgement waits for those. */
+class PromptAcknowledgementTest {
+    private static final long MAX_WAIT_MS = 50;
+
     private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
     private final SenderHistory gateway = scenario.openSender("gateway");
     private final List<Uncertainty> alarms = new ArrayList<>();
     private long timeoutMs = 2000;
 
-    DeferredClientTest() {
+    PromptAcknowledgementTest() {
         scenario.createMailbox("rig", scenario.getMachine(0), "group");
         scenario.createMailbox("first", scenario.getMachine(1), "group");
         scenario.createMailbox("second", scenario.getMachine(2), "group");
@@ -38,63 +40,63 @@ class DeferredClientTest {
     }
 
     @Test
-    void consecutiveWaitsRaiseNoAlarm() {
-        checkConsecutiveWaits();
+    void twoOverdueTimersRaiseNoAlarm() {
+        checkTwoOverdueTimers();
     }
 
-    private void checkConsecutiveWaits() {
+    private void checkTwoOverdueTimers() {
         sendMessages("rig", "first", "second");
         delayTimers("first", 5000);
         delayTimers("second", 9000);
         scenario.scheduler.runFor(700);
         sendMessages("rig");
-        assertThat(measureWaitMs("first")).isGreaterThan(3000);
-        assertThat(measureWaitMs("second")).isGreaterThan(3000);
+        assertThat(measureWaitMs("first")).isLessThan(MAX_WAIT_MS);
+        assertThat(measureWaitMs("second")).isLessThan(MAX_WAIT_MS);
         resumeHeartbeats(700);
         assertThat(alarms).isEmpty();
     }
 
     @Test
-    void waitAfterADeferredHeartbeatRaisesNoAlarm() {
+    void stagedHeartbeatRaisesOnlyTheAlarmOfItsSilence() {
         sendMessages("rig", "first");
         delayTimers("rig", 4000);
         delayTimers("first", 9000);
         scenario.scheduler.runFor(2500);
-        assertThat(measureWaitMs("rig")).isGreaterThan(1000);
-        assertThat(measureWaitMs("first")).isGreaterThan(3000);
+        assertThat(measureWaitMs("rig")).isLessThan(MAX_WAIT_MS);
+        assertThat(measureWaitMs("first")).isLessThan(MAX_WAIT_MS);
         resumeHeartbeats(700);
         assertThat(alarms).as("the alarm of the real silence").hasSize(1);
     }
 
     @Test
-    void deviceThatFallsSilentAfterConsecutiveWaitsRaisesACertainAlarm() {
-        checkConsecutiveWaits();
+    void deviceThatFallsSilentAfterwardsRaisesACertainAlarm() {
+        checkTwoOverdueTimers();
         scenario.scheduler.runFor(2200);
         assertThat(alarms).containsExactly(Uncertainty.NONE);
     }
 
     @Test
-    void waitOfANewChannelRaisesNoAlarm() {
+    void overdueTimerBeforeANewChannelRaisesNoAlarm() {
         sendMessages("rig", "first");
         delayTimers("first", 5000);
         delayTimers("second", 9000);
         scenario.scheduler.runFor(700);
         sendMessages("rig");
-        assertThat(measureWaitMs("first")).isGreaterThan(3000);
-        assertThat(measureWaitMs("second")).isGreaterThan(3000);
+        assertThat(measureWaitMs("first")).isLessThan(MAX_WAIT_MS);
+        assertThat(measureWaitMs("second")).isLessThan(MAX_WAIT_MS);
         resumeHeartbeats(700);
         assertThat(alarms).isEmpty();
     }
 
     @Test
-    void waitThatShiftsTheHeartbeatRaisesNoAlarm() {
+    void overdueTimerDoesNotShiftTheHeartbeat() {
         timeoutMs = 10_000;
         sendMessages("rig", "first");
         scenario.scheduler.runFor(8300);
         delayTimers("first", 3000);
         scenario.scheduler.runFor(700);
         sendMessages("rig");
-        assertThat(measureWaitMs("first")).isGreaterThan(2000);
+        assertThat(measureWaitMs("first")).isLessThan(MAX_WAIT_MS);
         resumeHeartbeats(9000);
         assertThat(alarms).isEmpty();
     }

@@ -8,9 +8,11 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
@@ -22,8 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** While timers wait, only a message that would hide a silence waits with them. */
-class SilenceGateTest {
+/** In a mailbox with several senders, a message is acknowledged at once, but runs only after those that were sent earlier. */
+class StagingTest {
     private static final int TIMEOUT_MS = 300;
     private static final int SILENCE_MS = 600;
 
@@ -33,8 +35,9 @@ class SilenceGateTest {
     private final SendStream second;
     private final SenderHistory deadSender;
     private int expirationCount;
+    private int expirationsBeforeLastRun;
 
-    SilenceGateTest() {
+    StagingTest() {
         scenario.createMailbox("rig", scenario.getMachine(0), "timers");
         first = scenario.openSender(null).getStream("rig");
         second = scenario.openSender(null).getStream("rig");
@@ -43,6 +46,13 @@ class SilenceGateTest {
             @Override
             public void onLogLine(MailboxHistory mailbox, LogLine line) {
                 expirationCount++;
+            }
+
+            @Override
+            public void onRunCommitted(GroupHistory group, Run run) {
+                if (run.getInvocation().message() != null) {
+                    expirationsBeforeLastRun = expirationCount;
+                }
             }
         });
     }
@@ -60,8 +70,9 @@ class SilenceGateTest {
 
         scheduler.runFor(SILENCE_MS);
         sendMessages(first);
-        assertThat(expirationCount).isZero();
-        assertThat(scheduler.runUntil(() -> first.getUnansweredCount() == 0, isClusterPaused ? 1600 : 6000))
+        assertThat(first.getUnansweredCount()).isZero();
+        assertThat(expirationCount).isEqualTo(isClusterPaused ? 4 : 0);
+        assertThat(scheduler.runUntil(() -> first.messages.getLast().acceptance != null, 6000))
                 .isTrue();
         scheduler.runFor(SILENCE_MS);
         sendMessages(first);
@@ -92,7 +103,8 @@ class SilenceGateTest {
         deadSender.client.kill();
         scheduler.runFor(SILENCE_MS);
         sendMessages(first);
-        assertThat(scheduler.runUntil(() -> first.getUnansweredCount() == 0, 6000))
+        assertThat(first.getUnansweredCount()).isZero();
+        assertThat(scheduler.runUntil(() -> first.messages.getLast().acceptance != null, 6000))
                 .isTrue();
         for (SendStream stream : List.of(second, first, second)) {
             scheduler.runFor(SILENCE_MS);
@@ -115,10 +127,8 @@ class SilenceGateTest {
 
         scheduler.runFor(2 * SILENCE_MS);
         sendMessages(first);
-        scenario.waitUntilAnswered(first);
-        scheduler.runFor(100);
-
-        assertThat(expirationCount).isEqualTo(2);
+        waitUntilLastRun(first);
+        assertThat(expirationsBeforeLastRun).isEqualTo(2);
         scenario.finishAndCheck();
     }
 
@@ -146,8 +156,7 @@ class SilenceGateTest {
                 pauseCluster();
             }
             for (SendStream stream : streams) {
-                // The hold lasts 2 s.
-                assertThat(count < 8 || stream.getUnansweredCount() == 0).isTrue();
+                assertThat(stream.getUnansweredCount()).isZero();
                 stream.sendMessage(20);
                 scheduler.runFor(SILENCE_MS / senderCount);
             }
@@ -162,10 +171,8 @@ class SilenceGateTest {
 
         scheduler.runFor(SILENCE_MS);
         sendMessages(first);
-        scenario.waitUntilAnswered(first);
-        scheduler.runFor(100);
-
-        assertThat(expirationCount).isOne();
+        waitUntilLastRun(first);
+        assertThat(expirationsBeforeLastRun).isOne();
         scenario.finishAndCheck();
     }
 
@@ -177,10 +184,8 @@ class SilenceGateTest {
 
         scheduler.runFor(SILENCE_MS);
         sendMessages(first);
-        scenario.waitUntilAnswered(first);
-        scheduler.runFor(100);
-
-        assertThat(expirationCount).isOne();
+        waitUntilLastRun(first);
+        assertThat(expirationsBeforeLastRun).isOne();
         scenario.finishAndCheck();
     }
 
@@ -197,10 +202,8 @@ class SilenceGateTest {
 
         scheduler.runFor(SILENCE_MS);
         sendMessages(streams);
-        assertThat(streams).allMatch(stream -> stream.getUnansweredCount() == 1);
-        scheduler.runFor(2000);
-
         assertThat(streams).allMatch(stream -> stream.getUnansweredCount() == 0);
+        scheduler.runFor(2000);
         // Each of the four timers expires before the last messages, and two after them.
         assertThat(expirationCount).isEqualTo(6);
     }
@@ -237,6 +240,11 @@ class SilenceGateTest {
             stream.sendMessage(20);
             scheduler.runFor(60);
         }
+    }
+
+    private void waitUntilLastRun(SendStream stream) {
+        assertThat(stream.getUnansweredCount()).isZero();
+        scenario.waitUntilHandled(stream.mailbox);
     }
 
     private void pauseCluster() {

@@ -1,0 +1,23 @@
+package io.postrider.core.context;
+
+/**
+ * How a leader waits for the promises of a mailbox's inputs. See journal/design/logical-time.md.
+ *
+ * @param maxLagMs the time after which an input that does not deliver is no longer awaited, because it may be lost for good
+ * @param stallTimeoutMs the time after which a relay's faulty or slow group, or its refused sends, are no longer awaited
+ * @param operationWaitMs the time for which an attach, detach or replacement waits for staged messages; it exceeds a client's timeout
+ * @param minQueryIntervalMs the least time between two queries to a client
+ * @param maxQueryIntervalMs the greatest time between two queries about an awaited input
+ * @param queriesPerMs bounds the queries of a mailbox with many inputs, whose messages then wait longer
+ * @param graceDivisor a timer waits for the next batch of a busy client for about this fraction of its delay, before it asks
+ */
+public record TimeSettings(
+        int maxLagMs,
+        int stallTimeoutMs,
+        int operationWaitMs,
+        int minQueryIntervalMs,
+        int maxQueryIntervalMs,
+        int queriesPerMs,
+        int graceDivisor) {
+    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16);
+}

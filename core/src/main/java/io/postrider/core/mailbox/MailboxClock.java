@@ -1,0 +1,53 @@
+package io.postrider.core.mailbox;
+
+import org.jspecify.annotations.Nullable;
+
+/** The replicated times of a mailbox. They are on its own clock, which travels with it. See journal/design/logical-time.md. */
+public abstract class MailboxClock extends MailboxExecution {
+
+    /** The mailbox's clock minus its shard's. Between two shards it is the clock itself, which then stands still. */
+    public long clockOffsetMs;
+
+    /** The wall clock minus the mailbox's clock. */
+    public long wallOffsetMs;
+
+    /** The greatest event time so far. */
+    public long lastEventTimeMs;
+
+    /** The {@code ctx.nowMs} of the last event with an event time. */
+    public long lastNowMs;
+
+    /** The total time for which its only input has been blocked. Its sends pass that on. It can overflow. */
+    public int lagMs;
+
+    /** The shortest timeout in the mailboxes that its sends can reach, or 0 if none of them has timers. */
+    public long downstreamTimeoutMs;
+
+    /** Null unless events wait for the promises of other inputs. */
+    public @Nullable Stage stage;
+
+    boolean hasTimerHandler;
+    int openChannelCount;
+
+    MailboxClock(MessageStore store) {
+        super(store);
+    }
+
+    /** Returns whether timers depend on the order of its messages, here or downstream. */
+    public final boolean affectsTimers() {
+        return hasTimerHandler || feedsTimers();
+    }
+
+    public final boolean hasOneInput() {
+        return openChannelCount == 1 && stage == null;
+    }
+
+    public final boolean feedsTimers() {
+        return downstreamTimeoutMs != 0;
+    }
+
+    /** Returns whether it sorts the messages of several inputs by their event times. */
+    public final boolean isMerging() {
+        return stage != null || (openChannelCount > 1 && affectsTimers());
+    }
+}

@@ -1,0 +1,21 @@
+package io.postrider.core.mailbox;
+
+/**
+ * A saved message that has no offset yet, or with {@code postponementMs} the postponement of its sender's timers.
+ *
+ * @param timeMs its event time
+ * @param flags its {@code TimeFlags}
+ */
+public record StagedEvent(
+        long timeMs, String sender, long acceptedAtMs, long sequence, int flags, byte[] body, long postponementMs) {
+    private static final int OVERHEAD_BYTES = 112;
+
+    public boolean isMessage() {
+        return postponementMs == 0;
+    }
+
+    /** Returns the approximate heap use. */
+    public long getByteCount() {
+        return OVERHEAD_BYTES + (long) body.length;
+    }
+}

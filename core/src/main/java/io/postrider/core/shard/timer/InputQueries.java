@@ -1,0 +1,114 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.context.TimeSettings;
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.InputProgress;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.ClockAligner;
+import io.postrider.core.state.Command;
+import java.util.function.Consumer;
+
+/** What the queries to clients and to relays share: their pace, and the logging of what an answer shows about a sender's clock. */
+final class InputQueries {
+    /** The sequence of an alignment that applies no blocked time. */
+    static final long NO_BLOCK = -1;
+
+    /** A later retry waits for the next check of a timer or a stage. */
+    private static final int MAX_PROMPT_RETRY_MS = 16;
+
+    private final Leadership leadership;
+    private final TimeSettings settings;
+    private final Consumer<Mailbox> listener;
+
+    /** A sender's clock showed {@code senderNowMs} between these times of the shard's. {@code minShardClockMs} is 0 if unknown. */
+    record Reading(long senderNowMs, long minShardClockMs, long maxShardClockMs) {}
+
+    InputQueries(Leadership leadership, Consumer<Mailbox> listener) {
+        this.leadership = leadership;
+        this.listener = listener;
+        settings = leadership.context.settings().time();
+    }
+
+    /** Returns whether the caller must send a query now, and later call {@link #finishQuery}. */
+    boolean tryBeginQuery(Frontier frontier, InputProgress progress) {
+        if (progress.awaitsAnswer
+                || progress.nextQueryMs > leadership.clock.getNowMs()
+                || frontier.remainingQueryCount == 0) {
+            return false;
+        }
+        frontier.remainingQueryCount--;
+        progress.awaitsAnswer = true;
+        return true;
+    }
+
+    /**
+     * Returns when an input that is up to date will reach its target, if only blocked time keeps it back, and otherwise 0.
+     *
+     * @param remainingMs the target minus the promise, both with {@code blockedMs}
+     */
+    static long measureBlockWaitMs(Mailbox mailbox, long blockedMs, long remainingMs) {
+        return blockedMs > 0 && !mustLogBlocks(mailbox) ? Math.max(1, remainingMs) : 0;
+    }
+
+    /** An input that does not advance is asked ever less often, unless {@code expectedWaitMs} is known and not 0. */
+    void finishQuery(Mailbox mailbox, InputProgress progress, boolean hasAdvanced, long expectedWaitMs) {
+        progress.awaitsAnswer = false;
+        progress.retryDelayMs =
+                hasAdvanced ? 0 : Math.clamp(2L * progress.retryDelayMs, 1, settings.maxQueryIntervalMs());
+        long delayMs = Math.max(
+                expectedWaitMs == 0 ? progress.retryDelayMs : Math.min(expectedWaitMs, settings.maxQueryIntervalMs()),
+                mailbox.channels.asList().size() / settings.queriesPerMs());
+        progress.nextQueryMs = leadership.clock.getNowMs() + delayMs;
+        notifyListener(mailbox);
+        if (delayMs > 0 && (delayMs <= MAX_PROMPT_RETRY_MS || expectedWaitMs != 0)) {
+            leadership.schedule(delayMs, () -> notifyListener(mailbox));
+        }
+    }
+
+    void notifyListener(Mailbox mailbox) {
+        if (leadership.state.findMailbox(mailbox.id) == mailbox) {
+            listener.accept(mailbox);
+        }
+    }
+
+    /** Returns whether {@code reading} contradicts the channel's offset by enough to delay messages or timers. */
+    static boolean isMisaligned(Mailbox mailbox, Channel channel, Reading reading) {
+        return channel.isBound()
+                && Math.abs(ClockAligner.measureErrorMs(
+                                mailbox,
+                                reading.senderNowMs() + channel.getOffsetMs(),
+                                reading.minShardClockMs(),
+                                reading.maxShardClockMs()))
+                        > mailbox.getToleranceMs() / 4;
+    }
+
+    /**
+     * Returns whether blocked time must postpone timers before the sender's next message. Otherwise ticks only lag by it, because that
+     * message can show that the sender did not wait.
+     */
+    static boolean mustLogBlocks(Mailbox mailbox) {
+        return mailbox.isMerging() || mailbox.feedsTimers();
+    }
+
+    /** Also applies the blocked time of the channel's last answer, unless {@code sequence} is {@link #NO_BLOCK}. */
+    void proposeAlignment(Mailbox mailbox, Channel channel, Reading reading, long sequence) {
+        InputProgress progress = channel.getOrCreateProgress();
+        if (progress.awaitsAlignment) {
+            return;
+        }
+        progress.awaitsAlignment = true;
+        Command command = new Command.AlignClock(
+                mailbox.id,
+                channel.id,
+                reading.senderNowMs(),
+                reading.minShardClockMs(),
+                reading.maxShardClockMs(),
+                sequence,
+                progress.blockedMs);
+        leadership.propose(command, 0, _ -> {
+            progress.awaitsAlignment = false;
+            notifyListener(mailbox);
+        });
+    }
+}

@@ -1,0 +1,113 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.context.TimeSettings;
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.InputProgress;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.Uncertainty;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Computes the frontier of a mailbox from the promises of its inputs, and asks those that are behind. */
+final class InputTracker {
+    /** A mailbox with more channels is scanned at most once per millisecond for each such number. */
+    private static final int CHANNELS_PER_SCAN_MS = 1000;
+
+    private static final int MAX_QUERIES_PER_SCAN = 8192;
+
+    final ClientPromises clients;
+
+    private final Leadership leadership;
+    private final TimeSettings settings;
+    private final LinkPromises links;
+    private final Long2ObjectOpenHashMap<Scan> recentScans = new Long2ObjectOpenHashMap<>();
+
+    private record Scan(Frontier frontier, long expiryMs) {}
+
+    /** {@code listener} gets a mailbox whose frontier may have advanced. */
+    InputTracker(Leadership leadership, Consumer<Mailbox> listener) {
+        this.leadership = leadership;
+        settings = leadership.context.settings().time();
+        InputQueries queries = new InputQueries(leadership, listener);
+        clients = new ClientPromises(leadership, queries);
+        links = new LinkPromises(leadership, queries);
+    }
+
+    /** See {@link Frontier} for the parameters. The caller must repeat the call until the frontier has reached {@code targetMs}. */
+    Frontier computeFrontier(Mailbox mailbox, long targetMs, long graceMs) {
+        long nowMs = leadership.clock.getNowMs();
+        List<Channel> channels = mailbox.channels.asList();
+        int scanIntervalMs = channels.size() / CHANNELS_PER_SCAN_MS;
+        Scan recent = scanIntervalMs == 0 ? null : recentScans.get(mailbox.id);
+        if (recent != null && nowMs < recent.expiryMs()) {
+            return recent.frontier();
+        }
+        Frontier frontier = new Frontier(nowMs + mailbox.clockOffsetMs, targetMs, graceMs, MAX_QUERIES_PER_SCAN);
+        for (int index = 0; index < channels.size(); index++) {
+            Channel channel = channels.get(index);
+            if (!channel.closed) {
+                addInput(frontier, mailbox, channel, nowMs);
+            }
+        }
+        if (mailbox.isMerging()) {
+            // An earlier message would get this time anyway.
+            frontier.timeMs = Math.max(frontier.timeMs, mailbox.lastEventTimeMs - mailbox.getToleranceMs());
+        }
+        if (scanIntervalMs > 0) {
+            recentScans.put(mailbox.id, new Scan(frontier, nowMs + scanIntervalMs));
+        }
+        return frontier;
+    }
+
+    void removeMailbox(Mailbox mailbox) {
+        recentScans.remove(mailbox.id);
+    }
+
+    private void addInput(Frontier frontier, Mailbox mailbox, Channel channel, long nowMs) {
+        long timeMs = channel.isLink()
+                ? links.findTimeMs(frontier, mailbox, channel)
+                : clients.findTimeMs(frontier, mailbox, channel);
+        if (mailbox.stage != null && timeMs < frontier.targetMs) {
+            timeMs = Math.max(
+                    timeMs,
+                    mailbox.stage.getLastTimeMs(channel.sender.identity().name()));
+        }
+        InputProgress progress = channel.progress;
+
+        if (progress != null && isLost(progress, timeMs, frontier.targetMs, nowMs)) {
+            frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
+        } else if (timeMs < frontier.targetMs
+                && !channel.isLink()
+                && mailbox.isInCycle
+                && TimerHolds.isRefusing(leadership.clock, mailbox)) {
+            // A full cycle must drain before it takes more, and could not while it awaits the refused messages.
+            frontier.addMark(TimeFlags.createMark(Uncertainty.BUSY_CYCLE));
+        } else if (timeMs != Frontier.EXCLUDED) {
+            frontier.timeMs = Math.min(frontier.timeMs, timeMs);
+            if (channel.isLink() && timeMs < frontier.targetMs) {
+                frontier.addLaggingLink(LinkPromises.describeLink(mailbox, channel, timeMs));
+            } else {
+                frontier.tentativeMs = Math.min(frontier.tentativeMs, timeMs);
+            }
+        }
+    }
+
+    /** Returns whether the input has needed over {@code maxLagMs} for one time, and has not caught up since. */
+    private boolean isLost(InputProgress progress, long timeMs, long targetMs, long nowMs) {
+        boolean wasLost = progress.stalledMs > settings.maxLagMs();
+        long elapsedMs = Math.min(nowMs - progress.countedAtMs, 2L * settings.maxQueryIntervalMs());
+        progress.countedAtMs = nowMs;
+        if (timeMs >= progress.awaitedMs || (wasLost && timeMs >= targetMs)) {
+            progress.stalledMs = 0;
+            progress.awaitedMs = targetMs;
+        } else if (wasLost) {
+            progress.awaitedMs = targetMs;
+        } else if (!leadership.clock.isDelayed()) {
+            progress.stalledMs += elapsedMs;
+        }
+        return progress.stalledMs > settings.maxLagMs();
+    }
+}

@@ -1,0 +1,107 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.SendStamp;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
+import io.postrider.core.shard.outbox.RouteSender;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+
+/** Answers a mailbox downstream with the least stamp that a relay can still send to it. It never waits, so cycles cannot deadlock. */
+public final class OutboxPromises {
+    private static final int STALLED_MARK = TimeFlags.createMark(Uncertainty.STALLED_RELAY);
+
+    private final Leadership leadership;
+    private final InputTracker inputs;
+    private final TimeoutAnnouncer announcer;
+    private final int stallTimeoutMs;
+    private final long termStartMs;
+
+    OutboxPromises(Leadership leadership, InputTracker inputs, TimeoutAnnouncer announcer) {
+        this.leadership = leadership;
+        this.inputs = inputs;
+        this.announcer = announcer;
+        stallTimeoutMs = leadership.context.settings().time().stallTimeoutMs();
+        termStartMs = leadership.clock.getNowMs();
+    }
+
+    public OperationResult answerQuery(Mailbox relay, Operation.GetPromise query) {
+        Route route = relay.outbox == null ? null : relay.outbox.findRoute(query.destination());
+        if (route == null || (route.destinationId != 0 && route.channelId != query.channelId())) {
+            return OperationResult.COMPLETED;
+        }
+        announcer.awaitRecord(relay, query.timeoutMs());
+        long presentMs = leadership.clock.getNowMs() + relay.clockOffsetMs;
+
+        Frontier frontier = inputs.computeFrontier(relay, Math.min(query.targetMs(), presentMs), 0);
+        int mark = Math.max(
+                frontier.mark, relay.getBlockMark(Math.min(query.targetMs(), presentMs) - relay.getToleranceMs()));
+        long pendingMs = presentMs;
+        if (relay.stage != null) {
+            pendingMs = Math.min(pendingMs, relay.stage.getFirstTimeMs());
+            mark = Math.max(mark, TimeFlags.getMark(relay.stage.getFirstEvent().flags()));
+        }
+        if (!route.entries.isEmpty()) {
+            SendStamp stamp = ((Effect.Send) route.entries.getFirst().effect()).stamp();
+            pendingMs = Math.min(pendingMs, stamp == null ? EventRecord.UNSTAMPED : stamp.timeMs());
+            mark = Math.max(mark, stamp == null ? TimeFlags.NO_MARK : TimeFlags.getMark(stamp.flags()));
+        }
+        boolean isIdle = route.entries.isEmpty();
+        for (Group group : relay.groups) {
+            if (isStalled(group)) {
+                mark = Math.max(mark, STALLED_MARK);
+            } else {
+                long sendMs = group.findProposedSendMs();
+                pendingMs = Math.min(pendingMs, Math.min(group.findPendingTimeMs(), sendMs));
+                boolean hasEvent = group.executedOffset < relay.inbox.getNextOffset() && !group.isAtReleasedEvent();
+                isIdle &= sendMs == Long.MAX_VALUE && !hasEvent;
+                if (hasEvent) {
+                    // The time of a marked message may be later than that of its cause.
+                    mark = Math.max(
+                            mark,
+                            TimeFlags.getMark(EventRecord.getFlags(relay.inbox.readHeader(group.executedOffset), 0)));
+                }
+            }
+        }
+        long promiseMs = relay.feedsTimers() ? Math.min(pendingMs, frontier.timeMs) : 0;
+        if (route.sender instanceof RouteSender sender && sender.isRefusedFor(stallTimeoutMs)) {
+            // The caller's other groups must not wait for the one that has filled its backlog.
+            promiseMs = presentMs;
+            mark = Math.max(mark, STALLED_MARK);
+        }
+        // A promise from before this term cannot show that the clock has stood still since.
+        boolean isClockCurrent = !frontier.awaitsAlignment
+                && frontier.timeMs
+                        >= Math.max(
+                                presentMs - relay.getToleranceMs(),
+                                termStartMs + relay.clockOffsetMs + relay.getLookaheadMs());
+        long wallLeadMs = leadership.context.loop().getWallClockMs() - presentMs - relay.wallOffsetMs;
+        return new OperationResult.Promised(
+                presentMs,
+                isClockCurrent ? 0 : Math.max(0, wallLeadMs),
+                promiseMs,
+                isIdle,
+                LinkPromises.listTentativeLeads(
+                        frontier, promiseMs, relay.feedsTimers() ? Math.min(pendingMs, frontier.tentativeMs) : 0),
+                LinkPromises.computeUpstreamMask(relay, frontier),
+                mark,
+                relay.lagMs);
+    }
+
+    /** A faulty handler must not stop the timers of other mailboxes. One whose runs time out advances too, by making dead letters. */
+    private boolean isStalled(Group group) {
+        Mailbox relay = group.mailbox;
+        return group.error != null
+                || (relay.getDeadLetterBytes() > 0
+                        && group.executedOffset < relay.inbox.getNextOffset()
+                        && !group.isAtReleasedEvent()
+                        && relay.inbox.readEvent(group.executedOffset).acceptedAtMs()
+                                < leadership.context.loop().getWallClockMs() - stallTimeoutMs);
+    }
+}

@@ -1,0 +1,65 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.Uncertainty;
+import java.util.function.Predicate;
+
+/** Keeps the groups of a relay within its tolerance of each other, because their sends share channels that must stay sorted. */
+public final class SiblingOrder {
+    private SiblingOrder() {}
+
+    /** Returns the greatest event time that {@code group} may run now. It must have an event to run. */
+    public static long findLimitMs(Leadership leadership, Group group) {
+        Mailbox relay = group.mailbox;
+        if (!relay.feedsTimers() || relay.groups.length == 1) {
+            return Long.MAX_VALUE;
+        }
+        // A group whose outbox is full may wait for good.
+        long siblingMs = findSiblingTimeMs(group, sibling -> !leadership.growth.isPaused(sibling));
+        long limitMs = siblingMs == Long.MAX_VALUE ? siblingMs : siblingMs + relay.getToleranceMs();
+        long nowMs = leadership.clock.getNowMs();
+        int timeoutMs = leadership.context.settings().time().stallTimeoutMs();
+        long ownMs = group.findPendingTimeMs();
+        if (ownMs <= siblingMs) {
+            group.siblingWaitStartMs = 0;
+        } else if (ownMs > limitMs && group.siblingWaitStartMs == 0) {
+            group.siblingWaitStartMs = nowMs;
+            leadership.schedule(timeoutMs, () -> {
+                if (group.siblingWaitStartMs == nowMs && !group.removed) {
+                    leadership.state.listener.onMailboxChanged(relay);
+                }
+            });
+        }
+        // A slow group must not harm the others for long.
+        return group.siblingWaitStartMs != 0 && nowMs - group.siblingWaitStartMs >= timeoutMs
+                ? Long.MAX_VALUE
+                : limitMs;
+    }
+
+    /** Returns the mark of a send with {@code timeMs}, which another group may follow with an earlier one. */
+    static int findMark(Group group, long timeMs) {
+        Mailbox relay = group.mailbox;
+        boolean isAhead = relay.groups.length > 1
+                && (relay.findSuspendedGroup() != null
+                        || timeMs - relay.getToleranceMs() > findSiblingTimeMs(group, _ -> true));
+        return isAhead ? TimeFlags.createMark(Uncertainty.STALLED_RELAY) : TimeFlags.NO_MARK;
+    }
+
+    private static long findSiblingTimeMs(Group group, Predicate<Group> isAwaited) {
+        long timeMs = Long.MAX_VALUE;
+        for (Group sibling : group.mailbox.groups) {
+            if (sibling != group
+                    && sibling.error == null
+                    && sibling.executedOffset < group.mailbox.inbox.getPredictedOffset()
+                    && isAwaited.test(sibling)) {
+                long pendingMs = sibling.findPendingTimeMs();
+                timeMs = pendingMs == EventRecord.UNSTAMPED ? timeMs : Math.min(timeMs, pendingMs);
+            }
+        }
+        return timeMs;
+    }
+}

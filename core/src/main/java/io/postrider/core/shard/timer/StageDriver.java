@@ -1,0 +1,218 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.context.TimeSettings;
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Stage;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Cancellable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
+/**
+ * Keeps the release limit of each mailbox with several inputs at its frontier plus its tolerance. The limit is raised just ahead of
+ * the batch that needs it, so a message is staged only while an input is really behind.
+ */
+public final class StageDriver {
+    /** Covers the time until a batch is in an entry. */
+    private static final int LIMIT_MARGIN_MS = 25;
+
+    private static final int MIN_CHECK_INTERVAL_MS = 4;
+
+    private final Leadership leadership;
+    private final TimeSettings settings;
+    private final InputTracker inputs;
+    private final Long2ObjectOpenHashMap<Merge> merges = new Long2ObjectOpenHashMap<>();
+
+    private static final class Merge {
+        final Mailbox mailbox;
+        int proposedMark;
+        long nextPreparationMs;
+
+        /** When an operation began to wait for the staged messages, or 0. */
+        long operationWaitStartMs;
+
+        Cancellable check = Cancellable.NONE;
+
+        Merge(Mailbox mailbox) {
+            this.mailbox = mailbox;
+            proposedMark = mailbox.releaseMark;
+        }
+    }
+
+    StageDriver(Leadership leadership, InputTracker inputs) {
+        this.leadership = leadership;
+        this.inputs = inputs;
+        settings = leadership.context.settings().time();
+    }
+
+    /** Returns whether {@code operation} takes a position in the mailbox's order, and should wait until nothing is staged. */
+    public boolean blocksOperation(Mailbox mailbox, Operation operation, RequestId requestId) {
+        Merge merge = mailbox.stage == null ? null : merges.get(mailbox.id);
+        boolean isOrdered = switch (operation) {
+            case Operation.AttachGroups _ -> true;
+            case Operation.ReplaceGroup replace -> !replace.immediate();
+            case Operation.SetParams set -> !set.immediate();
+            case Operation.DetachGroup detach -> !detach.force();
+            default -> false;
+        };
+        // The promise of the mailbox that has an effect may be the awaited one.
+        if (merge == null || !isOrdered || requestId.sessionId() < 0) {
+            return false;
+        }
+        long nowMs = leadership.clock.getNowMs();
+        if (nowMs - merge.operationWaitStartMs > 2L * settings.operationWaitMs()) {
+            merge.operationWaitStartMs = nowMs;
+        }
+        return nowMs - merge.operationWaitStartMs < settings.operationWaitMs();
+    }
+
+    void onMailboxChanged(Mailbox mailbox) {
+        if (mailbox.isMerging() != mailbox.hasMerge) {
+            removeMailbox(mailbox);
+            if (mailbox.isMerging()) {
+                mailbox.hasMerge = true;
+                merges.put(mailbox.id, new Merge(mailbox));
+            }
+        }
+    }
+
+    void removeMailbox(Mailbox mailbox) {
+        Merge merge = mailbox.hasMerge ? merges.remove(mailbox.id) : null;
+        mailbox.hasMerge = false;
+        if (merge != null) {
+            merge.check.cancel();
+        }
+    }
+
+    /** Precedes the proposal of {@code runs}. */
+    public void prepareRuns(Slice runs) {
+        if (merges.isEmpty()) {
+            return;
+        }
+        long nowMs = leadership.clock.getNowMs();
+        int end = runs.offset() + runs.length();
+        for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
+            Merge merge = merges.get(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID));
+            if (merge != null && nowMs >= merge.nextPreparationMs) {
+                prepareMessages(merge, nowMs);
+            }
+        }
+    }
+
+    /** Precedes the proposal of a commit that delivers a send within the shard. */
+    public void prepareDelivery(Mailbox destination) {
+        Merge merge = destination.hasMerge ? merges.get(destination.id) : null;
+        if (merge != null && leadership.clock.getNowMs() >= merge.nextPreparationMs) {
+            prepareMessages(merge, leadership.clock.getNowMs());
+        }
+    }
+
+    /** Asks the idle inputs when half of the limit's lead is used up, so that their answers precede its end. */
+    private void prepareMessages(Merge merge, long nowMs) {
+        Mailbox mailbox = merge.mailbox;
+        int toleranceMs = mailbox.getToleranceMs();
+        long presentMs = nowMs + mailbox.clockOffsetMs;
+        Frontier frontier = inputs.computeFrontier(mailbox, presentMs - toleranceMs / 4, toleranceMs / 2);
+        // The lead of a mailbox that is about to move must last until its next leader has answers.
+        if (getLimitMs(mailbox) < presentMs + (mailbox.moves.isEmpty() ? LIMIT_MARGIN_MS : toleranceMs / 2)) {
+            raiseLimit(merge, frontier);
+        }
+        long leadMs = getLimitMs(mailbox) - presentMs;
+        merge.nextPreparationMs =
+                nowMs + Math.max(1, leadMs > toleranceMs / 2 ? leadMs - toleranceMs / 2 : leadMs - LIMIT_MARGIN_MS + 1);
+    }
+
+    /**
+     * Returns 0 if the arrival of {@code runs}, which have no stamps, stands for their send time. Otherwise returns a time on the
+     * shard's clock before which they were not sent.
+     */
+    public long findWatermarkMs(Slice runs, boolean hasNewGateway) {
+        long nowMs = leadership.clock.getNowMs();
+        long watermarkMs = nowMs;
+        int end = runs.offset() + runs.length();
+        for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
+            Mailbox mailbox =
+                    leadership.state.findMailbox(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID));
+            Channel channel = mailbox == null || !mailbox.affectsTimers()
+                    ? null
+                    : mailbox.channels.findById(LittleEndian.getInt(runs.array(), position + MessageRun.CHANNEL_ID));
+            if (mailbox != null && channel != null) {
+                boolean isUnknown =
+                        (hasNewGateway && channel.client != null) || inputs.clients.isGatewayDelayed(channel);
+                long timeMs =
+                        isUnknown ? mailbox.lastEventTimeMs : TimerHolds.predictWatermarkMs(leadership.clock, mailbox);
+                watermarkMs = Math.min(
+                        watermarkMs,
+                        isUnknown
+                                ? Math.min(timeMs - mailbox.clockOffsetMs, nowMs - ShardClock.TOLERATED_DELAY_MS - 1)
+                                : timeMs - mailbox.clockOffsetMs);
+            }
+        }
+        return watermarkMs >= nowMs - ShardClock.TOLERATED_DELAY_MS ? 0 : Math.max(1, watermarkMs);
+    }
+
+    /** Releases what the frontier permits, and keeps checking while messages are staged. */
+    void checkStage(Mailbox mailbox) {
+        Stage stage = mailbox.stage;
+        Merge merge = stage == null ? null : merges.get(mailbox.id);
+        if (stage == null || merge == null) {
+            return;
+        }
+        merge.check.cancel();
+        int toleranceMs = mailbox.getToleranceMs();
+        long presentMs = leadership.clock.getNowMs() + mailbox.clockOffsetMs;
+        long waitedMs = presentMs - Math.max(stage.getFirstTimeMs(), getLimitMs(mailbox));
+        Frontier frontier = inputs.computeFrontier(
+                mailbox,
+                Math.min(presentMs, stage.getMaxTimeMs()) - toleranceMs / 4,
+                waitedMs < toleranceMs ? toleranceMs / 2 : 0);
+        if (!mailbox.affectsTimers()) {
+            // Its timers are gone, so relays need not answer it.
+            frontier = new Frontier(Math.max(presentMs, stage.getMaxTimeMs()), 0, 0, 0);
+        }
+        if (frontier.timeMs + toleranceMs >= stage.getFirstTimeMs()) {
+            raiseLimit(merge, frontier);
+        }
+        long delayMs = Math.clamp(waitedMs / 4, MIN_CHECK_INTERVAL_MS, settings.maxQueryIntervalMs());
+        merge.check = leadership.schedule(delayMs, () -> checkStage(mailbox));
+    }
+
+    /** Precedes a tick at the frontier. */
+    void prepareTick(Mailbox mailbox, Frontier frontier) {
+        Merge merge = mailbox.hasMerge ? merges.get(mailbox.id) : null;
+        if (merge != null) {
+            raiseLimit(merge, frontier);
+        }
+    }
+
+    private static long getLimitMs(Mailbox mailbox) {
+        return Math.max(mailbox.proposedLimitMs, mailbox.releaseLimitMs);
+    }
+
+    private void raiseLimit(Merge merge, Frontier frontier) {
+        Mailbox mailbox = merge.mailbox;
+        long limitMs = frontier.timeMs + mailbox.getToleranceMs();
+        if ((frontier.timeMs <= 0 && mailbox.stage == null) || limitMs <= getLimitMs(mailbox)) {
+            return;
+        }
+        mailbox.proposedLimitMs = limitMs;
+        Command command = new Command.RaiseLimit(mailbox.id, limitMs, frontier.mark);
+        if (mailbox.stage == null) {
+            leadership.proposeLazily(command);
+        } else {
+            leadership.propose(command);
+        }
+        if (frontier.mark != merge.proposedMark) {
+            merge.proposedMark = frontier.mark;
+            // Predicted records would have the earlier mark.
+            mailbox.predictionBarrier = leadership.entries.getStartedEntryCount();
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.postrider.core.shard.timer;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.SendStamp;
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Expirations;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.SenderHash;
+import io.postrider.core.mailbox.TimerUsage;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.TimerOrigin;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the effects of a task the event times of their runs: it sets the timers, and stamps the sends. */
+public final class TaskEffects {
+    private final Leadership leadership;
+    private final TimerDriver driver;
+    private final Group group;
+    private final WorkBatch batch;
+    private final WorkBatch.Task task;
+    private @Nullable Expirations expirations;
+
+    // The run that was selected last. Effects are in the order of their runs.
+    private int runIndex;
+    private int recordPosition;
+
+    /** The timers that the run of {@link #deadlineRunIndex} has started, which are not pending for that same run. */
+    private Set<String> deadlineNames = Set.of();
+
+    private int deadlineRunIndex = -1;
+
+    public TaskEffects(Leadership leadership, TimerDriver driver, Group group, WorkBatch batch, WorkBatch.Task task) {
+        this.leadership = leadership;
+        this.driver = driver;
+        this.group = group;
+        this.batch = batch;
+        this.task = task;
+        recordPosition = task.recordPosition;
+    }
+
+    /** Returns the effects that are committed as such, of the first {@code runCount} runs, which ended at {@code nowMs} on the shard's clock. */
+    public List<Effect> applyEffects(int runCount, List<Effect> effects, long nowMs) {
+        if (task.handler == Handler.TIMER) {
+            expirations = group.getLiveTimers().completeExpirations(runCount, batch.runTimeMs);
+            driver.scheduleTimers(group);
+        }
+        List<Effect> otherEffects = List.of();
+        long timeoutMs = Long.MAX_VALUE;
+        for (int index = 0; index < effects.size(); index++) {
+            Effect effect = effects.get(index);
+            if (effect instanceof Effect.SetTimer timer) {
+                timeoutMs = Math.min(timeoutMs, Math.max(1, timer.delayMs()));
+                driver.scheduleGroup(
+                        group, setTimer(timer, nowMs + group.mailbox.clockOffsetMs) - group.mailbox.clockOffsetMs);
+            } else if (effect instanceof Effect.CancelTimer(String name)) {
+                group.getLiveTimers().cancelTimer(name);
+            } else {
+                otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
+                otherEffects.add(effect instanceof Effect.Send send ? stampSend(send) : effect);
+            }
+        }
+        if (timeoutMs != Long.MAX_VALUE && group.mailbox.isShorterTimeout(timeoutMs)) {
+            leadership.proposeLazily(new Command.RecordTimeout(group.mailbox.id, timeoutMs, TimerUsage.UNKNOWN));
+        }
+        return otherEffects;
+    }
+
+    /** Returns whether the task has run the last expiration of a tick. */
+    public boolean hasCompletedTick() {
+        return expirations != null && expirations.completesTick(group);
+    }
+
+    private void selectRun(int laterRunCount) {
+        int index = Math.clamp(task.runCount - 1L - laterRunCount, 0, Math.max(0, task.runCount - 1));
+        for (; runIndex < index; runIndex++) {
+            if (task.handler == Handler.MESSAGE) {
+                recordPosition += LittleEndian.getInt(batch.records.getArray(), recordPosition + EventRecord.LENGTH);
+            }
+        }
+    }
+
+    private long getEventTimeMs() {
+        if (expirations != null) {
+            return expirations.getDueMs(runIndex);
+        }
+        // A replayed dead letter still has the time of its first run.
+        return task.lastEventTimeMs == EventRecord.UNSTAMPED
+                ? EventRecord.UNSTAMPED
+                : EventRecord.getEventTimeMs(batch.records.getArray(), recordPosition);
+    }
+
+    /** Returns the due time. Both it and {@code presentMs} are on the mailbox's clock. */
+    private long setTimer(Effect.SetTimer timer, long presentMs) {
+        selectRun(timer.laterRunCount());
+        long eventTimeMs = getEventTimeMs();
+        int senderHash = SenderHash.NONE;
+        if (expirations != null) {
+            senderHash = expirations.getSenderHash(runIndex);
+        } else if (task.handler == Handler.MESSAGE) {
+            senderHash = SenderHash.hashRecord(batch.records.getArray(), recordPosition);
+        }
+        boolean isEventBased = eventTimeMs != EventRecord.UNSTAMPED && !task.countsFromRun && !countsFromRun(timer);
+        long dueMs;
+        if (!isEventBased) {
+            // An expiration that sets its own timer again must not be due before the same event forever.
+            dueMs = Math.max(presentMs, Math.max(eventTimeMs, expirations == null ? 0 : expirations.limitMs))
+                    + timer.delayMs();
+        } else if (expirations == null) {
+            dueMs = eventTimeMs + timer.delayMs();
+        } else {
+            dueMs = expirations.computeDueMs(eventTimeMs, timer.delayMs());
+        }
+        group.setLiveTimer(timer, dueMs, senderHash, isEventBased, expirations == null);
+        return dueMs;
+    }
+
+    private boolean countsFromRun(Effect.SetTimer timer) {
+        if (timer.origin() == TimerOrigin.EVENT) {
+            return false;
+        }
+        if (runIndex != deadlineRunIndex) {
+            deadlineRunIndex = runIndex;
+            deadlineNames = new HashSet<>();
+        }
+        if (!group.getLiveTimers().isPending(timer.name())) {
+            deadlineNames.add(timer.name());
+        }
+        return timer.origin() == TimerOrigin.RUN || deadlineNames.contains(timer.name());
+    }
+
+    private Effect stampSend(Effect.Send send) {
+        Mailbox mailbox = group.mailbox;
+        if (!mailbox.feedsTimers()) {
+            return send;
+        }
+        selectRun(send.laterRunCount());
+        long timeMs = getEventTimeMs();
+        if (timeMs == EventRecord.UNSTAMPED) {
+            return send;
+        }
+        byte[] records = batch.records.getArray();
+        int flags = expirations == null ? EventRecord.getFlags(records, recordPosition) : expirations.mark;
+        int lagMs = expirations == null ? EventRecord.getLagMs(records, recordPosition) : expirations.lagMs;
+        return new Effect.Send(
+                send.mailbox(),
+                send.body(),
+                0,
+                new SendStamp(timeMs, TimeFlags.addMark(flags, SiblingOrder.findMark(group, timeMs)), lagMs));
+    }
+}

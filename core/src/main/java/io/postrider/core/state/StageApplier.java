@@ -1,0 +1,118 @@
+package io.postrider.core.state;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.EventTimes;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.SenderHash;
+import io.postrider.core.mailbox.Stage;
+import io.postrider.core.mailbox.StagedEvent;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.Uncertainty;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Sorts the messages of a mailbox with several inputs. A message beyond the release limit is saved and acknowledged, but gets its
+ * offset only when the leader raises that limit, in the order of the event times.
+ */
+final class StageApplier {
+    private StageApplier() {}
+
+    /** Returns whether a message of the selected channel with {@code eventTimeMs} must wait. */
+    static boolean mustStage(Mailbox mailbox, long eventTimeMs, long lastEventTimeMs) {
+        return (eventTimeMs > Math.max(mailbox.releaseLimitMs, Math.max(lastEventTimeMs, RunStamper.MIN_TIME_MS))
+                        && !mailbox.deleting)
+                || hasStagedEvent(mailbox, mailbox.getSelectedChannel());
+    }
+
+    static boolean hasStagedEvent(Mailbox mailbox, Channel channel) {
+        return findLastStagedMs(mailbox, channel) != 0;
+    }
+
+    private static long findLastStagedMs(Mailbox mailbox, Channel channel) {
+        return mailbox.stage == null
+                ? 0
+                : mailbox.stage.getLastTimeMs(channel.sender.identity().name());
+    }
+
+    /** Stages the next message of the selected channel. */
+    static void stageMessage(
+            ShardState state,
+            Mailbox mailbox,
+            EventTimes times,
+            long sequence,
+            byte[] array,
+            int position,
+            int length) {
+        Channel channel = mailbox.getSelectedChannel();
+        StagedEvent message = new StagedEvent(
+                Math.max(times.eventTimeMs, findLastStagedMs(mailbox, channel)),
+                channel.sender.identity().name(),
+                times.acceptedAtMs,
+                sequence,
+                times.flags,
+                Arrays.copyOfRange(array, position, position + length),
+                0);
+        mailbox.stageEvent(message);
+        mailbox.setSelectedSequence(sequence);
+        state.listener.onMessageStaged(mailbox, message);
+    }
+
+    /** Postpones the timers that the channel's messages have set, after the last of those. */
+    static void addPostponement(ShardState state, Mailbox mailbox, Channel channel, long delayMs) {
+        long lastStagedMs = findLastStagedMs(mailbox, channel);
+        if (lastStagedMs == 0) {
+            mailbox.inbox.addPostponement(state.timeMs, SenderHash.hashName(channel.sender.encodedName()), delayMs);
+        } else {
+            String sender = channel.sender.identity().name();
+            mailbox.stageEvent(new StagedEvent(lastStagedMs, sender, state.timeMs, 0, 0, Slice.EMPTY.array(), delayMs));
+        }
+    }
+
+    static void raiseLimit(ShardState state, Command.RaiseLimit command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null) {
+            mailbox.releaseMark = command.mark();
+            if (releaseEvents(state, mailbox, command.limitMs(), TimeFlags.NO_MARK)) {
+                state.finishUpdate(mailbox);
+            }
+        }
+    }
+
+    /** Precedes a change that must follow all acknowledged messages. */
+    static void releaseAllEvents(ShardState state, Mailbox mailbox) {
+        if (mailbox.stage != null) {
+            releaseEvents(state, mailbox, mailbox.stage.getMaxTimeMs(), TimeFlags.createMark(Uncertainty.OUTAGE));
+        }
+    }
+
+    /** Returns whether an event has got its offset. */
+    static boolean releaseEvents(ShardState state, Mailbox mailbox, long limitMs, int mark) {
+        mailbox.releaseLimitMs = Math.max(mailbox.releaseLimitMs, limitMs);
+        Stage stage = mailbox.stage;
+        if (stage == null || stage.getFirstTimeMs() > limitMs) {
+            return false;
+        }
+        RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
+        EventTimes times = stamper.times;
+        while (stage.getFirstTimeMs() <= limitMs) {
+            StagedEvent event = stage.removeFirst();
+            byte[] sender = event.sender().getBytes(StandardCharsets.UTF_8);
+            if (event.isMessage()) {
+                times.acceptedAtMs = event.acceptedAtMs();
+                times.eventTimeMs = Math.max(event.timeMs(), stamper.lastEventTimeMs);
+                times.flags = TimeFlags.addMark(event.flags(), mark);
+                stamper.finishTimes(mailbox);
+                mailbox.inbox.addMessage(times, event.sequence(), sender, event.body(), 0, event.body().length);
+                mailbox.messageEndOffset = mailbox.inbox.getNextOffset();
+            } else {
+                mailbox.inbox.addPostponement(
+                        event.acceptedAtMs(), SenderHash.hashName(sender), event.postponementMs());
+            }
+        }
+        stamper.storeTimes(mailbox);
+        mailbox.onEventsReleased();
+        return true;
+    }
+}
