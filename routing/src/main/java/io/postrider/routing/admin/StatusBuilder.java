@@ -98,7 +98,6 @@ final class StatusBuilder {
             }
         }
         List<ClusterStatus.ReasonGroup> reasons = new ArrayList<>();
-        addReasons(reasons, NodeProblems.describeUnreachableSites(listNodes()));
         addReasons(reasons, describeRecoveringNodes(degradedShards));
         for (boolean hasLeader : new boolean[] {false, true}) {
             addReasons(
@@ -150,6 +149,11 @@ final class StatusBuilder {
                             .sum();
             addReasons(reasons, instances, count);
         }
+        // Such a site matters only while a shard needs it or a timer is overdue, and each of those is a reason by
+        // itself.
+        List<ClusterStatus.ReasonGroup> siteReasons = new ArrayList<>();
+        addReasons(siteReasons, reasons.isEmpty() ? List.of() : NodeProblems.describeUnreachableSites(listNodes()));
+        reasons.addAll(0, siteReasons);
         return new ClusterStatus(reasons, isSettled(), listNodes(), degradedShards, reports);
     }
 
