@@ -119,6 +119,8 @@
             <!-- Test processes are short-lived, so optimizing compilers would take most of their CPU time.
                  With the few cores that bin/verify gives a test, a node would have only one event loop. -->
             <POSTRIDER_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Dpostrider.loops=2</POSTRIDER_NODE_JAVA_OPTIONS>
+            <!-- Clients save the addresses of each test cluster. -->
+            <XDG_CACHE_HOME>${project.build.directory}/cache</XDG_CACHE_HOME>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -7,6 +7,7 @@ source bin/find-jdk.sh
 
 archive=$(packaging/build-archive.sh)
 work_directory=$(mktemp -d)
+export XDG_CACHE_HOME=$work_directory/cache
 postrider=$work_directory/bin/postrider
 trap '"$postrider" cluster stop --data-dir "$work_directory/cluster" || true; rm -rf "$work_directory"' EXIT
 tar -C "$work_directory" --strip-components 1 -xzf "$archive"

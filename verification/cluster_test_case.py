@@ -68,7 +68,8 @@ class ClusterTestCase(unittest.TestCase):
 
     def create_cluster(self, machine_count=3, arguments=(), java_options="-Xmx512m", has_own_disks=False):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.enterContext(mock.patch.dict(os.environ, POSTRIDER_NODE_JAVA_OPTIONS=java_options))
+        variables = {"POSTRIDER_NODE_JAVA_OPTIONS": java_options, "XDG_CACHE_HOME": str(self.directory / "cache")}
+        self.enterContext(mock.patch.dict(os.environ, variables))
         cluster = LocalCluster(self.directory / "cluster", machine_count, arguments, has_own_disks)
         self.cluster = self.enterContext(cluster)
         self.addCleanup(self.assert_no_node_errors)

@@ -91,14 +91,19 @@ class RunningJob:
         self.job, self.log_file = job, log_file
         self.temporary_directory = Path(tempfile.mkdtemp(prefix="postrider-verify-"))
         command = job.command
+        visible_directory = self.temporary_directory
         if job.is_isolated and has_namespaces:
             command = wrap_in_namespaces(command, self.temporary_directory)
+            visible_directory = Path("/tmp")
         command = ["taskset", "-c", ",".join(map(str, cores)), *command]
         if is_background:
             command = ["chrt", "--idle", "0", *command]
         timeout_seconds = BACKGROUND_TIMEOUT_SECONDS if is_background else TIMEOUT_SECONDS
         command = ["timeout", "--verbose", "--kill-after=10", str(timeout_seconds), *command]
         variables = {**os.environ, **job.environment}
+        if job.is_real_time or job.is_isolated:
+            # Clients save the addresses of each test cluster. The tools of other jobs need their own caches.
+            variables["XDG_CACHE_HOME"] = str(visible_directory / "cache")
         self.start_time = time.monotonic()
         log_file.parent.mkdir(parents=True, exist_ok=True)
         with log_file.open("w") as log:
