@@ -118,6 +118,9 @@ public final class Probe {
     private static void startBurst(Scenario scenario, SendStream stream, int messageBytes) {
         scenario.scheduler.runFor(BURST_MESSAGE_COUNT * BURST_PERIOD_MS);
         scenario.waitUntilAnswered(stream);
+        // A message after blocked time is not predicted, nor is one that overlaps it.
+        stream.sendMessage(20);
+        scenario.waitUntilAnswered(stream);
         scenario.waitUntilHandled(MAILBOX);
         for (int index = 0; index < BURST_MESSAGE_COUNT; index++) {
             scenario.scheduler.scheduleMicros(index * BURST_PERIOD_MS * 1000, () -> {
