@@ -5,6 +5,8 @@ import { MAX_SEARCH_RESULTS, renderMailbox, renderOverview, renderSearch } from 
 const REFRESH_INTERVAL_MS = 2000;
 /** A collection waits 2 s for a node that does not answer. */
 const STALE_AFTER_MS = 6000;
+const LATEST_MESSAGE_COUNT = 20;
+const MAX_BRIEFCASE_BYTES = 256 << 10;
 const REJECTED_TOKEN_TEXT = 'That is not the monitor or operator token of this cluster. Check that it is complete.';
 const main = document.querySelector('main');
 const notice = document.querySelector('#notice');
@@ -18,6 +20,7 @@ const tabChannel = new BroadcastChannel('token');
  * @property {string} path
  * @property {Record<string, any>} query
  * @property {(data: any, isStale: boolean) => Node[]} render
+ * @property {(data: any) => Promise<void>} [extend] adds the responses of further requests
  * @property {{data: any, receivedAtMs: number}} [response]
  * @property {string} [failure] why the last request failed
  * @property {boolean} [isStale]
@@ -30,7 +33,7 @@ let isPointerDown = false;
 /** @param {URLSearchParams} parameters @returns {Page} */
 function selectPage(parameters) {
   const mailbox = parameters.get('mailbox');
-  if (mailbox !== null) return { path: 'mailbox', query: { mailbox }, render: renderMailbox };
+  if (mailbox !== null) return { path: 'mailbox', query: { mailbox }, render: renderMailbox, extend: addContents };
   const text = parameters.get('glob');
   if (text === null) return { path: 'status', query: {}, render: renderOverview };
   const glob = text.includes('*') ? text : `${text}*`;
@@ -65,7 +68,7 @@ function showPage(page, hasNewData) {
 /** @param {number} delayMs */
 const waitForDelay = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
-/** @param {Page} page */
+/** @param {Pick<Page, 'path' | 'query'>} page */
 async function fetchPage(page) {
   try {
     const response = await fetch(`v1/${page.path}?${new URLSearchParams({ ...page.query, timeoutMs: 5000 })}`, {
@@ -79,10 +82,30 @@ async function fetchPage(page) {
   }
 }
 
+/** Adds what only the operator's token may read. Each part is `{data, failure}`. @param {any} mailbox */
+async function addContents(mailbox) {
+  const query = { mailbox: mailbox.name };
+  const log = await fetchPage({ path: 'log', query });
+  if (log.status === 401 || log.status === 403) return;
+  /** @param {any} group */
+  const fetchBriefcase = (group) =>
+    group.briefcaseBytes > MAX_BRIEFCASE_BYTES
+      ? { failure: 'Too large for this page; use getBriefcase.' }
+      : fetchPage({ path: 'briefcase', query: { ...query, group: group.name } });
+  const [history, ...briefcases] = await Promise.all([
+    mailbox.retention
+      ? fetchPage({ path: 'history', query: { ...query, limit: LATEST_MESSAGE_COUNT } })
+      : { failure: 'The mailbox has no retention.' },
+    ...mailbox.groups.map(fetchBriefcase),
+  ]);
+  mailbox.contents = { log, history, briefcases };
+}
+
 /** @param {Page} page */
 async function pollPage(page) {
   while (page === currentPage) {
     const { status, data, failure } = await fetchPage(page);
+    if (failure === undefined) await page.extend?.(data);
     const receivedAtMs = Date.now();
     // A link that moves between the press and the release would lose its click.
     while (isPointerDown && Date.now() - receivedAtMs < REFRESH_INTERVAL_MS) await waitForDelay(100);

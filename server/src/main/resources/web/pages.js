@@ -14,7 +14,8 @@ import {
 } from './elements.js';
 
 export const MAX_SEARCH_RESULTS = 200;
-const MAX_PARAMS_LENGTH = 2000;
+const MAX_VALUE_LENGTH = 2000;
+const MAX_LOG_LINES = 50;
 const WIDE = { className: 'wide' };
 
 /** @param {any[]} items @param {string} field */
@@ -140,9 +141,56 @@ export function renderOverview(status, isStale) {
 }
 
 /** @param {unknown} params */
-function formatParams(params) {
-  const text = params === null ? '' : JSON.stringify(params);
-  return text.length > MAX_PARAMS_LENGTH ? `${text.slice(0, MAX_PARAMS_LENGTH)}…` : text;
+function formatValue(value) {
+  const text = JSON.stringify(value);
+  return text.length > MAX_VALUE_LENGTH ? `${text.slice(0, MAX_VALUE_LENGTH)}…` : text;
+}
+
+/** @param {any[]} groups @param {any} contents the responses that need the operator's token */
+function renderContents(groups, { log, history, briefcases }) {
+  /** @param {string} text */
+  const createText = (text) => createElement('pre', {}, text);
+  /** @param {number} timeMs */
+  const formatTime = (timeMs) => new Date(timeMs).toLocaleString();
+  const gaps = (history.data?.gaps ?? []).filter((gap) => gap.reason !== 'notRetained');
+  const gapText = gaps
+    .map((gap) => `; offsets ${gap.fromOffset} to ${gap.beforeOffset - 1} are ${gap.reason}`)
+    .join('');
+  const lines = log.data?.lines ?? [];
+  return [
+    createTable(
+      'Briefcases',
+      groups.map((group, index) => ({ name: group.name, ...briefcases[index] })),
+      {
+        Group: ({ name }) => name,
+        Briefcase: ({ data, failure }) => createText(failure ?? formatValue(data.briefcase)),
+      },
+      WIDE,
+    ),
+    createTable(
+      `Latest messages${gapText}`,
+      (history.data?.messages ?? []).toReversed(),
+      {
+        Offset: (message) => formatCount(message.offset),
+        Accepted: (message) => formatTime(message.acceptedAtMs),
+        Sender: (message) => message.sender,
+        Sequence: (message) => formatCount(message.sequence),
+        Body: (message) => createText(formatValue(message.body)),
+      },
+      { ...WIDE, emptyText: history.failure },
+    ),
+    createTable(
+      'Log lines',
+      lines.slice(-MAX_LOG_LINES).toReversed(),
+      {
+        Line: (line) => formatCount(line.id - line.skippedIdCount),
+        Time: (line) => formatTime(line.timeMs),
+        Group: (line) => line.group,
+        Text: (line) => createText(line.text),
+      },
+      { ...WIDE, totalCount: lines.length, emptyText: log.failure },
+    ),
+  ];
 }
 
 /** @param {any} mailbox */
@@ -160,6 +208,7 @@ export function renderMailbox(mailbox) {
       Epoch: mailbox.epoch,
       Move: mailbox.movePhase ?? 'none',
       Replicas: mailbox.replicas.map((replica) => replica.machine).join(', '),
+      History: mailbox.history ? formatBytes(mailbox.history.byteCount) : 'none',
     }),
     createTable(
       'Groups',
@@ -172,12 +221,13 @@ export function renderMailbox(mailbox) {
         'Handler time': (group) => `${formatDuration(group.handlerTimeMs)} in ${formatCount(group.runCount)} runs`,
         Briefcase: (group) => formatBytes(group.briefcaseBytes),
         Code: (group) => createElement('code', {}, group.codeHash.slice(0, 12)),
-        Params: (group) => createElement('pre', {}, formatParams(group.params)),
+        Params: (group) => createElement('pre', {}, group.params === null ? '' : formatValue(group.params)),
         Error: ({ error }) =>
           createElement('pre', {}, error ? `offset ${error.offset}: ${error.message}\n${error.stack}` : ''),
       },
       WIDE,
     ),
+    ...(mailbox.contents ? renderContents(mailbox.groups, mailbox.contents) : []),
     createTable(
       'Senders',
       mailbox.senders,

@@ -19,6 +19,9 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.ShardReport;
+import io.postrider.protocol.history.Retention;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +122,31 @@ class DashboardTest {
             assertThat(tab.locator("main")).containsText(text);
         }
         assertThat(tab.locator("b, i")).hasCount(0);
+    }
+
+    @Test
+    void showsBriefcasesMessagesAndLogLinesAsTextOnlyToTheOperator(TestCluster cluster) {
+        String source = "{ onMessage({ body }, ctx) { ctx.briefcase.last = `<b>${body}`; ctx.log(`<i>${body}`); } }";
+        cluster.client
+                .createMailbox(new MailboxSpec(
+                        "inspected",
+                        Target.ANY,
+                        List.of(PostriderClient.defineGroup("check", source)),
+                        null,
+                        Retention.ofBytes(1 << 20)))
+                .join();
+        cluster.client.sendMessage("inspected", "<u>secret").join();
+
+        page.navigate(url + "/#mailbox=inspected&token=" + token);
+        assertThat(findSection("Groups")).containsText("check");
+        assertThat(page.locator("main")).not().containsText("secret");
+        page.navigate("about:blank");
+        page.navigate(url + "/#mailbox=inspected&token=" + cluster.file.token());
+        assertThat(findSection("Latest messages")).containsText("\"<u>secret\"");
+        page.clock().resume();
+        assertThat(findSection("Briefcases")).containsText("{\"last\":\"<b><u>secret\"}");
+        assertThat(findSection("Log lines")).containsText("<i><u>secret");
+        assertThat(page.locator("b, i, u")).hasCount(0);
     }
 
     @Test
