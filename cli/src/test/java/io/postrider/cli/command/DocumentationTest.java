@@ -29,7 +29,7 @@ class DocumentationTest {
     final SharedCluster cluster = new SharedCluster();
 
     @ParameterizedTest
-    @ValueSource(strings = {"tutorial", "scripting", "maintenance", "commands"})
+    @ValueSource(strings = {"tutorial", "scripting", "maintenance", "history", "commands"})
     void codeBlocksProduceTheDocumentedOutput(String pageName) throws IOException {
         String page = Files.readString(Path.of("../docs", pageName + ".md"));
         Commands.Result console =
