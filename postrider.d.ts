@@ -471,6 +471,8 @@ interface HistoryQuery {
   toMs?: number;
   /** Keeps the first messages if `fromOffset` or `fromMs` is given, and otherwise the last. */
   limit?: number;
+  /** Set in `next`. The read fails if the mailbox has been deleted and created again. */
+  mailboxId?: number;
 }
 
 /** The result of readMessages. */

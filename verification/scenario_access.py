@@ -21,6 +21,8 @@ ROLES_BY_REQUEST = {
     f"POST /v1/subscriptions/acknowledgements?{SUBSCRIPTION}&offset=0": {"device", "operator"},
     f"DELETE /v1/subscriptions?{SUBSCRIPTION}": {"device", "operator"},
     "GET /v1/briefcase?mailbox=box&group=counter": {"operator"},
+    "GET /v1/history?mailbox=box": {"operator"},
+    "GET /v1/log?mailbox=box": {"operator"},
     "GET /v1/monitor-token": {"operator"},
     "GET /v1/mailbox?mailbox=box": {"monitor", "operator"},
     "GET /v1/mailboxes": {"monitor", "operator"},
@@ -47,7 +49,9 @@ setController({ mailbox: 'box' }, { allowSender: () => 'no' })""".splitlines()
 class AccessScenario(ClusterTestCase):
     def setUp(self):
         self.start_cluster(machine_count=4)
-        self.run_script("createMailbox('box', { machine: 'machine-0', groups: counter })")
+        self.run_script(
+            "createMailbox('box', { machine: 'machine-0', groups: counter, retention: { maxBytes: 2 ** 20 } })"
+        )
         self.url = self.list_node_urls()[0]
         self.tokens = {role: self.read_credentials(role)["token"] for role in ("device", "operator")}
         _, text = self.send_request(self.url, "GET /v1/monitor-token", self.tokens["operator"])

@@ -258,6 +258,7 @@ paths:
         - { name: fromMs, in: query, description: The least acceptedAtMs., schema: { type: integer, minimum: 0 } }
         - { name: toMs, in: query, description: Exclusive., schema: { type: integer, minimum: 0 } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1 } }
+        - { name: mailboxId, in: query, description: From next., schema: { type: integer } }
         - $ref: "#/components/parameters/timeoutMs"
       responses:
         "200":
@@ -273,7 +274,7 @@ paths:
       parameters: [$ref: "#/components/parameters/mailbox", $ref: "#/components/parameters/timeoutMs"]
       responses:
         "200":
-          description: lines, oldest first, each with id, timeMs, group and text.
+          description: lines, oldest first, each with id, timeMs, group and text. Its number is id minus skippedIdCount.
         default: { $ref: "#/components/responses/Error" }
   /v1/mailbox:
     get:

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -256,6 +257,53 @@ class MailboxCommandsTest {
                         "{\"mailbox\":\"rig/1\",\"body\":1",
                         "{\"mailbox\":\"rig/1\",\"body\":2",
                         "{\"mailbox\":\"rig/2\",\"body\":3");
+    }
+
+    @Test
+    void historyPrintsEveryPageOfAGlobAndNamesWhatIsMissing() {
+        cluster.runScript("""
+                const groups = defineGroup('empty', {});
+                createMailboxes(['rig/1', 'rig/2'], { site: 'site-0', groups, retention: { maxBytes: 2 ** 30 } });
+                const sender = openSender('probe');
+                for (let index = 1; index <= 3000; index++) {
+                  sender.send('rig/1', [index, 'x'.repeat(1000)]);
+                  if (index % 1000 === 0) moveMailbox('rig/1', { site: `site-${(index / 1000) % 3}` });
+                }
+                sender.send('rig/2', 'only');
+                sender.close();
+                createMailbox('late', { groups });
+                sendMessage('late', 'early');
+                waitUntilHandled('late');
+                setRetention('late', { maxAgeMs: 3600_000 });
+                sendMessage('late', 'kept');
+                """).requireSuccess();
+
+        List<String> lines = runCommand("history", "rig/*", cluster.getOption())
+                .requireSuccess()
+                .lines()
+                .toList();
+        assertThat(lines).hasSize(3001);
+        assertThat(IntStream.range(0, 3000))
+                .allMatch(
+                        index -> lines.get(index).startsWith("{\"mailbox\":\"rig/1\",\"body\":[" + (index + 1) + ","));
+        assertThat(lines.getLast()).contains("\"rig/2\"", "\"only\"", "\"sender\":\"probe\"");
+        assertThat(runCommand("history", "rig/1", "--limit=2000", "--bodies", cluster.getOption())
+                        .requireSuccess())
+                .startsWith("[1001,")
+                .hasLineCount(2000);
+
+        Commands.Result late = runCommand("history", "late", "--bodies", cluster.getOption());
+        assertThat(late.requireSuccess()).isEqualTo("\"kept\"\n");
+        assertThat(late.err()).contains("offsets from 0 to 0 are not retained");
+        assertThat(runCommand("history", "late", "--from=2020-01-01T00:00Z", cluster.getOption())
+                        .requireFailure())
+                .contains("not retained");
+        assertThat(runCommand("history", "*", "--limit=1", cluster.getOption()).requireFailure())
+                .contains("'inbox' has no retention");
+        assertThat(cluster.runScript("setRetention('late', undefined)").requireFailure())
+                .contains("pass null");
+        assertThat(cluster.runScript("setRetention('late', { maxBytes: 0 })").requireFailure())
+                .contains("only positive values");
     }
 
     @Test

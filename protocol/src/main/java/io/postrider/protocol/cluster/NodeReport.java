@@ -70,6 +70,7 @@ public record NodeReport(
      * @param digests if the shard has diverged, the replica's last digests before it stopped
      * @param colocatedIds on the leader, the members whose failure domain has another voter
      * @param problems on the leader, what a forced recovery has left to the operator
+     * @param copiedHistoryBytes what it has fetched from its peers since it started
      */
     public record ReplicaReport(
             int shardId,
@@ -86,5 +87,6 @@ public record NodeReport(
             boolean isDelegate,
             List<StateDigest> digests,
             List<Long> colocatedIds,
-            List<String> problems) {}
+            List<String> problems,
+            long copiedHistoryBytes) {}
 }

@@ -18,7 +18,8 @@ public sealed interface DataResponse extends Response {
     @Tag(221)
     record HistoryFiles(List<ListedFile> files) implements DataResponse {}
 
-    record ListedFile(HistoryFileName name, long byteCount) {}
+    /** {@code maxMs} is the time of its newest event. */
+    record ListedFile(HistoryFileName name, long byteCount, long maxMs) {}
 
     @Tag(222)
     record HistoryBytes(byte[] bytes) implements DataResponse {}

@@ -34,6 +34,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.runtime.Backoff;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.routing.access.Router;
 import io.postrider.routing.admin.ClusterAdmin;
@@ -259,7 +260,7 @@ public class ClusterClient {
         return runner.runCall("readMessages", options, call -> {
             Arguments.checkMailboxName(mailbox, getCachedLimits());
             Arguments.throwIfFailed(Refusals.checkQuery(query));
-            new HistoryRead(router, call, mailbox, query, maxBytes).readPage(0, query.offsets());
+            new HistoryRead(router, call, mailbox, query, maxBytes).readPage(query.mailboxId(), query.offsets());
         });
     }
 
@@ -492,7 +493,15 @@ public class ClusterClient {
     public final CompletableFuture<Void> drain(Target target) {
         return runner.runCall("drain", options, call -> {
             call.setAbortHandler(failure -> new PostriderException(failure, true));
-            call.setStep(new ClusterAdmin(router).drain(target, new CountdownProgress(call), call::finish));
+            ClusterAdmin admin = new ClusterAdmin(router);
+            // One replica can copy history for longer than the timeout.
+            Cancellable watch =
+                    admin.watchHistoryCopies(Math.clamp(options.timeoutMs() / 4, 1000, 15_000), call::recordProgress);
+            Cancellable drain = admin.drain(target, new CountdownProgress(call), call::finish);
+            call.setStep(() -> {
+                watch.cancel();
+                drain.cancel();
+            });
         });
     }
 

@@ -66,7 +66,9 @@ final class HistoryRead {
             readPage(mailboxId, remainder);
         } else {
             call.complete(new MessageHistory(
-                    List.copyOf(messages), joinGaps(), remainder == null ? null : query.withOffsets(remainder)));
+                    List.copyOf(messages),
+                    joinGaps(),
+                    remainder == null ? null : query.withOffsets(remainder).withMailboxId(mailboxId)));
         }
     }
 

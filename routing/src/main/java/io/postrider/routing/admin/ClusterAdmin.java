@@ -121,6 +121,32 @@ public final class ClusterAdmin {
         return slot;
     }
 
+    /** Runs {@code onProgress} whenever replicas have copied history since the previous period, until it is cancelled. */
+    public Cancellable watchHistoryCopies(long periodMs, Runnable onProgress) {
+        CancellableSlot slot = new CancellableSlot();
+        pollHistoryCopies(slot, periodMs, 0, onProgress);
+        return slot;
+    }
+
+    private void pollHistoryCopies(CancellableSlot slot, long periodMs, long previousBytes, Runnable onProgress) {
+        Consumer<List<NodeReport>> onReported = reports -> {
+            long byteCount = reports.stream()
+                    .flatMap(report -> report.replicas().stream())
+                    .mapToLong(NodeReport.ReplicaReport::copiedHistoryBytes)
+                    .sum();
+            pollHistoryCopies(slot, periodMs, byteCount, onProgress);
+            if (byteCount != previousBytes) {
+                onProgress.run();
+            }
+        };
+        Runnable poll = () -> fetchTopology(
+                slot,
+                0,
+                topology -> slot.setStep(ReportCollector.collectReports(
+                        router, listMembers(topology), false, refusalListener, onReported)));
+        slot.setStep(router.getLoop().schedule(periodMs, TimeUnit.MILLISECONDS, poll));
+    }
+
     /** Revives the shards without a leader that {@code mode} permits, and reports the ids of those that got one. */
     public Cancellable recover(RecoveryMode mode, Consumer<List<Integer>> callback) {
         CancellableSlot slot = new CancellableSlot();

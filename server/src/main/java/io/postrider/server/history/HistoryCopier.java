@@ -48,6 +48,7 @@ final class HistoryCopier {
     private long nextRoundMs;
     private @Nullable Long silentSinceMs;
     private boolean isRunning;
+    private long copiedBytes;
 
     private record Source(NodeInfo peer, DataResponse.ListedFile file) {}
 
@@ -63,6 +64,10 @@ final class HistoryCopier {
     boolean isComplete() {
         return replica.listHoles().stream()
                 .allMatch(hole -> hole.subtract(acceptedHoles).isEmpty());
+    }
+
+    long getCopiedBytes() {
+        return copiedBytes;
     }
 
     void onTick() {
@@ -144,6 +149,7 @@ final class HistoryCopier {
                 if (hasSpace) {
                     requestBytes(0);
                 } else {
+                    volume.recordEviction(source.file.maxMs());
                     onEnded.accept(true);
                 }
             });
@@ -157,6 +163,7 @@ final class HistoryCopier {
             HistoryRequest request = new HistoryRequest.ReadHistoryFile(source.file.name(), position);
             peers.callPeer(source.peer, request, CALL_TIMEOUT_MS, response -> {
                 if (response instanceof DataResponse.HistoryBytes(byte[] bytes) && !replica.isClosed()) {
+                    copiedBytes += bytes.length;
                     // A file that ends early fails its verification.
                     submitStep(
                             () -> appendBytes(bytes), size -> requestBytes(bytes.length == 0 ? Long.MAX_VALUE : size));

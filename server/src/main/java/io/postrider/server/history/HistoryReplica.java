@@ -147,7 +147,7 @@ public final class HistoryReplica implements HistoryArchive {
                 volume.runAfterQueuedWork(() ->
                         responder.accept(new DataResponse.HistoryFiles(fileSet.getFiles().stream()
                                 .filter(file -> file.getPositions().fromOffset() < endPosition)
-                                .map(file -> new DataResponse.ListedFile(file.name(), file.fileBytes()))
+                                .map(file -> new DataResponse.ListedFile(file.name(), file.fileBytes(), file.maxMs()))
                                 .toList())));
             }
             case HistoryRequest.ReadHistoryFile read ->
@@ -177,6 +177,10 @@ public final class HistoryReplica implements HistoryArchive {
     /** Returns whether the replica lacks history that a peer may have. */
     public boolean isCopying() {
         return !copier.isComplete();
+    }
+
+    public long getCopiedBytes() {
+        return copier.getCopiedBytes();
     }
 
     boolean isClosed() {

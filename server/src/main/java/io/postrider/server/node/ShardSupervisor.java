@@ -20,6 +20,7 @@ import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.raft.Memberships;
+import io.postrider.server.history.HistoryReplica;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.leader.LeaderSelection;
@@ -201,6 +202,7 @@ final class ShardSupervisor {
 
     NodeReport.ReplicaReport buildReport() {
         ReplicaStatus status = replica.getStatus();
+        HistoryReplica history = loop.getHistory().findReplica(replica.getShardId());
         return new NodeReport.ReplicaReport(
                 replica.getShardId(),
                 shard.isLeader(),
@@ -222,7 +224,8 @@ final class ShardSupervisor {
                         .filter(ReplicaStatus.Follower::isColocated)
                         .map(follower -> follower.node().id())
                         .toList(),
-                shard.isLeader() ? service.listProblems() : List.of());
+                shard.isLeader() ? service.listProblems() : List.of(),
+                history == null ? 0 : history.getCopiedBytes());
     }
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {

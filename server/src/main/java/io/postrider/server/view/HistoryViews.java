@@ -16,18 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries and results of history, in the shapes that scripts and HTTP share. */
 public final class HistoryViews {
-    public static final List<String> QUERY_KEYS = List.of("fromOffset", "beforeOffset", "fromMs", "toMs", "limit");
+    public static final List<String> QUERY_KEYS =
+            List.of("fromOffset", "beforeOffset", "fromMs", "toMs", "limit", "mailboxId");
 
     private HistoryViews() {}
 
     /** {@code values} returns the value of one of {@link #QUERY_KEYS}, or null if it is absent. */
     public static HistoryQuery readQuery(Function<String, @Nullable Long> values) {
         return createQuery(
-                values.apply("fromOffset"),
-                values.apply("beforeOffset"),
-                values.apply("fromMs"),
-                values.apply("toMs"),
-                values.apply("limit"));
+                        values.apply("fromOffset"),
+                        values.apply("beforeOffset"),
+                        values.apply("fromMs"),
+                        values.apply("toMs"),
+                        values.apply("limit"))
+                .withMailboxId(Objects.requireNonNullElse(values.apply("mailboxId"), 0L));
     }
 
     public static HistoryQuery createQuery(
@@ -43,7 +45,8 @@ public final class HistoryViews {
                 Objects.requireNonNullElse(fromMs, 0L),
                 Objects.requireNonNullElse(toMs, Long.MAX_VALUE),
                 Math.clamp(Objects.requireNonNullElse(limit, Long.MAX_VALUE), 0, Integer.MAX_VALUE),
-                fromOffset == null && fromMs == null);
+                fromOffset == null && fromMs == null,
+                0);
     }
 
     public static Object describeHistory(MessageHistory history) {
@@ -90,11 +93,18 @@ public final class HistoryViews {
     /** The inverse of {@link #readQuery}. */
     private static Object describeQuery(HistoryQuery query) {
         Map<String, @Nullable Object> view = createObject(
-                "fromOffset", query.isBackward() ? null : query.offsets().fromOffset(),
-                "beforeOffset", query.offsets().beforeOffset(),
-                "fromMs", query.fromMs() == 0 ? null : query.fromMs(),
-                "toMs", query.toMs() == Long.MAX_VALUE ? null : query.toMs(),
-                "limit", query.limit() == Integer.MAX_VALUE ? null : query.limit());
+                "fromOffset",
+                query.isBackward() ? null : query.offsets().fromOffset(),
+                "beforeOffset",
+                query.offsets().beforeOffset(),
+                "fromMs",
+                query.fromMs() == 0 ? null : query.fromMs(),
+                "toMs",
+                query.toMs() == Long.MAX_VALUE ? null : query.toMs(),
+                "limit",
+                query.limit() == Integer.MAX_VALUE ? null : query.limit(),
+                "mailboxId",
+                query.mailboxId());
         view.values().removeIf(Objects::isNull);
         return view;
     }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.client.PostriderClient;
 import io.postrider.client.TokenSpec;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.history.Retention;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.server.local.LocalNode;
 import java.io.BufferedReader;
@@ -82,6 +85,17 @@ class PythonClientTest {
                                 .join()
                                 .getFirst()
                                 .secret());
+        assertThat(Programs.runProgram(runner, "")).endsWith("\nOK\n");
+    }
+
+    @Test
+    void historyTestsPass() throws Exception {
+        List<GroupSpec> groups = List.of(PostriderClient.defineGroup("empty", "{}"));
+        cluster.client
+                .createMailbox(new MailboxSpec("python/history", Target.ANY, groups, null, Retention.ofBytes(1 << 30)))
+                .join();
+        ProcessBuilder runner = createRunner("test_history");
+        runner.environment().put("OPERATOR_TOKEN", cluster.file.token());
         assertThat(Programs.runProgram(runner, "")).endsWith("\nOK\n");
     }
 

@@ -58,6 +58,25 @@ class PlantedBugTest {
     }
 
     @Test
+    void snapshotWithoutItsHistoryViolatesRetention() throws Exception {
+        Patch patch = new Patch("core.shard.DataShard", "context.archive().flushEvents();", "");
+        assertThat(findViolation("random seeds", "HISTORY", List.of(patch)))
+                .startsWith("HISTORY")
+                .contains("without a cause");
+    }
+
+    @Test
+    void collectionThatIgnoresDepartedMailboxesViolatesRetention() throws Exception {
+        Patch patch = new Patch(
+                "core.history.ShardHistory",
+                "if (history != null && byteCount > 0) {",
+                "if (history != null && byteCount < 0) {");
+        assertThat(findViolation("random seeds", "HISTORY", List.of(patch)))
+                .startsWith("HISTORY")
+                .contains("without a cause");
+    }
+
+    @Test
     void votingBeforeRecoveryViolatesP1() throws Exception {
         Patch patch = new Patch(
                 "replication.host.ShardReplica",
