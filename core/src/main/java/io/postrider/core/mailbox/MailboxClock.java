@@ -38,6 +38,11 @@ public abstract class MailboxClock extends MailboxExecution {
         return hasTimerHandler || feedsTimers();
     }
 
+    /** Reads the fields of {@link #isMerging}. The result has no meaning. */
+    final long prefetchInputState() {
+        return downstreamTimeoutMs + (stage == null ? 0 : 1);
+    }
+
     public final boolean hasOneInput() {
         return openChannelCount == 1 && stage == null;
     }

@@ -153,15 +153,18 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    /** Loads the fields of {@link #BATCH_SIZE} groups, and the mailboxes of those that will commit. */
+    /** Loads the fields of {@link #BATCH_SIZE} groups and of their mailboxes that a result uses. */
     public void prefetchForResults(List<Group> groups, WorkBatch batch, int fromIndex) {
         int toIndex = Math.min(groups.size(), fromIndex + BATCH_SIZE);
         prefetchGroupFields(groups.subList(fromIndex, toIndex).toArray());
         long sum = 0;
         for (int index = fromIndex; index < toIndex; index++) {
+            sum += groups.get(index).mailbox.prefetchInputState();
+        }
+        for (int index = fromIndex; index < toIndex; index++) {
             if (batch.getTask(index).mustCommit) {
-                Mailbox mailbox = groups.get(index).mailbox;
-                sum += mailbox.prefetchFields() + mailbox.epoch;
+                Group group = groups.get(index);
+                sum += group.mailbox.prefetchFields() + group.mailbox.epoch + group.proposedVersion + group.prefetchReplicatedFields();
             }
         }
         checksum += sum;
