@@ -12,6 +12,7 @@ import { Item, output as sharedOutput } from './protocol.js';
 const EFFECT_OVERHEAD_BYTES = 64;
 /** Room for the levels that enclose params in the arguments of a control effect. */
 const ARGUMENT_DEPTH = 5;
+const TIMER_MISSES_PER_COPY = 64;
 
 // The constants of TimerOrigin.java. TaskTimers.java has the same rules for timers as this file.
 const FROM_EVENT = 0;
@@ -156,17 +157,40 @@ function areTimerOptionsValid(options) {
   );
 }
 
+/** The start of the last effect that set a single expiration. The watchdogs of all groups with one code usually share it. */
+let timerMissCount = 0;
+const lastTimer = { name: '', delayMs: -0.5, fragment: output.copyFragment(output.position) };
+
+/** @type {(name: string, delayMs: number, isRepeating: boolean) => boolean} Returns true if the effect needs no further check. */
+function beginTimerEffect(name, delayMs, isRepeating) {
+  if (name === lastTimer.name && delayMs === lastTimer.delayMs && !isRepeating && !task.isEncoding) {
+    output.position = task.effectsEnd;
+    output.writeFragment(lastTimer.fragment);
+    return true;
+  }
+  beginEffect(SET_TIMER, 'name', name);
+  output.writeVarInt(Math.ceil(delayMs));
+  output.writeByte(isRepeating ? 1 : 0);
+  if (!isSimpleName(name)) return false;
+  if (!isRepeating && ++timerMissCount % TIMER_MISSES_PER_COPY === 0) {
+    const fragment = output.copyFragment(task.effectsEnd);
+    // A termination cannot separate these statements.
+    lastTimer.name = name;
+    lastTimer.delayMs = delayMs;
+    lastTimer.fragment = fragment;
+  }
+  return delayMs > 0 || !isRepeating;
+}
+
 /** @type {(name: string, delayMs: number, isRepeating: boolean, from: string | undefined) => void} */
 function addTimerEffect(name, delayMs, isRepeating, from) {
   const runIndex = words[COMPLETED_COUNT];
   const isDeadline = from === undefined && task.sendRunIndex === runIndex;
-  beginEffect(SET_TIMER, 'name', name);
-  output.writeVarInt(Math.ceil(delayMs));
-  output.writeByte(isRepeating ? 1 : 0);
+  const isKnownValid = beginTimerEffect(name, delayMs, isRepeating);
   output.writeByte(from === 'run' ? FROM_RUN : isDeadline ? FROM_RUN_UNLESS_PENDING : FROM_EVENT);
   const position = output.reserve(4);
   output.view.setInt32(position, task.runCount - 1 - runIndex, true);
-  endEffect(isSimpleName(name) && (delayMs > 0 || !isRepeating));
+  endEffect(isKnownValid);
   if (from === 'run') task.needsCommit = true;
   if (from !== undefined || isDeadline) return;
   if (task.timerRunIndex !== runIndex) task.originCount = 0;
