@@ -16,8 +16,14 @@ public final class Channel {
     /** After this idle time, a channel recognizes only its last 32 HTTP items. */
     private static final int HISTORY_IDLE_MINUTES = 15;
 
+    static final int PREFETCH_DEPTH = 3;
+
     public final int id;
     public final Sender sender;
+
+    /** That of the sender's identity, which is two cache misses away. */
+    final SenderIdentity.Kind kind;
+
     /** A closed channel remains until its traffic has left the statistics, or for a named sender to keep its numbering. */
     public boolean closed;
 
@@ -93,6 +99,7 @@ public final class Channel {
     public Channel(int id, Sender sender, long lastSequence) {
         this.id = id;
         this.sender = sender;
+        kind = sender.identity().kind();
         unselectedSequence = lastSequence;
         sweptSequence = lastSequence;
         earlierSweptSequence = lastSequence;
@@ -144,7 +151,7 @@ public final class Channel {
 
     /** Returns whether only the numbering of this named channel remains. */
     public boolean isExpired() {
-        return closed && sender.identity().kind() == SenderIdentity.Kind.NAMED;
+        return closed && kind == SenderIdentity.Kind.NAMED;
     }
 
     public long getLastSequence() {
@@ -153,7 +160,7 @@ public final class Channel {
 
     /** Returns whether its sender is a mailbox. */
     public boolean isLink() {
-        return sender.identity().kind() == SenderIdentity.Kind.OUTBOX;
+        return kind == SenderIdentity.Kind.OUTBOX;
     }
 
     public boolean isBound() {
@@ -203,6 +210,15 @@ public final class Channel {
         unselectedDigest = saved.digest();
     }
 
+    /** Reads the objects at {@code depth} that selecting this channel uses. The result has no meaning. */
+    long prefetchState(int depth) {
+        return switch (depth) {
+            case 0 -> offsetMs + id + (mailbox == null ? 0 : 1);
+            case 1 -> sender.owner().length();
+            default -> sender.encodedName().length;
+        };
+    }
+
     Image toImage() {
         SavedDigest saved = getSavedDigest();
         return new Image(
@@ -238,6 +254,6 @@ public final class Channel {
             claims = claims.dropHistory(sweptSequence);
         }
         return idleMinutes > (closed ? 0 : maxIdleMinutes)
-                && (sender.identity().kind() != SenderIdentity.Kind.OUTBOX || getLastSequence() == 0);
+                && (kind != SenderIdentity.Kind.OUTBOX || getLastSequence() == 0);
     }
 }

@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.rpc.MessageRun;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.core.handler.WorkBatch;
 import java.util.Collection;
 import java.util.Iterator;
@@ -28,6 +30,28 @@ public final class Prefetcher {
         for (int index = 0; index < count; index++) {
             Mailbox mailbox = mailboxes[index];
             sum += mailbox == null ? 0 : mailbox.prefetchForAcceptance();
+        }
+        checksum += sum;
+    }
+
+    /** Loads the channels of the runs at {@code runPositions}, unless their mailboxes, which are in the cache, have selected them. */
+    public void prefetchChannels(@Nullable Mailbox[] mailboxes, byte[] runs, int[] runPositions, int count) {
+        Channel[] channels = null;
+        int channelCount = 0;
+        for (int index = 0; index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            int channelId = LittleEndian.getInt(runs, runPositions[index] + MessageRun.CHANNEL_ID);
+            Channel channel = mailbox == null || mailbox.isChannelSelected(channelId) ? null : mailbox.channels.findById(channelId);
+            if (channel != null) {
+                channels = channels == null ? new Channel[count] : channels;
+                channels[channelCount++] = channel;
+            }
+        }
+        long sum = 0;
+        for (int depth = 0; channels != null && depth < Channel.PREFETCH_DEPTH; depth++) {
+            for (int index = 0; index < channelCount; index++) {
+                sum += channels[index].prefetchState(depth);
+            }
         }
         checksum += sum;
     }
