@@ -297,11 +297,11 @@ public final class Group extends GroupExecution {
                 && effect.origin() == TimerOrigin.EVENT
                 && !task.countsFromRun
                 && task.lastEventTimeMs + effect.delayMs() >= lastEventTimerDueMs
-                && (!mailbox.isMerging()
-                        || (task.lastRecordPosition >= 0
-                                && SenderHash.hashRecord(batch.records.getArray(), task.lastRecordPosition)
-                                        == lastTimerSenderHash));
+                && (!mailbox.isMerging() || task.lastRecordPosition >= 0);
         if (isRepeated) {
+            if (mailbox.isMerging()) {
+                lastTimerSenderHash = SenderHash.hashRecord(batch.records.getArray(), task.lastRecordPosition);
+            }
             repeatedTimerEffectMs = task.lastEventTimeMs;
         }
         return isRepeated;

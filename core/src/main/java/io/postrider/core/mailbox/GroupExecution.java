@@ -42,9 +42,6 @@ public abstract class GroupExecution extends GroupHotFields {
     /** The last ones under the current leader. */
     public List<UncertainExpiration> uncertainExpirations = List.of();
 
-    /** The {@link SenderHash} of the run that last had {@link #lastTimerEffect}. */
-    int lastTimerSenderHash;
-
     /** When the group began to wait for a slower one of its relay, on the shard's clock, or 0. */
     public long siblingWaitStartMs;
 

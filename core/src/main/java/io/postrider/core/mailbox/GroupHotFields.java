@@ -56,6 +56,9 @@ public abstract class GroupHotFields {
 
     Effect.@Nullable SetTimer lastTimerEffect;
 
+    /** The {@link SenderHash} of the run that last had {@link #lastTimerEffect}. */
+    int lastTimerSenderHash;
+
     /** Whether that effect counted from a message's time, and was the last change of {@link #liveTimers}. */
     boolean isTimerEffectRepeatable;
 

@@ -474,7 +474,13 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
 
     /** Reads a field of each cache line after the hot fields. The result has no meaning. */
     long prefetchColdFields() {
-        return chargedOutboxBytes + epoch + clockJumpMs + specHash + lastGroupId + (outbox == null ? 0 : 1);
+        return proposedLimitMs
+                + chargedHeapBytes
+                + epoch
+                + clockJumpMs
+                + specHash
+                + lastGroupId
+                + (outbox == null ? 0 : 1);
     }
 
     /** A reader that has nothing to acknowledge is not idle, and its subscription retains nothing. */

@@ -1,8 +1,8 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.protocol.rpc.MessageRun;
-import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.rpc.MessageRun;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -34,20 +34,26 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    /** Loads the channels of the runs at {@code runPositions}, unless their mailboxes, which are in the cache, have selected them. */
+    /** Loads the channels of the runs at {@code runPositions}, unless their mailboxes, which are in the cache, have selected them, and the fields for merging. */
     public void prefetchChannels(@Nullable Mailbox[] mailboxes, byte[] runs, int[] runPositions, int count) {
         Channel[] channels = null;
         int channelCount = 0;
         for (int index = 0; index < count; index++) {
             Mailbox mailbox = mailboxes[index];
             int channelId = LittleEndian.getInt(runs, runPositions[index] + MessageRun.CHANNEL_ID);
-            Channel channel = mailbox == null || mailbox.isChannelSelected(channelId) ? null : mailbox.channels.findById(channelId);
+            Channel channel = mailbox == null || mailbox.isChannelSelected(channelId)
+                    ? null
+                    : mailbox.channels.findById(channelId);
             if (channel != null) {
                 channels = channels == null ? new Channel[count] : channels;
                 channels[channelCount++] = channel;
             }
         }
         long sum = 0;
+        for (int index = 0; channels != null && index < count; index++) {
+            Mailbox mailbox = mailboxes[index];
+            sum += mailbox != null && mailbox.isMerging() ? mailbox.prefetchColdFields() : 0;
+        }
         for (int depth = 0; channels != null && depth < Channel.PREFETCH_DEPTH; depth++) {
             for (int index = 0; index < channelCount; index++) {
                 sum += channels[index].prefetchState(depth);
@@ -188,7 +194,10 @@ public final class Prefetcher {
         for (int index = fromIndex; index < toIndex; index++) {
             if (batch.getTask(index).mustCommit) {
                 Group group = groups.get(index);
-                sum += group.mailbox.prefetchFields() + group.mailbox.epoch + group.proposedVersion + group.prefetchReplicatedFields();
+                sum += group.mailbox.prefetchFields()
+                        + group.mailbox.epoch
+                        + group.proposedVersion
+                        + group.prefetchReplicatedFields();
             }
         }
         checksum += sum;
