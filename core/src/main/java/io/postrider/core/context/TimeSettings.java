@@ -9,7 +9,7 @@ package io.postrider.core.context;
  * @param minQueryIntervalMs the least time between two queries to a client
  * @param maxQueryIntervalMs the greatest time between two queries about an awaited input
  * @param queriesPerMs bounds the queries of a mailbox with many inputs, whose messages then wait longer
- * @param graceDivisor a timer waits for the next batch of a busy client for about this fraction of its delay, before it asks
+ * @param graceDivisor a timer waits for the next batch of a busy client, and a period for the next message, for about this fraction of its delay, before it asks
  */
 public record TimeSettings(
         int maxLagMs,

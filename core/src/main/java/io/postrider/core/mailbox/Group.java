@@ -324,6 +324,10 @@ public final class Group extends GroupExecution {
         return liveTimers == null ? 0 : liveTimers.findFirstDelayMs();
     }
 
+    public long findFirstTimerSlackMs(int periodDivisor) {
+        return liveTimers == null ? 0 : liveTimers.findFirstSlackMs(periodDivisor);
+    }
+
     /** Records the proposal of a tick. */
     public void coverTimers(long tickMs) {
         if (liveTimers != null) {

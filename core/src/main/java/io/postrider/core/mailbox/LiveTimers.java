@@ -107,6 +107,16 @@ public final class LiveTimers {
         return first == null ? 0 : Math.max(first.delayMs, first.repeatMs);
     }
 
+    /** Returns for how long after its due time the first timer without a tick may wait: a part of its period, and not past the next timer. */
+    long findFirstSlackMs(int periodDivisor) {
+        Entry first = findFirstEntry(proposedTickMs);
+        if (first == null || first.repeatMs == 0) {
+            return 0;
+        }
+        Entry next = findFirstEntry(first.dueMs + 1);
+        return Math.min(first.repeatMs / periodDivisor, next == null ? Long.MAX_VALUE : next.dueMs - first.dueMs);
+    }
+
     private @Nullable Entry findFirstEntry(long fromMs) {
         Entry first = setEntries.isEmpty() ? null : setEntries.ceiling(new Entry("", fromMs));
         for (int index = 0; index < unsortedEntries.size(); index++) {
