@@ -21,6 +21,10 @@ final class SampleRunner {
     private static final int RUN_COUNT = 20_000;
 
     private static final int MAX_BATCH_COUNT = 160;
+
+    /** The binding's code needs most of the runs, and a handler alone needs this fraction. */
+    private static final int HANDLER_DIVISOR = 8;
+
     private static final long MAX_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
     private final EventLoop loop;
@@ -29,10 +33,13 @@ final class SampleRunner {
     private final @Nullable BriefcaseChange[] briefcases;
     private final Runnable onDone;
     private final long deadlineNs;
+    private final int divisor;
     private int batchCount;
     private int runCount;
 
-    private SampleRunner(EventLoop loop, HandlerWorker worker, List<WarmUpTask> tasks, Runnable onDone) {
+    private SampleRunner(
+            EventLoop loop, HandlerWorker worker, List<WarmUpTask> tasks, boolean isBindingWarm, Runnable onDone) {
+        divisor = isBindingWarm ? HANDLER_DIVISOR : 1;
         this.loop = loop;
         this.worker = worker;
         this.tasks = tasks;
@@ -42,8 +49,9 @@ final class SampleRunner {
     }
 
     /** Stops at the first fault, so that faulty code costs this node one run. Closes {@code worker} before {@code onDone}. */
-    static void start(EventLoop loop, HandlerWorker worker, List<WarmUpTask> tasks, Runnable onDone) {
-        new SampleRunner(loop, worker, tasks, onDone).submitBatch();
+    static void start(
+            EventLoop loop, HandlerWorker worker, List<WarmUpTask> tasks, boolean isBindingWarm, Runnable onDone) {
+        new SampleRunner(loop, worker, tasks, isBindingWarm, onDone).submitBatch();
     }
 
     private void submitBatch() {
@@ -86,8 +94,8 @@ final class SampleRunner {
                     || result instanceof TaskResult.Evicted;
         }
         if (isFaulty
-                || ++batchCount == MAX_BATCH_COUNT
-                || runCount >= RUN_COUNT
+                || ++batchCount == MAX_BATCH_COUNT / divisor
+                || runCount >= RUN_COUNT / divisor
                 || loop.getNanoTime() - deadlineNs >= 0) {
             worker.close();
             onDone.run();

@@ -21,6 +21,7 @@ import io.postrider.script.worker.LiveGroup;
 import io.postrider.script.worker.RecentCache;
 import io.postrider.transport.TransportLoop;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -33,6 +34,7 @@ public final class ScriptRuntime implements AutoCloseable {
     private final JavaScriptEngines javaScript;
     private final JavaEngines java;
     private final RecentCache<String, Boolean> warmCodeHashes = new RecentCache<>(256);
+    private final AtomicBoolean hasWarmedJavaScript = new AtomicBoolean();
 
     public ScriptRuntime(Limits limits) {
         // On one core, an isolate per shard adds no parallelism.
@@ -103,9 +105,13 @@ public final class ScriptRuntime implements AutoCloseable {
                         .distinct()
                         .toList();
                 definitions.forEach(definition -> warmCodeHashes.put(definition.codeHash(), true));
+                boolean isBindingWarm =
+                        definitions.stream().noneMatch(MixedWorker::isJava) && hasWarmedJavaScript.getAndSet(true);
                 // The preparer's connection keeps a Java process and its compiled classes alive.
                 CodePreparation.prepareAcceptedGroups(
-                        this, definitions, _ -> SampleRunner.start(loop, openWorker(true), coldTasks, onDone));
+                        this,
+                        definitions,
+                        _ -> SampleRunner.start(loop, openWorker(true), coldTasks, isBindingWarm, onDone));
             }
 
             @Override

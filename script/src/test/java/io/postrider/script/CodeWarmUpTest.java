@@ -62,6 +62,13 @@ class CodeWarmUpTest {
     }
 
     @Test
+    void handlerOnAWarmBindingGetsFewBatches() {
+        runSamples(createTask(COUNTER, BRIEFCASE), true);
+
+        assertThat(warmUpResults).hasSizeBetween(1, 20);
+    }
+
+    @Test
     void sampleWithoutABriefcaseGetsANewOne() {
         runSamples(createTask(COUNTER, null));
 
@@ -101,6 +108,10 @@ class CodeWarmUpTest {
     }
 
     private void runSamples(WarmUpTask task) {
+        runSamples(task, false);
+    }
+
+    private void runSamples(WarmUpTask task, boolean isBindingWarm) {
         HandlerWorker worker = engine.openWorker(true);
         HandlerWorker recorder = new HandlerWorker() {
             @Override
@@ -124,7 +135,8 @@ class CodeWarmUpTest {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         Fixtures.LOOP.execute(() -> worker.loadCode(
                 List.of(task.definition()),
-                () -> SampleRunner.start(Fixtures.LOOP, recorder, List.of(task), () -> done.complete(true))));
+                () -> SampleRunner.start(
+                        Fixtures.LOOP, recorder, List.of(task), isBindingWarm, () -> done.complete(true))));
         assertThat(done).succeedsWithin(Duration.ofMinutes(1));
     }
 }

@@ -141,7 +141,7 @@ public final class OutgoingMove {
             driver.scheduler.requestCommit(group, group.getStartedOffset());
         }
         isBusy = StreamWait.mayHaveStream(mailbox);
-        if (isBusy) {
+        if (isBusy && !isSaturated()) {
             // Between batches the inbox has no sample for the warm-up. The batch's response also starts the sender's
             // connection.
             streamWait.awaitAcceptance(this::reserveDestination);
@@ -230,7 +230,7 @@ public final class OutgoingMove {
      * and the destination gets the whole backlog as the remainder.
      */
     private boolean tryEvacuate(long remainingBytes) {
-        isEvacuating = (isEvacuating || leadership.context.loop().getPressureDelayNs() >= SATURATED_PRESSURE_NS)
+        isEvacuating = (isEvacuating || isSaturated())
                 && isBusy
                 && remainingBytes <= MAX_EVACUATED_BYTES
                 && !isLinkSlow()
@@ -240,6 +240,10 @@ public final class OutgoingMove {
             driver.throttledMailboxIds.add(mailbox.id);
         }
         return isEvacuating;
+    }
+
+    private boolean isSaturated() {
+        return leadership.context.loop().getPressureDelayNs() >= SATURATED_PRESSURE_NS;
     }
 
     private boolean awaitsTimer() {
