@@ -479,7 +479,7 @@ interface HistoryQuery {
 interface MessageHistory {
   messages: Message[];
   /** The offsets that may have had further matching messages. */
-  gaps: { fromOffset: number; beforeOffset: number; reason: 'notRetained' | 'unreachable' | 'lost' }[];
+  gaps: { fromOffset: number; beforeOffset: number; reason: 'notRetained' | 'unreachable' | 'lost' | 'pending' }[];
   /** The query for the rest of the range, if `limit` has ended the read. */
   next: HistoryQuery | null;
 }

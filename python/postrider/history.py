@@ -13,7 +13,7 @@ _PAGE_TIMEOUT_MS = 20_000
 
 @dataclass(slots=True)
 class Gap:
-    """Offsets that may have had further matching messages. `reason` is "notRetained", "unreachable" or "lost"."""
+    """Offsets that may have further matches. `reason` is "notRetained", "unreachable", "lost" or "pending"."""
 
     from_offset: int
     before_offset: int

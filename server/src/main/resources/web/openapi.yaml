@@ -264,7 +264,7 @@ paths:
         "200":
           description: >-
             messages, as in a subscription's page; gaps, each with fromOffset, beforeOffset and the reason notRetained,
-            unreachable or lost; and next, the parameters for the rest of the range, or null.
+            unreachable, lost or pending; and next, the parameters for the rest of the range, or null.
         default: { $ref: "#/components/responses/Error" }
   /v1/log:
     get:

@@ -9,6 +9,8 @@ public record HistoryGap(OffsetRange offsets, Reason reason) {
         /** A shard or replica that may have them did not respond. */
         UNREACHABLE,
         /** All replicas have discarded them for lack of disk space, or lost them. */
-        LOST
+        LOST,
+        /** They stand for acknowledged messages that get their offsets only when another sender has caught up. */
+        PENDING
     }
 }

@@ -71,6 +71,7 @@ public final class HistoryViews {
                     case NOT_RETAINED -> "notRetained";
                     case UNREACHABLE -> "unreachable";
                     case LOST -> "lost";
+                    case PENDING -> "pending";
                 });
     }
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,11 @@ public final class RetentionChecker extends Checker {
         super(Property.HISTORY, cluster, history);
     }
 
-    /** {@code eventCount} is the number of events that the mailbox had accepted when the read began. */
+    /** {@code saved} has the messages that the mailbox had accepted or staged when the read began. */
     public static void checkRead(
             CheckedCluster checked,
             MailboxHistory mailbox,
-            int eventCount,
+            Set<SentMessage> saved,
             HistoryQuery query,
             MessageHistory result,
             boolean isFaultFree) {
@@ -61,6 +62,16 @@ public final class RetentionChecker extends Checker {
         boolean isExact = (query.fromMs() == 0 && query.toMs() == Long.MAX_VALUE)
                 || IntStream.range(1, messages.size())
                         .allMatch(index -> getTimeMs(messages.get(index - 1)) <= getTimeMs(messages.get(index)));
+        long pendingOffset = result.gaps().stream()
+                .filter(gap -> gap.reason() == HistoryGap.Reason.PENDING)
+                .mapToLong(gap -> gap.offsets().fromOffset())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        requireHistory(
+                pendingOffset < Long.MAX_VALUE
+                        || query.offsets().beforeOffset() < Long.MAX_VALUE
+                        || saved.stream().allMatch(sent -> sent.acceptance != null),
+                () -> subject.get() + " silently omits staged messages");
         for (SentMessage sent : messages) {
             SentMessage.Acceptance acceptance = Objects.requireNonNull(sent.acceptance);
             long offset = acceptance.readerOffset();
@@ -85,7 +96,7 @@ public final class RetentionChecker extends Checker {
                 checked.cluster().getCoverage().count("message in a gap of history: " + gap.reason());
             } else {
                 requireHistory(
-                        !isSelected || !isExact || acceptance.record().offset() >= eventCount,
+                        !isSelected || !isExact || !saved.contains(sent) || offset >= pendingOffset,
                         () -> subject.get() + " silently omits " + sent);
             }
         }
@@ -124,6 +135,7 @@ public final class RetentionChecker extends Checker {
             HistoryGap.Reason reason,
             boolean isFaultFree) {
         return switch (reason) {
+            case PENDING -> true;
             case UNREACHABLE -> !isFaultFree;
             case NOT_RETAINED -> mayHaveExpired(checked.history(), mailbox, sent);
             case LOST ->

@@ -12,6 +12,7 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -81,14 +82,17 @@ final class HistoryReader {
         if (mailbox.state.history == null) {
             return;
         }
-        int eventCount = mailbox.events.size();
+        List<SentMessage> saved = checked.history().messages.stream()
+                .filter(message -> message.stagingMailbox == mailbox
+                        || (message.acceptance != null && message.acceptance.mailbox() == mailbox))
+                .toList();
         calls.trackCall(
                 "readMessages",
                 mailbox.name,
                 client.readMessages(mailbox.name, query),
                 result -> {
                     if (!mailbox.isDeletionStarted() && checked.properties().contains(Property.HISTORY)) {
-                        RetentionChecker.checkRead(checked, mailbox, eventCount, query, result, isFaultFree);
+                        RetentionChecker.checkRead(checked, mailbox, Set.copyOf(saved), query, result, isFaultFree);
                     }
                 },
                 ErrorCode.INVALID_ARGUMENT);

@@ -34,6 +34,7 @@ final class PageRead {
     /** Where the segments end, if the page does not reach the end of the query. */
     private long plannedBoundary;
 
+    private final OffsetRange stagedOffsets;
     private int pendingCount;
 
     /** Reads from one shard. */
@@ -60,9 +61,10 @@ final class PageRead {
     PageRead(Mailbox mailbox, RetainedHistory.View view, HistoryQuery requested, int maxBytes) {
         this.maxBytes = maxBytes;
         ReaderOffsets offsets = mailbox.readerOffsets;
-        query = requested.withOffsets(requested
-                .offsets()
-                .intersect(new OffsetRange(0, offsets.toReaderOffset(mailbox.inbox.getNextOffset()))));
+        long endOffset = offsets.toReaderOffset(mailbox.inbox.getNextOffset());
+        query = requested.withOffsets(requested.offsets().intersect(new OffsetRange(0, endOffset)));
+        stagedOffsets = new OffsetRange(
+                endOffset, endOffset + (requested.offsets().beforeOffset() > endOffset ? mailbox.getStagedCount() : 0));
         List<Segment> all = new ArrayList<>();
         if (query.fromMs() <= view.discardedMaxMs()) {
             addSegments(all, offsets, new OffsetRange(0, view.firstOffset()), null, false);
@@ -131,6 +133,9 @@ final class PageRead {
                 boundary = segmentBoundary;
                 break;
             }
+        }
+        if (!stagedOffsets.isEmpty()) {
+            gaps.add(new HistoryGap(stagedOffsets, HistoryGap.Reason.PENDING));
         }
         OffsetRange remainder = query.getOffsetsAfter(boundary);
         return new OperationResult.HistoryPage(
