@@ -24,6 +24,9 @@ final class OrderChecker extends Checker {
     private final Map<NamedChannel, SentMessage> lastNamedMessages = new HashMap<>();
     private final Map<OutboxRoute, ArrayDeque<SentMessage>> undeliveredSends = new HashMap<>();
 
+    /** A provisional instance in between must not end the fencing of earlier allocated ones. */
+    private final Map<NamedChannel, SenderHistory> lastAllocatedSenders = new HashMap<>();
+
     private final Set<Instance> replacedInstances = new HashSet<>();
 
     private record Instance(long mailboxId, SenderHistory sender) {}
@@ -62,8 +65,8 @@ final class OrderChecker extends Checker {
             require(
                     senderName.equals(acceptance.record().sender()),
                     () -> message + " has the sender " + acceptance.record().sender());
-            SentMessage lastOfName =
-                    lastNamedMessages.put(new NamedChannel(acceptance.mailbox().id, senderName), message);
+            NamedChannel channel = new NamedChannel(acceptance.mailbox().id, senderName);
+            SentMessage lastOfName = lastNamedMessages.put(channel, message);
             SentMessage lastOfStream = previous;
             require(
                     previous == null || previous == lastOfName,
@@ -73,8 +76,10 @@ final class OrderChecker extends Checker {
             if (holder != stream.sender) {
                 replacedInstances.add(new Instance(acceptance.mailbox().id, holder));
             }
+            SenderHistory lastAllocated =
+                    stream.sender.isProvisional() ? null : lastAllocatedSenders.put(channel, stream.sender);
             require(
-                    !stream.sender.precedesSender(holder)
+                    (lastAllocated == null || !stream.sender.precedesSender(lastAllocated))
                             && !replacedInstances.contains(new Instance(acceptance.mailbox().id, stream.sender)),
                     () -> message + " was accepted after its sender was fenced by " + lastOfName);
         }

@@ -173,7 +173,7 @@ final class ClusterFixture {
                                             .getMembership()
                                             .voters()
                                             .size())
-                    .hasSizeBetween(3, 5)
+                    .matches(machines -> machines.size() == 3 || machines.size() == 5, "has 3 or 5 replicas")
                     .doesNotHaveDuplicates();
         }
     }
