@@ -19,6 +19,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CounterFloors;
+import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.value.JsonValues;
 import io.postrider.protocol.value.Values;
@@ -46,6 +47,8 @@ final class SendingEndpoints {
 
     /** Without the directory, a generation is accepted if a clock that is ahead by this much may have produced it. */
     private static final long MAX_CLOCK_ERROR_MS = TimeUnit.DAYS.toMillis(1);
+
+    static final long MAX_PROVISIONAL_OPEN_DELAY_MS = 3000;
 
     private final Gateway gateway;
     private final ClientHandles clients;
@@ -131,7 +134,12 @@ final class SendingEndpoints {
                         client,
                         replaced,
                         List.of());
-                gateway.executeOperation(call, mailbox, 0, RequestId.NONE, operation, onOpened);
+                Runnable step = () -> gateway.executeOperation(call, mailbox, 0, RequestId.NONE, operation, onOpened);
+                if (SenderIdentity.isProvisional(generation)) {
+                    runUnlessAbandoned(call, parameters, mailbox, step);
+                } else {
+                    step.run();
+                }
             };
             if (current == null) {
                 resolveGeneration(call, parameters, sender, givenGeneration, open);
@@ -152,6 +160,23 @@ final class SendingEndpoints {
                                     resolveGeneration(call, parameters, sender, givenGeneration, open);
                                 }
                             }));
+        });
+    }
+
+    /**
+     * Runs {@code open} once the mailbox responds. A mailbox orders provisional instances by arrival, so an open that had waited through a
+     * partition would fence the successor of a device that has restarted since. A reboot does not close the connection, but takes time.
+     */
+    private void runUnlessAbandoned(Call<?> call, Parameters parameters, String mailbox, Runnable open) {
+        EventLoop loop = gateway.getRouter().getLoop();
+        long deadlineMs = loop.getMonotonicMs() + MAX_PROVISIONAL_OPEN_DELAY_MS;
+        gateway.executeOperation(call, mailbox, 0, RequestId.NONE, new Operation.Locate(), (_, _) -> {
+            if (loop.getMonotonicMs() < deadlineMs) {
+                gateway.runIfConnected(call, parameters, open);
+            } else {
+                call.finish(new Failure(
+                        ErrorCode.UNAVAILABLE, "mailbox '" + mailbox + "' was unreachable; repeat the request"));
+            }
         });
     }
 

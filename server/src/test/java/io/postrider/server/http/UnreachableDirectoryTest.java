@@ -10,7 +10,9 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -26,11 +28,14 @@ import io.postrider.transport.Transport;
 import io.postrider.transport.TransportLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Continues channels and subscriptions through a gateway that reaches no directory shard. */
 @ExtendWith(TestCluster.Resolver.class)
@@ -41,6 +46,9 @@ class UnreachableDirectoryTest {
     private final Transport transport;
     private final Gateway gateway;
     private volatile boolean dropsWaitingPolls;
+    private volatile boolean dropsOperations;
+    private volatile boolean isConnected = true;
+    private final CompletableFuture<Void> droppedOperation = new CompletableFuture<>();
 
     private record PartialNetwork(Network network, Predicate<RequestFrame> isDropped) implements Network {
         @Override
@@ -164,15 +172,41 @@ class UnreachableDirectoryTest {
         long provisional =
                 endpoints.openSender(createParameters("?sender=rig")).join().generation();
 
-        assertThat(endpoints
-                        .openChannel(createParameters(identity + provisional))
-                        .join()
-                        .lastSequence())
+        assertThat(openWithRetries(endpoints, identity + provisional).lastSequence())
                 .isOne();
         assertThat(sendRequest("POST /v1/messages?firstSequence=2&channel=" + earlier)
                         .readField("/error/code")
                         .asText())
                 .isEqualTo("SENDER_FENCED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void delayedOpenOfAProvisionalInstanceDoesNotFenceItsSuccessor(boolean closesConnection) throws Exception {
+        String mailbox = "cut/restarted/" + closesConnection;
+        cluster.client.createMailbox(mailbox, Target.ofSite("site-0")).join();
+        gateway.getRouter()
+                .getLoop()
+                .execute(() -> gateway.getRouter().getTopology().declareSite("site-0"));
+        String identity = "?sender=rig&mailbox=" + mailbox + "&generation=";
+        SendingEndpoints endpoints = new SendingEndpoints(gateway, new TokenSigner(cluster.file), () -> 0);
+        openWithRetries(endpoints, identity + SenderIdentity.MIN_PROVISIONAL_GENERATION);
+        dropsOperations = true;
+        CompletableFuture<?> abandoned =
+                endpoints.openChannel(createParameters(identity + (SenderIdentity.MIN_PROVISIONAL_GENERATION + 1)));
+        droppedOperation.join();
+        isConnected = !closesConnection;
+        Thread.sleep(closesConnection ? 0 : SendingEndpoints.MAX_PROVISIONAL_OPEN_DELAY_MS);
+        String successor = sendRequest("POST /v1/channels?sender=rig&mailbox=" + mailbox)
+                .readField("/channel")
+                .asText();
+
+        dropsOperations = false;
+
+        assertThatThrownBy(abandoned::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThat(sendRequest("POST /v1/messages?firstSequence=1&channel=" + successor)
+                        .status())
+                .isEqualTo(200);
     }
 
     @Test
@@ -205,7 +239,21 @@ class UnreachableDirectoryTest {
         assertPollReturnsSavedMessage("cut/delayed");
     }
 
+    private SendingEndpoints.OpenedChannel openWithRetries(SendingEndpoints endpoints, String query) throws Exception {
+        while (true) {
+            try {
+                return endpoints.openChannel(createParameters(query)).join();
+            } catch (CompletionException exception) {
+                assertThat(exception).hasMessageContaining("was unreachable");
+            }
+        }
+    }
+
     private boolean isDropped(RequestFrame frame) {
+        if (dropsOperations && frame.request() instanceof DataRequest.Execute) {
+            droppedOperation.complete(null);
+            return true;
+        }
         boolean isWaitingPoll = frame.request() instanceof DataRequest.Fetch fetch && fetch.holdMs() > 0;
         return (frame.shardId() > ShardIds.CATALOG && frame.shardId() < ShardIds.FIRST_DATA_SHARD)
                 || (dropsWaitingPolls && isWaitingPoll);
@@ -239,12 +287,12 @@ class UnreachableDirectoryTest {
         return ((AppendCall.Saved) saved).lastSequence();
     }
 
-    private static Parameters createParameters(String query) throws Exception {
+    private Parameters createParameters(String query) throws Exception {
         return new Parameters(
                 new QueryStringDecoder(query).parameters(),
                 Reply.MAPPER.readTree(BODY),
                 Principal.SHARED_DEVICE,
-                () -> true,
+                () -> isConnected,
                 new RequestMemory(new NodeLimits(Limits.DEFAULT), 1 << 30).createLease());
     }
 }
