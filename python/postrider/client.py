@@ -34,6 +34,8 @@ class Client:
             if not url.startswith("https://") and not (url.startswith("http://") and is_loopback(url)):
                 raise ValueError(f"URL {url!r} must start with https://, or with http:// for a loopback host")
         nodes = NodeRotation(urls, [format_url(address) for address in _cache.addresses] if _cache else [])
+        if nodes.known.preferred_urls:
+            nodes.select_reachable()
         self._pool = ConnectionPool(nodes, token, certificate, timeout_seconds, discover_nodes)
         self._discovery = NodeDiscovery(self._pool, _cache) if discover_nodes else None
 

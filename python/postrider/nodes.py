@@ -1,14 +1,20 @@
 """The URLs of a cluster's nodes, and the order in which a client tries them."""
 
 import ipaddress
+import queue
 import random
+import socket
+import threading
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 _DEFAULT_PORT = 7400
 # Of this many successive attempts, one goes to another node than the preferred ones.
 _ATTEMPT_CYCLE_LENGTH = 3
+_HEDGE_DELAY_SECONDS = 0.3
+_HEDGE_TIMEOUT_SECONDS = 3.0
 
 
 @dataclass
@@ -38,10 +44,22 @@ class NodeRotation:
         self._uses_seed = True
         self._has_responded = True
 
+    def select_reachable(self) -> None:
+        """Starts at the first node that accepts a connection, because saved addresses may be silent."""
+        preferred_urls = self.known.preferred_urls
+        reachable_urls = queue.SimpleQueue[str]()
+        for url in dict.fromkeys([*preferred_urls[:2], self.seed_urls[0], *preferred_urls[2:4], *self.seed_urls[1:2]]):
+            threading.Thread(target=_report_if_reachable, args=(url, reachable_urls), daemon=True).start()
+            with suppress(queue.Empty):
+                self.url = reachable_urls.get(timeout=_HEDGE_DELAY_SECONDS)
+                return
+
     def record_response(self, discovered_addresses: str) -> None:
         """`discovered_addresses` is a comma-separated list, or empty."""
         self._has_responded = True
-        self._failure_count = self._preferred_index = 0
+        self._preferred_index = 0
+        # A client that reaches only its seeds, as through a forwarded port, must not try the preferred nodes first.
+        self._failure_count = 0 if self.url in self.known.preferred_urls else _ATTEMPT_CYCLE_LENGTH - 1
         self.known.discovered_addresses = discovered_addresses or self.known.discovered_addresses
 
     def adopt_primary(self) -> bool:
@@ -72,6 +90,12 @@ class NodeRotation:
             self.url = self.seed_urls[self._seed_index % len(self.seed_urls)]
         else:
             self.url = random.choice(list(urls))
+
+
+def _report_if_reachable(url: str, reachable_urls: queue.SimpleQueue[str]) -> None:
+    parts = urlsplit(url)
+    with suppress(OSError), socket.create_connection((parts.hostname, parts.port or 0), _HEDGE_TIMEOUT_SECONDS):
+        reachable_urls.put(url)
 
 
 def format_url(address: str) -> str:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 import tempfile
 import time
 import unittest
@@ -63,6 +64,25 @@ class DiscoveryTest(unittest.TestCase):
             urls.append(nodes.url)
             nodes.select_next()
         self.assertEqual(urls, ["first", "second", "third", "seed", "first"])
+
+    def test_rotation_continues_with_a_seed_if_no_preferred_node_has_answered(self) -> None:
+        nodes = NodeRotation(["seed"], ["first", "second"])
+        nodes.url = "seed"
+        nodes.record_response("")
+        urls: list[str] = []
+        for _ in range(3):
+            nodes.select_next()
+            urls.append(nodes.url)
+        self.assertEqual(urls, ["seed", "first", "second"])
+
+    def test_client_does_not_start_at_an_unreachable_saved_address(self) -> None:
+        cluster = json.loads(Path(os.environ["POSTRIDER_CLUSTER"]).read_bytes())
+        with socket.socket() as unreachable:
+            unreachable.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{unreachable.getsockname()[1]}"
+            NodeCache(cluster["clusterId"], cluster["seeds"]).save_addresses([address])
+            with postrider.connect() as client:
+                self.assertIn(urlsplit(client.get_node_url()).netloc, cluster["seeds"])
 
     def test_cache_ignores_corruption_and_other_clusters(self) -> None:
         NodeCache("a", ["seed"]).save_addresses(["lab-7:7400", "[fd00::1]:7401"])
