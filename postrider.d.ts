@@ -350,6 +350,8 @@ interface GroupOptions {
   onError?: 'suspend' | 'deadLetter';
   /** The limit of one handler run. Default: the cluster's limit. */
   timeoutMs?: number;
+  /** How long the mailbox waits for a sender that does not deliver, before timers expire with 'outage'. Default: 600,000. */
+  maxLagMs?: number;
 }
 
 /** In attachGroup and replaceGroup, `timeoutMs` limits handler runs and `callTimeoutMs` limits the call. */

@@ -10,7 +10,7 @@ public record CreationShape(
         List<GroupShape> groups, @Nullable String controller) {
     /** Unlike a {@code GroupCode}, it compares the code by its content. */
     public record GroupShape(
-            String name, String codeHash, String origin, GroupSpec.@Nullable ErrorPolicy onError, int timeoutMs) {}
+            String name, String codeHash, String origin, GroupSpec.@Nullable ErrorPolicy onError, int timeoutMs, int maxLagMs) {}
 
     public static CreationShape of(MailboxSpec spec) {
         return new CreationShape(
@@ -20,7 +20,7 @@ public record CreationShape(
                                 group.code().computeHash(),
                                 group.code().origin(),
                                 group.onError(),
-                                group.timeoutMs()))
+                                group.timeoutMs(), group.maxLagMs()))
                         .toList(),
                 spec.controller());
     }

@@ -31,7 +31,7 @@ final class GroupFunctions {
         });
         globals.defineFunction("attachGroup", 3, GroupFunctions::attachGroup);
         globals.defineProcedure("replaceGroup", 3, call -> {
-            Options options = call.getOptions(2, "params", "onError", "callTimeoutMs", "immediate");
+            Options options = call.getOptions(2, "params", "onError", "maxLagMs", "callTimeoutMs", "immediate");
             installGroups(call, options, (client, groups) -> {
                 if (groups.size() != 1) {
                     throw new IllegalArgumentException("expected one group, got " + groups.size());
@@ -62,7 +62,7 @@ final class GroupFunctions {
     }
 
     private static Object attachGroup(Call call) {
-        Options options = call.getOptions(2, "params", "onError", "callTimeoutMs", "force");
+        Options options = call.getOptions(2, "params", "onError", "maxLagMs", "callTimeoutMs", "force");
         Map<String, Long> missedCounts = installGroups(
                 call,
                 options,
@@ -81,7 +81,7 @@ final class GroupFunctions {
 
     private static <T> T installGroups(
             Call call, Options options, BiFunction<ClusterClient, List<GroupSpec>, Future<T>> operation) {
-        Value groupOptions = call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs");
+        Value groupOptions = call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs", "maxLagMs");
         List<GroupSpec> groups = call.getBridge().readGroups(call.getValue(1), groupOptions);
         // Here timeoutMs limits handler runs, and the call may have to wait for one.
         CallOptions callOptions = options.getCallOptions();

@@ -76,12 +76,12 @@ public final class TestMailboxFunctions implements AutoCloseable {
         methods.defineProcedure(
                 "attachGroup",
                 2,
-                call -> readGroups(call, call.getValue(0), call.getOptions(1, "params", "onError"))
+                call -> readGroups(call, call.getValue(0), call.getOptions(1, "params", "onError", "maxLagMs"))
                         .forEach(mailbox::attachGroup));
         methods.defineProcedure(
                 "replaceGroup",
                 2,
-                call -> readGroups(call, call.getValue(0), call.getOptions(1, "params", "onError"))
+                call -> readGroups(call, call.getValue(0), call.getOptions(1, "params", "onError", "maxLagMs"))
                         .forEach(mailbox::replaceGroup));
         methods.defineFunction("detachGroup", 1, call -> mailbox.detachGroup(call.getName(0, "group")));
         return methods.getObject();
@@ -90,7 +90,7 @@ public final class TestMailboxFunctions implements AutoCloseable {
     private static List<GroupSpec> readGroups(Call call, Value groups, Options options) {
         return call.getBridge()
                 .readGroups(
-                        groups, call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs"));
+                        groups, call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs", "maxLagMs"));
     }
 
     private static long readMilliseconds(Value value, String parameterName) {

@@ -78,17 +78,11 @@ public final class ScriptBridge {
         return runWithinLimits(() -> getCompiler().compileController(definition));
     }
 
-    /** Reads a group value or an array of them, with the params, onError and timeoutMs of {@code options}. */
+    /** Reads a group value or an array of them, with the group options in {@code options}. */
     public List<GroupSpec> readGroups(Value groups, Value options) {
         Value parts = support.invokeMember("extractSources", groups, options);
         return runWithinLimits(() -> readEntries(parts.getMember("entries"), options)).stream()
-                .map(spec -> new GroupSpec(
-                        spec.name(),
-                        restoreSource(spec.code(), parts.getMember("sources")),
-                        spec.params(),
-                        spec.onError(),
-                        spec.timeoutMs(),
-                        spec.hasOrderedParams()))
+                .map(spec -> spec.withCode(restoreSource(spec.code(), parts.getMember("sources"))))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package io.postrider.core.handler;
 
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.value.Values;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Code and options that many attached groups share. A shard interns these, so workers can cache by identity.
  *
  * @param constantsTimeMs the time that the constants of JavaScript code read, or 0 if they must not read the clock
+ * @param maxLagMs 0 unless the group has that option
  */
 public record GroupDefinition(
         String name,
@@ -18,7 +20,8 @@ public record GroupDefinition(
         byte @Nullable [] params,
         GroupSpec.ErrorPolicy onError,
         int timeoutMs,
-        long constantsTimeMs) {
+        long constantsTimeMs,
+ @Field(7) int maxLagMs) {
     public GroupDefinition(
             String name,
             String codeHash,
@@ -26,7 +29,7 @@ public record GroupDefinition(
             byte @Nullable [] params,
             GroupSpec.ErrorPolicy onError,
             int timeoutMs) {
-        this(name, codeHash, code, params, onError, timeoutMs, 0);
+        this(name, codeHash, code, params, onError, timeoutMs, 0, 0);
     }
 
     public boolean hasSameContent(GroupDefinition other) {
@@ -38,23 +41,23 @@ public record GroupDefinition(
         return codeHash.equals(other.codeHash)
                 && Values.areEquivalent(params, other.params, comparesOrder)
                 && onError == other.onError
-                && timeoutMs == other.timeoutMs;
+                && timeoutMs == other.timeoutMs && maxLagMs == other.maxLagMs;
     }
 
     /** Keeps {@link #codeHash}. */
     public GroupDefinition withCode(GroupCode newCode) {
-        return new GroupDefinition(name, codeHash, newCode, params, onError, timeoutMs, constantsTimeMs);
+        return new GroupDefinition(name, codeHash, newCode, params, onError, timeoutMs, constantsTimeMs, maxLagMs);
     }
 
     public GroupDefinition withParams(byte @Nullable [] newParams) {
-        return new GroupDefinition(name, codeHash, code, newParams, onError, timeoutMs, constantsTimeMs);
+        return new GroupDefinition(name, codeHash, code, newParams, onError, timeoutMs, constantsTimeMs, maxLagMs);
     }
 
     public GroupDefinition withConstantsTime(long timeMs) {
-        return new GroupDefinition(name, codeHash, code, params, onError, timeoutMs, timeMs);
+        return new GroupDefinition(name, codeHash, code, params, onError, timeoutMs, timeMs, maxLagMs);
     }
 
     public GroupSpec toSpec() {
-        return new GroupSpec(name, code, params, onError, timeoutMs);
+        return new GroupSpec(name, code, params, onError, timeoutMs, false, maxLagMs);
     }
 }

@@ -46,7 +46,7 @@ public final class Interner {
             @Nullable ParamsKey params,
             GroupSpec.ErrorPolicy onError,
             int timeoutMs,
-            long constantsTimeMs) {}
+            long constantsTimeMs, int maxLagMs) {}
 
     private record ParamsKey(int byteCount, ByteBuffer contentOrDigest) {}
 
@@ -75,7 +75,8 @@ public final class Interner {
                 Objects.requireNonNullElse(
                         spec.onError(), replaced == null ? GroupSpec.ErrorPolicy.SUSPEND : replaced.onError()),
                 spec.timeoutMs() == 0 ? defaultTimeoutMs : spec.timeoutMs(),
-                replaced != null && replaced.codeHash().equals(codeHash) ? replaced.constantsTimeMs() : 0));
+                replaced != null && replaced.codeHash().equals(codeHash) ? replaced.constantsTimeMs() : 0,
+ spec.maxLagMs() == 0 && replaced != null ? replaced.maxLagMs() : spec.maxLagMs()));
     }
 
     public GroupDefinition internDefinition(GroupDefinition definition) {
@@ -101,13 +102,7 @@ public final class Interner {
     /** Returns {@code specs} with shared params. */
     public List<GroupSpec> internSpecs(List<GroupSpec> specs) {
         return specs.stream()
-                .map(spec -> new GroupSpec(
-                        spec.name(),
-                        spec.code(),
-                        internParams(spec.params()),
-                        spec.onError(),
-                        spec.timeoutMs(),
-                        spec.hasOrderedParams()))
+                .map(spec -> spec.withParams(internParams(spec.params()), spec.hasOrderedParams()))
                 .toList();
     }
 
@@ -173,7 +168,7 @@ public final class Interner {
                 params == null ? null : createParamsKey(params),
                 definition.onError(),
                 definition.timeoutMs(),
-                definition.constantsTimeMs());
+                definition.constantsTimeMs(), definition.maxLagMs());
     }
 
     private ParamsKey createParamsKey(byte[] params) {

@@ -45,7 +45,8 @@ public final class SpecHash {
                             group.codeHash(),
                             hashParams(group.params(), mayHashOrder && spec.hasOrderedParams()),
                             group.onError().name(),
-                            group.timeoutMs()));
+                            // Stored hashes predate maxLagMs.
+ group.maxLagMs() == 0 ? group.timeoutMs() : List.of(group.timeoutMs(), group.maxLagMs())));
         }
         return hashValue(Arrays.asList(groupsByName, controller), false) | 1;
     }

@@ -74,6 +74,9 @@ public record RequestValidator(NodeLimits nodeLimits, boolean allowJavaHandlers)
                     "group '" + group.name()
                             + "' is Java code, and the cluster was created without --allow-java-handlers");
         }
+        if (group.maxLagMs() < 0) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, "maxLagMs " + group.maxLagMs() + " is negative");
+        }
         if (group.timeoutMs() < 0) {
             return new Failure(ErrorCode.INVALID_ARGUMENT, "timeoutMs " + group.timeoutMs() + " is negative");
         }

@@ -24,24 +24,14 @@ public record MailboxParams(List<GroupParams> groups, long specHash) {
 
     public static List<GroupSpec> removeParams(List<GroupSpec> specs) {
         return specs.stream()
-                .map(spec -> new GroupSpec(spec.name(), spec.code(), null, spec.onError(), spec.timeoutMs()))
+                .map(spec -> spec.withParams(null, false))
                 .toList();
     }
 
     /** Returns {@code specs} with these params. */
     public List<GroupSpec> completeGroups(List<GroupSpec> specs) {
         return IntStream.range(0, specs.size())
-                .mapToObj(index -> {
-                    GroupSpec spec = specs.get(index);
-                    GroupParams own = groups.get(index);
-                    return new GroupSpec(
-                            spec.name(),
-                            spec.code(),
-                            own.params,
-                            spec.onError(),
-                            spec.timeoutMs(),
-                            own.hasOrderedParams);
-                })
+                .mapToObj(index -> specs.get(index).withParams(groups.get(index).params, groups.get(index).hasOrderedParams))
                 .toList();
     }
 

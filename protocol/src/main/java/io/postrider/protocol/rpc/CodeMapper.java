@@ -89,12 +89,6 @@ public interface CodeMapper {
     }
 
     private GroupSpec mapGroup(GroupSpec group) {
-        return new GroupSpec(
-                group.name(),
-                mapCode(group.code()),
-                group.params(),
-                group.onError(),
-                group.timeoutMs(),
-                group.hasOrderedParams());
+        return group.withCode(mapCode(group.code()));
     }
 }

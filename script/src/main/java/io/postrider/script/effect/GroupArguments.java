@@ -43,7 +43,7 @@ public final class GroupArguments {
                                 "origin",
                                 "params",
                                 "onError",
-                                "timeoutMs"));
+                                "timeoutMs", "maxLagMs"));
     }
 
     private static List<Argument> listEntries(Argument groups) {
@@ -55,13 +55,13 @@ public final class GroupArguments {
         if (isPair(entry)) {
             return readGroup(
                     entry.getElement(0, "group"),
-                    entry.getElement(1, "options").checkKeys("params", "onError", "timeoutMs"),
+                    entry.getElement(1, "options").checkKeys("params", "onError", "timeoutMs", "maxLagMs"),
                     defaults);
         }
         return entry.getType() == ValueType.OBJECT && entry.getProperty("group").isDefined()
                 ? readGroup(
                         entry.getProperty("group").withName("group"),
-                        entry.checkKeys("group", "params", "onError", "timeoutMs"),
+                        entry.checkKeys("group", "params", "onError", "timeoutMs", "maxLagMs"),
                         defaults)
                 : readGroup(entry.withName("group"), entry, defaults);
     }
@@ -83,18 +83,23 @@ public final class GroupArguments {
         Function<String, Argument> findOption = key ->
                 options.getProperty(key).orElse(defaults.getProperty(key)).withName(key);
         Argument params = findOption.apply("params");
-        Argument timeout = findOption.apply("timeoutMs");
-        long timeoutMs = timeout.isDefined() ? timeout.requireDuration() : 0;
-        if (timeout.isDefined() && (timeoutMs == 0 || timeoutMs > Integer.MAX_VALUE)) {
-            throw timeout.createTypeError("1 to " + Integer.MAX_VALUE);
-        }
         return new GroupSpec(
                 group.getProperty("name").requireString(),
                 readCode(group),
                 params.isDefined() ? params.bytes().copyBytes() : null,
                 readErrorPolicy(findOption.apply("onError")),
-                (int) timeoutMs,
-                true);
+                readLimitMs(findOption.apply("timeoutMs")),
+                true,
+                readLimitMs(findOption.apply("maxLagMs")));
+    }
+
+    /** Returns 0 if the option is absent. */
+    private static int readLimitMs(Argument option) {
+        long limitMs = option.isDefined() ? option.requireDuration() : 0;
+        if (option.isDefined() && (limitMs == 0 || limitMs > Integer.MAX_VALUE)) {
+            throw option.createTypeError("1 to " + Integer.MAX_VALUE);
+        }
+        return (int) limitMs;
     }
 
     private static GroupCode readCode(Argument group) {

@@ -70,7 +70,7 @@ final class RemoteControllers implements ControllerEvaluator {
                     null,
                     GroupSpec.ErrorPolicy.SUSPEND,
                     timeoutMs.getAsInt(),
-                    System.currentTimeMillis());
+                    System.currentTimeMillis(), 0);
         });
     }
 
