@@ -298,8 +298,8 @@ class Sender:
             channels = list(map(self._channels_by_id.get, channel_ids))
             # A query can overtake the response that names a new channel.
             is_opening = None in channels and any(channel.is_opening() for channel in self._channels.values())
-            unknown = {"promiseMs": 0 if is_opening else now_ms, "blockedMs": 0}
-            promises = [channel.create_promise(now_ms) if channel else unknown for channel in channels]
+            unknown = {"promiseMs": 0 if is_opening else now_ms}
+            promises = [channel.create_promise(now_ms) if channel and channel.id else unknown for channel in channels]
             return {"clockMs": now_ms, "promises": promises}
 
     def _is_handled(self, channel: Channel) -> bool:

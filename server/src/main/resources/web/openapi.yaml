@@ -125,7 +125,7 @@ paths:
                           required: [promiseMs]
                           properties:
                             promiseMs: { type: integer, description: The first unacknowledged stamp or clockMs. }
-                            blockedMs: { type: integer, description: The blocked time before that. }
+                            blockedMs: { type: integer, description: Omit it for an unknown channel. }
       responses:
         "200":
           description: The unanswered queries.

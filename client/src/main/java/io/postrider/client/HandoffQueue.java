@@ -89,7 +89,6 @@ final class HandoffQueue {
                 return false;
             }
             long nowNs = loop.getNanoTime();
-            batchClock.lastOfferNs.lazySet(nowNs);
             Segment segment = segments.peekLast();
             int recordBytes = RECORD_HEADER_BYTES + length;
             if (segment == null || recordBytes > SEGMENT_BYTES - segment.bytes.getSize()) {

@@ -79,9 +79,6 @@ public interface ClusterAccess {
     /** The sending end of a channel. The caller bounds its unacknowledged bytes. Cancelling it sends nothing. */
     interface OutboundChannel extends Cancellable {
         void send(byte[] body);
-
-        /** Declares that the next message ended a silence, not before {@code endMs} on the loop's monotonic clock. */
-        void markSilence(int durationMs, long endMs, Uncertainty uncertainty);
     }
 
     /** Observes an {@link OutboundChannel}. */
@@ -91,9 +88,6 @@ public interface ClusterAccess {
 
         /** The mailbox refused for a retryable reason, such as a full backlog. The channel keeps retrying. */
         default void onStalled(Failure reason) {}
-
-        /** The mailbox has refused {@code attemptCount} attempts in succession, the last for an overdue timer. The channel keeps retrying. */
-        default void onDeferred(int attemptCount) {}
 
         /**
          * The mailbox's node has received the next message for the first time, but needs it again. That restarts a

@@ -7,5 +7,6 @@ package io.postrider.protocol.rpc;
  * @param blockedMs the time for which the cluster has blocked the application since the last of them, up to the first unacknowledged message. The next message's
  *     {@link ClientTime.Block} can be shorter, if the application turns out not to have waited.
  * @param isPresent whether {@code promiseMs} is the client's present
+ * @param hasChannel false if the client has released or never had the channel
  */
-public record ChannelPromise(long promiseMs, long blockedMs, boolean isPresent) {}
+public record ChannelPromise(long promiseMs, long blockedMs, boolean isPresent, boolean hasChannel) {}

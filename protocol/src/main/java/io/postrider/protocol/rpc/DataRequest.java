@@ -29,7 +29,6 @@ public sealed interface DataRequest extends Request {
      * @param connectingShardIds the announced destinations of moves to which the sender has no connection yet
      * @param registrations the channels that have had no acknowledgement yet, whose owners may not know their clients
      * @param sentAfter a time on the leader's clock before which this request was not created, if that is known
-     * @param silences the messages of {@code runs} that follow a pause of their channel
      * @param clientTime null unless the messages have stamps
      */
     @Tag(1)
@@ -40,7 +39,6 @@ public sealed interface DataRequest extends Request {
             List<Integer> connectingShardIds,
             List<Registration> registrations,
             DataResponse.@Nullable LeaderTime sentAfter,
-            List<EndedSilence> silences,
             @Nullable ClientTime clientTime)
             implements DataRequest {}
 
@@ -51,46 +49,14 @@ public sealed interface DataRequest extends Request {
     /** Names the client that answers for {@code channels}. */
     record Registration(ClientId client, List<ChannelKey> channels) {}
 
-    /** The message {@code sequence} followed {@code durationMs} without a message, at most {@code ageMs} before the request. */
-    record EndedSilence(
-            long mailboxId, int channelId, long sequence, int durationMs, long ageMs, Uncertainty uncertainty) {
-        public static final int MIN_DURATION_MS = 200;
-    }
-
     /** Answers earlier queries, and waits for {@code SequenceQueries}. It also shows that the client is alive. */
     @Tag(30)
     record PollQueries(long clientKey, List<SequenceAnswer> answers) implements DataRequest {
         public static final int HOLD_MS = 1000;
     }
 
-    /** For each channel of a query, the last sequence that the application has sent, or 0 if the client does not have it. */
-    record SequenceAnswer(
-            long queryId,
-            List<Long> sequences,
-            List<ChannelPromise> promises,
-            @Nullable ClientTime time) {
-        public SequenceAnswer(long queryId, List<Long> sequences) {
-            this(queryId, sequences, List.of(), null);
-        }
-
-        /** Replaces a sequence that is acknowledged. It is below all sequences, so no timer waits for it. */
-        public static final long ACKNOWLEDGED = -2;
-
-        /** Replaces a sequence while timers must wait for messages that have none yet. The owner asks again. */
-        public static final long OPEN = (1L << 53) - 1;
-
-        /** Replaces {@link #OPEN} after 30 s of blocked time, if the channel has no unacknowledged message. */
-        public static final long BLOCKED = OPEN - 1;
-
-        /**
-         * Plus the milliseconds since the application began to wait for a message that a timer defers. It is {@link #OPEN} for
-         * the timers due after that time and 0 for earlier ones, so two such clients do not wait for each other.
-         */
-        public static final long DEFERRED = 1L << 52;
-
-        /** Replaces {@link #DEFERRED} if the earlier timers may expire only because of such waits. */
-        public static final long UNCERTAIN = DEFERRED + (1L << 51);
-    }
+    /** A promise for each channel of a query, and the time that a batch to the asking shard would have. */
+    record SequenceAnswer(long queryId, List<ChannelPromise> promises, ClientTime time) {}
 
     /** The client will send nothing more. Answered with {@code Done}. */
     @Tag(31)
@@ -98,7 +64,7 @@ public sealed interface DataRequest extends Request {
 
     /** Nodes only. Asks a client that polls this shard on behalf of {@code shardId}, and is answered with {@code ClientSequences}. */
     @Tag(32)
-    record QueryClient(long clientKey, int shardId, List<ChannelKey> channels, boolean asksForPromises)
+    record QueryClient(long clientKey, int shardId, List<ChannelKey> channels)
             implements DataRequest {}
 
     /**

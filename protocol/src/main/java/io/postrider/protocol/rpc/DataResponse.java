@@ -115,29 +115,19 @@ public sealed interface DataResponse extends Response {
     @Tag(30)
     record SequenceQueries(List<SequenceQuery> queries) implements DataResponse {}
 
-    /** With {@code asksForPromises}, the answer has promises instead of sequences, and the time of a batch to {@code shardId}. */
-    record SequenceQuery(long id, int shardId, List<ChannelKey> channels, boolean asksForPromises) {
+    /** Asks for the promises of {@code channels}, and for that of the stream to {@code shardId}. */
+    record SequenceQuery(long id, int shardId, List<ChannelKey> channels) {
         /** JSON carries smaller numbers exactly. */
         public static final long MAX_ID = 1L << 53;
     }
 
     /**
-     * The sequences of a {@link DataRequest.SequenceAnswer}, or none if the client has closed or timed out.
+     * The content of a {@link DataRequest.SequenceAnswer}. {@code time} is null if the client has closed or timed out.
      *
      * @param absentMs a lower bound for the time since the last poll of a client that has timed out
      */
     @Tag(31)
-    record ClientSequences(
-            List<Long> sequences,
-            boolean hasTimedOut,
-            long absentMs,
-            List<ChannelPromise> promises,
-            @Nullable ClientTime time)
-            implements DataResponse {
-        public ClientSequences(List<Long> sequences, boolean hasTimedOut, long absentMs) {
-            this(sequences, hasTimedOut, absentMs, List.of(), null);
-        }
-    }
+    record ClientSequences(List<ChannelPromise> promises, @Nullable ClientTime time, boolean hasTimedOut, long absentMs) implements DataResponse {}
 
     /** What a shard holds of a mailbox. */
     enum Presence {
@@ -174,8 +164,6 @@ public sealed interface DataResponse extends Response {
         DISK_FULL,
         /** The mailbox accepts again after a few milliseconds. */
         THROTTLED,
-        /** The run ends a silence, so an overdue timer may have to expire before it. */
-        TIMER_DUE,
         /** The run is saved, but the mailbox ignored its messages up to {@code lastSequence}, which it had before. */
         REPEATED
     }

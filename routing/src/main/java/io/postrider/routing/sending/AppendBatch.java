@@ -19,23 +19,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The runs of one append request, kept until its response tells each channel the outcome. */
 final class AppendBatch {
-    final List<DataRequest.EndedSilence> silences = new ArrayList<>();
     final List<ClientTime.Block> blocks = new ArrayList<>();
 
     /** No message of the batch has an earlier stamp. */
     final long minStampMs;
 
     private final Map<ClientId, List<ChannelKey>> unregisteredChannels = new LinkedHashMap<>();
-    private final long createdAtMs;
     private final List<Run> runs;
     private @Nullable ShardCall call;
 
     /** {@code byteCount} excludes the header of the run. */
     record Run(SendChannel channel, int attempt, long lastSequence, int messageCount, int byteCount) {}
 
-    AppendBatch(int capacity, long createdAtMs, long minStampMs) {
+    AppendBatch(int capacity, long minStampMs) {
         this.minStampMs = minStampMs;
-        this.createdAtMs = createdAtMs;
         runs = new ArrayList<>(capacity);
     }
 
@@ -52,16 +49,6 @@ final class AppendBatch {
         unregisteredChannels.forEach(
                 (client, channels) -> registrations.add(new DataRequest.Registration(client, channels)));
         return registrations;
-    }
-
-    void addSilence(long mailboxId, int channelId, PendingSilence silence) {
-        silences.add(new DataRequest.EndedSilence(
-                mailboxId,
-                channelId,
-                silence.sequence(),
-                silence.durationMs(),
-                createdAtMs - silence.endMs(),
-                silence.uncertainty()));
     }
 
     int getRunCount() {

@@ -28,9 +28,6 @@ public final class BatchClock {
 
     public long handoffSendNs;
 
-    /** When a producer thread last sent a message, on the loop's clock. That can be two intervals after {@link #handoffSendNs}. */
-    public final AtomicLong lastOfferNs;
-
     private final EventLoop loop;
     private final int roundTripCount;
     private final long phaseNs;
@@ -43,7 +40,6 @@ public final class BatchClock {
         roundTripCount = isClient ? CLIENT_ROUND_TRIP_COUNT : 1;
         maxPressureDelayNs = isClient ? MAX_SATURATED_INTERVAL_NS : 0;
         phaseNs = loop.getNanoTime();
-        lastOfferNs = new AtomicLong(phaseNs);
     }
 
     /** Returns when the application sent the message that a channel is being given. */

@@ -45,13 +45,6 @@ public final class SendChannel extends MailboxTracker
 
     private static final Backoff THROTTLE_BACKOFF = new Backoff(2, 32);
     private static final int NOT_QUEUED = -1;
-    private static final long NOT_WAITING = Long.MAX_VALUE;
-
-    /** After this time, an application that seems blocked no longer delays the timers of its other mailboxes. */
-    private static final int MAX_BLOCKED_MS = 30_000;
-
-    /** An owner repeats an open query sooner, unless the mailbox has left it. */
-    private static final int MAX_QUERY_INTERVAL_MS = 1000;
 
     private static final int MAX_ANSWER_WAIT_MS = 1000;
     private static final int ANSWER_CHECK_INTERVAL_MS = 10;
@@ -89,26 +82,6 @@ public final class SendChannel extends MailboxTracker
 
     /** When a gateway got the request with the first buffered message. */
     private long arrivalMs;
-
-    private long lastSendMs = Long.MIN_VALUE / 2;
-    /** The time between the last two messages, or 0. */
-    private int sendIntervalMs;
-    /** The client's deferred time at the last message, or at its last deferral. */
-    private long coveredDeferredMs = Long.MAX_VALUE;
-
-    private @Nullable PendingSilence lastSilence;
-    // The client's stalled time at the last message, and when all messages were last acknowledged.
-    private long stalledAtSendMs;
-    private long stalledAtAcknowledgementMs = Long.MAX_VALUE;
-
-    /** The application's blocked time at the last message, or when timers last finished waiting for it. */
-    private long coveredBlockedMs = Long.MAX_VALUE;
-
-    /** When timers began to wait for further blocked time. */
-    private long timerWaitStartMs = NOT_WAITING;
-
-    /** Until then, timers have stopped waiting for blocked time that may still delay the next message. */
-    private long uncertainUntilMs = Long.MIN_VALUE;
 
     private final boolean isStamping;
     final ChannelClock clock;
@@ -186,7 +159,6 @@ public final class SendChannel extends MailboxTracker
     static SendChannel open(
             SendContext context, SenderSession session, String mailbox, ClusterAccess.ChannelListener listener) {
         SendChannel channel = new SendChannel(context, session, mailbox, 0, listener);
-        context.reporter.addOpeningChannel(channel);
         channel.startOpening(session);
         return channel;
     }
@@ -228,9 +200,6 @@ public final class SendChannel extends MailboxTracker
     public void send(@Nullable Producer producer, byte[] body, int offset, int length) {
         if (closed) {
             return;
-        }
-        if (session != null) {
-            measureSilence();
         }
         int previousBytes = buffer.getByteCount();
         if (isStamping) {
@@ -307,50 +276,15 @@ public final class SendChannel extends MailboxTracker
             updateDelay();
         }
         if (buffer.isEmpty()) {
-            return new ChannelPromise(presentMs, clock.measureBlockedMs(context.loop.getMonotonicMs()), true);
+            return new ChannelPromise(presentMs, clock.measureBlockedMs(context.loop.getMonotonicMs()), true, true);
         }
         PendingBlock block = blocks == null ? null : blocks.getFirst();
         long blockedMs = block != null && block.sequence() == acknowledgedSequence + 1 ? block.blockedMs() : 0;
-        return new ChannelPromise(limitPromise(presentMs), blockedMs, false);
+        return new ChannelPromise(limitPromise(presentMs), blockedMs, false, true);
     }
 
     boolean isOpened() {
         return opened;
-    }
-
-    private void measureSilence() {
-        long nowMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
-        long stalledMs = context.stalls.getStalledMs();
-        long silenceMs = nowMs - lastSendMs - (stalledMs - stalledAtSendMs);
-        if (silenceMs >= DataRequest.EndedSilence.MIN_DURATION_MS && !context.reporter.isGateway) {
-            // Without the stalls since its timer was set, the application might have sent that much earlier.
-            long delayMs = buffer.isEmpty() ? Math.max(0, stalledMs - stalledAtAcknowledgementMs) : 0;
-            markSilence((int) Math.min(silenceMs, Integer.MAX_VALUE), nowMs - delayMs);
-            context.stalls.recordSilenceEnd(nowMs - delayMs);
-        }
-        stalledAtSendMs = stalledMs;
-        sendIntervalMs = nowMs - lastSendMs > Integer.MAX_VALUE ? 0 : (int) (nowMs - lastSendMs);
-        lastSendMs = nowMs;
-
-        context.stalls.recordSend(nowMs);
-        coveredDeferredMs = context.stalls.getDeferredMs();
-        coveredBlockedMs = context.stalls.getBlockedMs();
-        uncertainUntilMs = Long.MIN_VALUE;
-        if (buffer.isEmpty()) {
-            context.stalls.addWaitingChannel();
-        }
-    }
-
-    public void markSilence(int durationMs, long endMs) {
-        markSilence(durationMs, endMs, Uncertainty.NONE);
-    }
-
-    @Override
-    public void markSilence(int durationMs, long endMs, Uncertainty uncertainty) {
-        int maxCount = session == null ? PendingSilence.MAX_LINK_COUNT : PendingSilence.MAX_CLIENT_COUNT;
-        if (lastSilence == null || lastSilence.count() < maxCount) {
-            lastSilence = PendingSilence.append(lastSilence, getLastSentSequence() + 1, durationMs, endMs, uncertainty);
-        }
     }
 
     /** Makes the mailbox's timers wait for {@code remoteClient}, whose messages have stamps from {@code clientClock}. */
@@ -372,48 +306,6 @@ public final class SendChannel extends MailboxTracker
 
     ChannelKey getKey() {
         return new ChannelKey(getMailboxId(), channelId);
-    }
-
-    /** Returns the id of the mailbox that may have opened this channel and awaits its messages, or 0. */
-    long getOpeningMailboxId() {
-        return !buffer.isEmpty() && pendingStep instanceof OperationCall call ? call.getMailboxId() : 0;
-    }
-
-    /**
-     * Returns the answer to a timer's query. An application that was blocked by the cluster sends its next message that much
-     * later, so the answer stays open for as long, or until that message.
-     */
-    long reportSequence() {
-        long nowMs = context.loop.getMonotonicMs();
-        long blockedMs = context.stalls.getBlockedMs() - coveredBlockedMs;
-        boolean hasSent = lastSendMs >= timerWaitStartMs;
-        if (blockedMs > 0 && !(hasSent && nowMs - lastSendMs < MAX_QUERY_INTERVAL_MS)) {
-            timerWaitStartMs = hasSent ? nowMs : Math.min(timerWaitStartMs, nowMs);
-            // Short stalls add up in an idle channel, so only a long one extends the limit.
-            long longStallMs = context.stalls.getLastLongStallMs();
-            long nextSendMs = longStallMs + (longStallMs > lastSendMs ? sendIntervalMs : 0);
-            long limitMs = Math.max(timerWaitStartMs, nextSendMs) + MAX_BLOCKED_MS;
-            if (nowMs - timerWaitStartMs < blockedMs && nowMs < limitMs) {
-                return nowMs - timerWaitStartMs >= MAX_BLOCKED_MS && buffer.isEmpty()
-                        ? DataRequest.SequenceAnswer.BLOCKED
-                        : DataRequest.SequenceAnswer.OPEN;
-            }
-            uncertainUntilMs = timerWaitStartMs + blockedMs;
-            coveredBlockedMs = blockedMs >= MAX_BLOCKED_MS ? Long.MAX_VALUE : context.stalls.getBlockedMs();
-        }
-        timerWaitStartMs = NOT_WAITING;
-        long delayMs = buffer.isEmpty() ? context.stalls.getDeferredMs() - coveredDeferredMs : 0;
-        long deferralAnswer = context.stalls.reportDeferral(lastSendMs, sendIntervalMs, delayMs);
-        if (deferralAnswer != 0) {
-            return deferralAnswer;
-        }
-        if (buffer.isEmpty() && nowMs < uncertainUntilMs) {
-            return DataRequest.SequenceAnswer.UNCERTAIN;
-        }
-        // A timer must not wait for acknowledged messages, which a forced recovery may have lost.
-        return buffer.isEmpty() && acknowledgedSequence > 0
-                ? DataRequest.SequenceAnswer.ACKNOWLEDGED
-                : getLastSentSequence();
     }
 
     private long getLastSentSequence() {
@@ -451,9 +343,6 @@ public final class SendChannel extends MailboxTracker
     public void cancel() {
         endAttempt();
         closed = true;
-        if (session != null && !buffer.isEmpty()) {
-            context.stalls.removeWaitingChannel();
-        }
         clock.endAcknowledgementWait();
         blocks = null;
         buffer.clear();
@@ -493,7 +382,7 @@ public final class SendChannel extends MailboxTracker
     /** Reads this object at depth 0, and otherwise its buffer; see {@link SendContext#PREFETCH_COUNT}. */
     public long prefetchState(int depth) {
         return depth == 0
-                ? getMailboxId() + lastSendMs + (closed ? 1 : 0) + (stallReason == null ? 0 : 1)
+                ? getMailboxId() + acknowledgedSequence + (closed ? 1 : 0) + (stallReason == null ? 0 : 1)
                 : buffer.prefetchFields() + clock.prefetchFields();
     }
 
@@ -525,7 +414,7 @@ public final class SendChannel extends MailboxTracker
         }
         long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
         int position = writer.reserve(MessageRun.HEADER_BYTES);
-        long maxCount = blocks == null ? countRunMessages(firstSequence) : addBlock(blocks, batch, firstSequence);
+        long maxCount = blocks == null ? Long.MAX_VALUE : addBlock(blocks, batch, firstSequence);
         int messageCount = buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes), maxCount);
         MessageRun.putHeader(writer.getArray(), position, getMailboxId(), firstSequence, channelId, messageCount);
         int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
@@ -536,11 +425,6 @@ public final class SendChannel extends MailboxTracker
                 client = context.reporter.getOrCreateId(getShardId(), "");
             }
             batch.addRegistration(client, getKey());
-        }
-        for (PendingSilence silence = lastSilence; silence != null; silence = silence.previous()) {
-            if (silence.sequence() >= firstSequence && silence.sequence() < firstSequence + messageCount) {
-                batch.addSilence(getMailboxId(), channelId, silence);
-            }
         }
         if (getReadyBytes() > 0) {
             joinQueue();
@@ -559,19 +443,6 @@ public final class SendChannel extends MailboxTracker
             }
         }
         return Long.MAX_VALUE;
-    }
-
-    /** An outbox starts a run at each silence, because the owner defers whole runs and must accept the earlier messages. */
-    private long countRunMessages(long firstSequence) {
-        long count = Long.MAX_VALUE;
-        if (session == null) {
-            for (PendingSilence silence = lastSilence;
-                    silence != null && silence.sequence() > firstSequence;
-                    silence = silence.previous()) {
-                count = silence.sequence() - firstSequence;
-            }
-        }
-        return count;
     }
 
     /** Records that a run is no longer in flight. Either sequence may be 0, which says nothing. */
@@ -607,9 +478,6 @@ public final class SendChannel extends MailboxTracker
 
     private void acknowledgeMessages(int messageCount, int byteCount) {
         acknowledgedSequence += messageCount;
-        if (lastSilence != null && lastSilence.sequence() <= acknowledgedSequence) {
-            lastSilence = null;
-        }
         int previousReadyBytes = getReadyBytes();
         buffer.removeFirst(messageCount, byteCount);
         while (blocks != null && blocks.getFirst().sequence() <= acknowledgedSequence) {
@@ -617,10 +485,6 @@ public final class SendChannel extends MailboxTracker
             blocks = blocks.isEmpty() ? null : blocks;
         }
         clock.recordAcknowledgement(buffer.isEmpty());
-        if (session != null && buffer.isEmpty()) {
-            stalledAtAcknowledgementMs = context.stalls.getStalledMs();
-            context.stalls.removeWaitingChannel();
-        }
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
         } else if (getReadyBytes() > previousReadyBytes) {
@@ -664,15 +528,6 @@ public final class SendChannel extends MailboxTracker
                 if (retryCount == 1) {
                     listener.onFirstThrottling();
                 }
-            }
-            case TIMER_DUE -> {
-                pendingStep = THROTTLE_BACKOFF.scheduleRetry(context.loop, retryCount++, this::onLocated);
-                if (session != null) {
-                    // Two clients whose messages wait for timers would otherwise wait for each other.
-                    context.stalls.ignoreStall();
-                    coveredDeferredMs = context.stalls.getDeferredMs();
-                }
-                listener.onDeferred(retryCount);
             }
         }
     }
@@ -735,7 +590,6 @@ public final class SendChannel extends MailboxTracker
                 channelId = state.channelId();
                 acknowledgedSequence = state.lastSequence();
                 context.reporter.addChannel(this);
-                lastSilence = PendingSilence.renumber(lastSilence, acknowledgedSequence);
                 blocks = blocks == null
                         ? null
                         : blocks.stream()

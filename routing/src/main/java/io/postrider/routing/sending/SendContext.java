@@ -43,7 +43,6 @@ public final class SendContext {
     @Nullable
     Long wallOffsetMs;
 
-    final StallDetector stalls;
     final EventLoop loop;
     final ShardCaller shards;
     final Locator locator;
@@ -72,7 +71,6 @@ public final class SendContext {
         delayedChannels = new DelayedChannels(settings.maxExceptionCount());
         this.isClient = isClient;
         reporter = new SequenceReporter(loop, shards, witnesses, clock, delayedChannels, this::getShardSender);
-        stalls = new StallDetector(loop, batchClock);
         this.shards = shards;
         this.locator = locator;
         this.operations = operations;

@@ -19,7 +19,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Tells the owners of mailboxes what a client has sent, so that their timers wait for it. See journal/design/timers.md. */
+/** Tells the owners of mailboxes up to which time they have all messages of a client. See journal/design/logical-time.md. */
 public final class SequenceReporter {
     public boolean isGateway;
 
@@ -29,7 +29,6 @@ public final class SequenceReporter {
     private final DelayedChannels delayedChannels;
     private final IntFunction<ShardSender> streams;
     private final Map<ChannelKey, SendChannel> channels = new HashMap<>();
-    private final Set<SendChannel> openingChannels = new HashSet<>();
 
     /** In a gateway, the unanswered requests of each channel, oldest first. */
     private final Map<ChannelKey, List<SendChannel>> requests = new HashMap<>();
@@ -105,23 +104,16 @@ public final class SequenceReporter {
                 .toList();
     }
 
-    void addOpeningChannel(SendChannel channel) {
-        openingChannels.add(channel);
-    }
-
     void addChannel(SendChannel channel) {
-        openingChannels.remove(channel);
         channels.put(channel.getKey(), channel);
     }
 
     void addRequest(SendChannel channel) {
-        channels.put(channel.getKey(), channel);
         requests.computeIfAbsent(channel.getKey(), _ -> new ArrayList<>(1)).add(channel);
     }
 
     void removeChannel(SendChannel channel) {
         requests.computeIfPresent(channel.getKey(), (_, open) -> open.remove(channel) && open.isEmpty() ? null : open);
-        openingChannels.remove(channel);
         channels.remove(channel.getKey(), channel);
     }
 
@@ -129,18 +121,18 @@ public final class SequenceReporter {
         long collectionMs = loop.getMonotonicMs();
         clock.messageCollector.run();
         return queries.stream()
-                .map(query -> query.asksForPromises() ? createPromises(query, collectionMs) : answerQuery(query))
+                .map(query -> createPromises(query, collectionMs))
                 .toList();
     }
 
     private DataRequest.SequenceAnswer createPromises(DataResponse.SequenceQuery query, long collectionMs) {
         long presentMs = clock.issueTime(collectionMs);
         long releasedPromiseMs = delayedChannels.limitToOpeningChannels(presentMs);
-        ChannelPromise releasedPromise = new ChannelPromise(releasedPromiseMs, 0, releasedPromiseMs == presentMs);
+        ChannelPromise releasedPromise = new ChannelPromise(releasedPromiseMs, 0, releasedPromiseMs == presentMs, false);
         List<ChannelPromise> promises = query.channels().stream()
                 .map(key -> {
                     if (requests.containsKey(key)) {
-                        return new ChannelPromise(requests.get(key).getFirst().getArrivalMs(), 0, false);
+                        return new ChannelPromise(requests.get(key).getFirst().getArrivalMs(), 0, false, true);
                     }
                     SendChannel channel = channels.get(key);
                     return channel == null ? releasedPromise : channel.createPromise(query.shardId(), presentMs);
@@ -148,26 +140,6 @@ public final class SequenceReporter {
                 .toList();
         clock.recordPromise(presentMs);
         return new DataRequest.SequenceAnswer(
-                query.id(), List.of(), promises, streams.apply(query.shardId()).createClientTime(presentMs, List.of()));
-    }
-
-    private DataRequest.SequenceAnswer answerQuery(DataResponse.SequenceQuery query) {
-        List<Long> sequences = new ArrayList<>(query.channels().size());
-        Set<Long> openingMailboxIds = null;
-        for (ChannelKey key : query.channels()) {
-            SendChannel channel = channels.get(key);
-            if (channel != null) {
-                sequences.add(channel.reportSequence());
-                continue;
-            }
-            if (openingMailboxIds == null) {
-                openingMailboxIds = openingChannels.stream()
-                        .map(SendChannel::getOpeningMailboxId)
-                        .collect(Collectors.toSet());
-            }
-            // The query can overtake the response that names a new channel.
-            sequences.add(openingMailboxIds.contains(key.mailboxId()) ? DataRequest.SequenceAnswer.OPEN : 0);
-        }
-        return new DataRequest.SequenceAnswer(query.id(), sequences);
+                query.id(), promises, streams.apply(query.shardId()).createClientTime(presentMs, List.of()));
     }
 }

@@ -174,7 +174,7 @@ final class ShardSender {
         long nowMs = context.loop.getMonotonicMs();
         long waitMicros = TimeUnit.NANOSECONDS.toMicros(context.loop.getNanoTime() - firstReadyAtNs);
         ByteWriter writer = context.resetBatchWriter();
-        AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048), nowMs, minReadyStampMs);
+        AppendBatch batch = new AppendBatch(Math.min(readyChannels.size(), 2048), minReadyStampMs);
         int messageCount = 0;
         // The shard can answer a short first batch while the rest waits for the window to grow.
         boolean isFirstBatch = isIdle();
@@ -234,7 +234,6 @@ final class ShardSender {
                         connectingShardIds,
                         batch.listRegistrations(),
                         remoteClock == null ? leaderClock.estimateTime(nowMs) : null,
-                        batch.silences,
                         createBatchTime(nowMs, batch.blocks)),
                 response -> {
                     if (response instanceof DataResponse.Appended appended) {

@@ -82,7 +82,7 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
         onAnswered.run();
     }
 
-    /** A client that is gone gives no sequence, and one that does not have the channel gives 0. */
+    /** A client that is gone gives no promise. */
     private void checkUsage(long mailboxId, Channel channel, Consumer<Boolean> callback) {
         boolean isRecent = channel.getIdleMinutes() < MAX_IDLE_MINUTES;
         ClientId client = channel.client;
@@ -100,14 +100,13 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
                 new DataRequest.QueryClient(
                         client.key(),
                         leadership.context.shardId(),
-                        List.of(new ChannelKey(mailboxId, channel.id)),
-                        false),
+                        List.of(new ChannelKey(mailboxId, channel.id))),
                 response -> {
                     timeout.cancel();
                     callback.accept(
                             response instanceof DataResponse.ClientSequences answer
-                                    ? !answer.sequences().isEmpty()
-                                            && (isRecent || answer.sequences().getFirst() != 0)
+                                    ? !answer.promises().isEmpty()
+                                            && (isRecent || answer.promises().getFirst().hasChannel())
                                     : isRecent);
                 }));
     }

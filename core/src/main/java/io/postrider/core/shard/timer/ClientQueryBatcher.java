@@ -119,7 +119,7 @@ final class ClientQueryBatcher {
             List<ChannelKey> channels =
                     items.stream().map(Item::channel).filter(Objects::nonNull).toList();
             DataRequest.QueryClient query =
-                    new DataRequest.QueryClient(client.key(), leadership.context.shardId(), channels, true);
+                    new DataRequest.QueryClient(client.key(), leadership.context.shardId(), channels);
             call = leadership.track(complete -> leadership
                     .context
                     .cluster()

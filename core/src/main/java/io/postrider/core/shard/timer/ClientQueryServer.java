@@ -34,8 +34,8 @@ public final class ClientQueryServer {
     private static final int MAX_IGNORED_QUERY_MS = 30_000;
     private static final int MAX_CLOSED_CLIENTS = 16_384;
 
-    private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), false, 0);
-    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientSequences(List.of(), true, 0);
+    private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), null, false, 0);
+    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientSequences(List.of(), null, true, 0);
 
     private final EventLoop loop;
     private final BiConsumer<Integer, Runnable> scheduler;
@@ -107,8 +107,8 @@ public final class ClientQueryServer {
             Query query = client.queries.get(answer.queryId());
             if (query != null) {
                 int channelCount = query.content().channels().size();
-                // An owner would take a missing sequence for a client that is gone, and raise its alarm.
-                int answerCount = answer.sequences().size() + answer.promises().size();
+                // An owner would give a promise to the wrong channel.
+                int answerCount = answer.promises().size();
                 if (answerCount != channelCount) {
                     responder.accept(new Failure(
                             ErrorCode.INVALID_ARGUMENT,
@@ -117,18 +117,7 @@ public final class ClientQueryServer {
                     return;
                 }
                 client.queries.remove(answer.queryId());
-                // An HTTP client has only promises.
-                List<Long> sequences =
-                        query.content().asksForPromises() || answer.promises().isEmpty()
-                                ? answer.sequences()
-                                : answer.promises().stream()
-                                        .map(promise -> promise.isPresent()
-                                                ? DataRequest.SequenceAnswer.ACKNOWLEDGED
-                                                : DataRequest.SequenceAnswer.OPEN)
-                                        .toList();
-                query.responder()
-                        .accept(new DataResponse.ClientSequences(
-                                sequences, false, 0, answer.promises(), answer.time()));
+query.responder().accept(new DataResponse.ClientSequences(answer.promises(), answer.time(), false, 0));
             }
         }
         client.answerPoll();
@@ -184,7 +173,7 @@ public final class ClientQueryServer {
             responder.accept(
                     isClosed
                             ? CLIENT_CLOSED
-                            : new DataResponse.ClientSequences(List.of(), true, loop.getMonotonicMs() - timeoutMs));
+                            : new DataResponse.ClientSequences(List.of(), null, true, loop.getMonotonicMs() - timeoutMs));
             return;
         }
         // An answer to another leader must not match.
@@ -193,7 +182,7 @@ public final class ClientQueryServer {
                 id,
                 new Query(
                         new DataResponse.SequenceQuery(
-                                id, request.shardId(), request.channels(), request.asksForPromises()),
+                                id, request.shardId(), request.channels()),
                         elapsedMs,
                         responder));
         client.answerPoll();
