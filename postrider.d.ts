@@ -454,6 +454,13 @@ interface Message {
   /** The position in the mailbox's order. Offsets increase, with gaps. */
   offset: number;
   acceptedAtMs: number;
+  /** In a handler, the time that the sender has supplied, if any. */
+  sentAtMs?: number;
+}
+
+interface SendOptions {
+  /** When the device produced the message, as from `Date.now()`. The sender's first message to a mailbox must have it. */
+  sentAtMs?: number;
 }
 
 /** A mailbox keeps a handled message until it is beyond either limit. At least one is required. */
@@ -527,9 +534,11 @@ interface SenderOptions extends CallOptions {
 /** The result of openSender. Each mailbox has its own buffer and sequence numbers. */
 interface Sender {
   /** Blocks only while the mailbox's buffer is full. */
-  send(mailbox: string, body: unknown): void;
+  send(mailbox: string, body: unknown, options?: SendOptions): void;
   /** Returns false instead of blocking. */
-  trySend(mailbox: string, body: unknown): boolean;
+  trySend(mailbox: string, body: unknown, options?: SendOptions): boolean;
+  /** Declares that no further message to the mailbox has an earlier `sentAtMs`, so that its timers can expire up to then. */
+  promiseTime(mailbox: string, untilMs: number): void;
   /** Waits until all messages are acknowledged. */
   flush(options?: CallOptions): void;
   /** Returns the last sequence number that the mailbox has saved, or 0. */

@@ -1,5 +1,6 @@
 """The buffers of a sender. The sender's lock guards all of them."""
 
+import operator
 import threading
 import time
 from collections import deque
@@ -15,6 +16,8 @@ _MIN_BATCH_BYTES = 32 << 10
 # Batches grow only while a request's latency, which includes two commits, is below this.
 _BATCH_SECONDS = 1
 _ITEM_OVERHEAD_BYTES = 256
+_MAX_LEAD_MS = 60_000
+_MAX_AGE_MS = 20 * 86_400_000
 
 
 class Channel:
@@ -38,6 +41,8 @@ class Channel:
         # For each body, its send time and the blocked time since the previous one.
         self._stamps_ms: list[int] = []
         self._blocks_ms: list[int] = []
+        # The last supplied time or promise. While it is 0, the stamps come from the clock of this process.
+        self.supplied_time_ms = 0
         # The thread of the last message, and its blocked time then.
         self._producer = Producer()
         self._producer_blocked_seconds = 0.0
@@ -50,22 +55,40 @@ class Channel:
         self._producer = producer
         self._producer_blocked_seconds = producer.blocked_seconds
 
+    def advance_time(self, name: str, time_ms: int | None) -> None:
+        """Checks and records a supplied time. None stands for the present."""
+        now_ms = int(time.time() * 1000)
+        time_ms = max(now_ms, self.supplied_time_ms) if time_ms is None else operator.index(time_ms)
+        if not self.supplied_time_ms and (self.bodies or self.acknowledged_count):
+            problem = f"not possible, because this sender's first message to {self.mailbox!r} had no sent_at_ms"
+        elif time_ms < now_ms - _MAX_AGE_MS:
+            problem = f"over 20 days before the present {now_ms}; expected milliseconds since the Unix epoch"
+        elif time_ms > now_ms + _MAX_LEAD_MS:
+            problem = f"{time_ms - now_ms} ms in the future; the limit is {_MAX_LEAD_MS}"
+        elif time_ms < self.supplied_time_ms:
+            problem = f"before the time {self.supplied_time_ms} of this channel's previous message or promise"
+        else:
+            self.supplied_time_ms = time_ms
+            return
+        raise PostriderError("INVALID_ARGUMENT", f"{name} {time_ms} is {problem}")
+
     def stamp_bodies(self, blocked_ms: int = 0) -> None:
         """Stamps each body that has no stamp. A signal handler can interrupt `add_body`."""
         self._blocks_ms += [blocked_ms] * (len(self.bodies) - len(self._blocks_ms))
-        self._stamps_ms += [read_clock_ms()] * (len(self.bodies) - len(self._stamps_ms))
+        self._stamps_ms += [self.supplied_time_ms or read_clock_ms()] * (len(self.bodies) - len(self._stamps_ms))
 
     def format_item(self, bodies: list[str]) -> str:
         """Returns the item of POST /v1/messages for the first `bodies`."""
         blocks_ms = self._blocks_ms[: len(bodies)]
         members = f'"channel":"{self.handle}","firstSequence":{self.last_sequence + 1},"location":"{self.location}"'
-        times = f'"stampsMs":{self._stamps_ms[: len(bodies)]}' + (f',"blockedMs":{blocks_ms}' if any(blocks_ms) else "")
+        times = f'"{"sentAtMs" if self.supplied_time_ms else "stampsMs"}":{self._stamps_ms[: len(bodies)]}'
+        times += f',"blockedMs":{blocks_ms}' if any(blocks_ms) else ""
         return f'{{{members},{times},"bodies":[{",".join(bodies)}]}}'
 
     def create_promise(self, now_ms: int) -> dict[str, int]:
         """Returns the time before which all messages are acknowledged, and the blocked time since the last of them."""
         if self._stamps_ms and not self.has_failed():
-            return {"promiseMs": self._stamps_ms[0], "blockedMs": self._blocks_ms[0]}
+            return {"promiseMs": min(self._stamps_ms[0], now_ms), "blockedMs": self._blocks_ms[0]}
         blocked_seconds = self._producer.measure_blocked_seconds() - self._producer_blocked_seconds
         return {"promiseMs": now_ms, "blockedMs": max(0, int(blocked_seconds * 1000))}
 

@@ -87,6 +87,22 @@ paths:
                   - type: array
                     items: { oneOf: [$ref: "#/components/schemas/Saved", $ref: "#/components/schemas/Error"] }
         default: { $ref: "#/components/responses/Error" }
+  /v1/channels/promises:
+    post:
+      operationId: promiseTime
+      summary: Declare that no further message of the channel has a sentAtMs before untilMs
+      description: Send it after the earlier messages are saved. The body may be an array of such objects.
+      parameters: [$ref: "#/components/parameters/timeoutMs"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [channel, untilMs]
+              properties: { channel: { type: string }, untilMs: { type: integer }, location: { type: string } }
+      responses:
+        "200": { description: "An empty object or, for an array, that or an error for each item." }
+        default: { $ref: "#/components/responses/Error" }
   /v1/channels/outputs:
     get:
       operationId: awaitOutputs
@@ -404,6 +420,9 @@ components:
         location: { type: string, description: The latest that a response had. }
         firstSequence: { type: integer, minimum: 1 }
         bodies: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Value" } }
+        sentAtMs:
+          description: When the device produced each body, or all of them, in milliseconds since the Unix epoch.
+          oneOf: [{ type: integer }, { type: array, items: { type: integer } }]
         clientId: { type: string, description: The client that gives promises. It needs clockMs and stampsMs. }
         clockMs: { type: integer, description: The client's monotonic clock at the request. }
         stampsMs: { type: array, items: { type: integer }, description: The send time of each body on that clock. }

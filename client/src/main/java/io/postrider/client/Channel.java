@@ -1,5 +1,8 @@
 package io.postrider.client;
 
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.calls.Call;
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.routing.ClusterAccess;
@@ -19,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * failure the channel stays unusable, and {@link Sender#getChannel} returns a new one once that failure was reported.
  */
 public final class Channel {
+    /** Stands for an omitted time. A time of 0 is refused. */
+    static final long NO_TIME = Long.MIN_VALUE;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Channel.class);
     private static final AtomicLongFieldUpdater<Channel> RELEASED_BYTES =
             AtomicLongFieldUpdater.newUpdater(Channel.class, "releasedBytes");
@@ -36,6 +42,9 @@ public final class Channel {
 
     @Nullable
     Producer producer;
+
+    /** The last supplied time or promise, or 0. The lock of the HandoffQueue guards its changes, and it is 0 for all messages or none. */
+    private volatile long suppliedTimeMs;
 
     // Only the loop uses the remaining fields.
     private @Nullable SendChannel channel;
@@ -63,16 +72,47 @@ public final class Channel {
 
     /** Buffers one message, and blocks while the buffer is full. If it throws, this message was not buffered. */
     public void send(byte[] body, int offset, int length) {
+        send(body, offset, length, NO_TIME);
+    }
+
+    /** See {@link Sender#send(String, Object, long)}. */
+    public void send(byte[] body, int offset, int length, long sentAtMs) {
         sender.encoder.checkBody(body, offset, length);
-        while (!sender.queue.offerMessage(this, body, offset, length)) {
+        while (!sender.queue.offerMessage(this, body, offset, length, sentAtMs)) {
             sender.awaitSpace(this);
         }
     }
 
     /** Buffers one message, or returns false if the buffer is full. */
     public boolean trySend(byte[] body, int offset, int length) {
+        return trySend(body, offset, length, NO_TIME);
+    }
+
+    public boolean trySend(byte[] body, int offset, int length, long sentAtMs) {
         sender.encoder.checkBody(body, offset, length);
-        return sender.queue.offerMessage(this, body, offset, length);
+        return sender.queue.offerMessage(this, body, offset, length, sentAtMs);
+    }
+
+    boolean hasSuppliedTimes() {
+        return suppliedTimeMs != SuppliedTimes.NONE;
+    }
+
+    /** Checks and records a supplied time, and returns it. {@link #NO_TIME} stands for the present. */
+    long advanceTime(String name, long timeMs, long nowMs) {
+        if (!hasSuppliedTimes() && acceptedBytes > 0) {
+            throw new PostriderException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "this sender's first message to mailbox '" + mailbox + "' had no sentAtMs, so it cannot supply " + name);
+        }
+        long newTimeMs = timeMs == NO_TIME ? Math.max(nowMs, suppliedTimeMs) : timeMs;
+        SuppliedTimes.checkTime(name, newTimeMs, suppliedTimeMs, nowMs);
+        suppliedTimeMs = newTimeMs;
+        return newTimeMs;
+    }
+
+    /** Must follow a barrier that this channel has passed without a failure. */
+    void sendPromise(Call<Void> call, long untilMs) {
+        call.setStep(openChannel().promiseTime(untilMs, call::finish));
     }
 
     long getReleasedBytes() {
@@ -98,9 +138,13 @@ public final class Channel {
         return channel == null || depth == 0 ? releasedBytes : channel.prefetchState(depth - 1);
     }
 
-    void deliverMessage(byte[] body, int offset, int length) {
+    void deliverMessage(long sendTime, byte[] body, int offset, int length) {
         deliveredBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
-        openChannel().send(producer, body, offset, length);
+        if (hasSuppliedTimes()) {
+ openChannel().sendWithTime(sendTime, body, offset, length);
+} else {
+ openChannel().send(producer, body, offset, length);
+}
         if (failure != null) {
             sender.recordFailure(this);
             releaseBytes();

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class HandoffQueue {
     static final int CHANNEL_LIMIT_BYTES = 4 << 20;
     private static final int SEGMENT_BYTES = 64 << 10;
-    /** The length and the send time. */
+    /** The length, and the send time: on the loop's clock, or as the channel's device has supplied it. */
     private static final int RECORD_HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
     private static final int MAX_SPARE_SEGMENTS = 64;
@@ -74,7 +74,7 @@ final class HandoffQueue {
     }
 
     /** Returns false if the buffer is full, and throws if the channel takes no more messages. */
-    boolean offerMessage(Channel channel, byte[] body, int offset, int length) {
+    boolean offerMessage(Channel channel, byte[] body, int offset, int length, long sentAtMs) {
         boolean wakeUp;
         lock.lock();
         try {
@@ -88,7 +88,9 @@ final class HandoffQueue {
                 recordRefusal(new Refusal(channel, clock.getProducer()));
                 return false;
             }
-            long nowNs = loop.getNanoTime();
+            long sendTime = sentAtMs == Channel.NO_TIME && !channel.hasSuppliedTimes()
+                    ? loop.getNanoTime()
+                    : channel.advanceTime("sentAtMs", sentAtMs, loop.getWallClockMs());
             Segment segment = segments.peekLast();
             int recordBytes = RECORD_HEADER_BYTES + length;
             if (segment == null || recordBytes > SEGMENT_BYTES - segment.bytes.getSize()) {
@@ -98,7 +100,7 @@ final class HandoffQueue {
 
                 segments.addLast(segment);
             }
-            segment.addMessage(channel, nowNs, body, offset, length);
+            segment.addMessage(channel, sendTime, body, offset, length);
             channel.acceptedBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
             acceptedBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
             wakeUp = !drainScheduled;
@@ -110,6 +112,17 @@ final class HandoffQueue {
             loop.execute(this::pollSegments);
         }
         return true;
+    }
+
+    /** Makes the channel refuse messages with a time before {@code untilMs}. */
+    void recordPromise(Channel channel, long untilMs) {
+        lock.lock();
+        try {
+            channel.checkUsable();
+            channel.advanceTime("untilMs", untilMs, loop.getWallClockMs());
+        } finally {
+            lock.unlock();
+        }
     }
 
     /** The thread may wait for space from now on. */
@@ -172,7 +185,6 @@ final class HandoffQueue {
             lock.unlock();
         }
         for (Segment segment : drained) {
-            batchClock.isInHandoff = true;
             segment.deliverMessages(batchClock);
             batchClock.isInHandoff = false;
             lock.lock();
@@ -263,10 +275,10 @@ final class HandoffQueue {
             bytes = new ByteWriter(capacity);
         }
 
-        void addMessage(Channel channel, long sendTimeNs, byte[] body, int offset, int length) {
+        void addMessage(Channel channel, long sendTime, byte[] body, int offset, int length) {
             int position = bytes.reserve(RECORD_HEADER_BYTES + length);
             LittleEndian.putInt(bytes.getArray(), position, length);
-            LittleEndian.putLong(bytes.getArray(), position + Integer.BYTES, sendTimeNs);
+            LittleEndian.putLong(bytes.getArray(), position + Integer.BYTES, sendTime);
             System.arraycopy(body, offset, bytes.getArray(), position + RECORD_HEADER_BYTES, length);
             if (messageCount == channels.length) {
                 channels = Arrays.copyOf(channels, 2 * messageCount);
@@ -291,8 +303,10 @@ final class HandoffQueue {
             int position = 0;
             for (int index = 0; index < messageCount; index++) {
                 int length = LittleEndian.getInt(array, position);
-                batchClock.handoffSendNs = LittleEndian.getLong(array, position + Integer.BYTES);
-                channels[index].deliverMessage(array, position + RECORD_HEADER_BYTES, length);
+                long sendTime = LittleEndian.getLong(array, position + Integer.BYTES);
+ batchClock.isInHandoff = !channels[index].hasSuppliedTimes();
+ batchClock.handoffSendNs = sendTime;
+                channels[index].deliverMessage(sendTime, array, position + RECORD_HEADER_BYTES, length);
                 position += RECORD_HEADER_BYTES + length;
             }
             // Storing a reference in an old array costs a memory fence and work for the collector.

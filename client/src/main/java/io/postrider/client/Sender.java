@@ -85,14 +85,44 @@ public final class Sender {
      * @param body an object that {@link Values} can encode, or an {@link EncodedValue}
      */
     public void send(String mailbox, @Nullable Object body) {
-        Slice bytes = BodyEncoder.encodeValue(body);
-        getChannel(mailbox).send(bytes.array(), bytes.offset(), bytes.length());
+        send(mailbox, body, Channel.NO_TIME);
     }
 
-    /** Like {@link #send}, but returns false instead of blocking. */
-    public boolean trySend(String mailbox, @Nullable Object body) {
+    /**
+     * Sends a message that its device produced at {@code sentAtMs}, in milliseconds since the Unix epoch. If the first message to a mailbox
+     * has such a time, the mailbox's timers follow this sender's times and {@linkplain #promiseTime promises}, and later messages default to the present.
+     * A time that runs backwards or lies over a minute ahead throws {@code INVALID_ARGUMENT}, which affects no other message.
+     */
+    public void send(String mailbox, @Nullable Object body, long sentAtMs) {
         Slice bytes = BodyEncoder.encodeValue(body);
-        return getChannel(mailbox).trySend(bytes.array(), bytes.offset(), bytes.length());
+        getChannel(mailbox).send(bytes.array(), bytes.offset(), bytes.length(), sentAtMs);
+    }
+
+    /** Like {@link #send(String, Object)}, but returns false instead of blocking. */
+    public boolean trySend(String mailbox, @Nullable Object body) {
+        return trySend(mailbox, body, Channel.NO_TIME);
+    }
+
+    public boolean trySend(String mailbox, @Nullable Object body, long sentAtMs) {
+        Slice bytes = BodyEncoder.encodeValue(body);
+        return getChannel(mailbox).trySend(bytes.array(), bytes.offset(), bytes.length(), sentAtMs);
+    }
+
+    /** Declares that no further message to {@code mailbox} has a {@code sentAtMs} before {@code untilMs}, so that earlier timers can expire. */
+    public CompletableFuture<Void> promiseTime(String mailbox, long untilMs) {
+        Channel channel = getChannel(mailbox);
+        queue.recordPromise(channel, untilMs);
+        return runReportingCall("promiseTime", options, (call, result) -> {
+            queue.drainSegments();
+            Runnable onSaved = () -> {
+                if (channel.getFailure() == null) {
+                    channel.sendPromise(call, untilMs);
+                } else {
+                    reportFailures(call, result, List.of(channel));
+                }
+            };
+            ChannelBarrier.awaitChannels(call, List.of(channel), onSaved, () -> {});
+        });
     }
 
     /** Opens channels in bulk, so that their first messages do not wait for it. */

@@ -1,5 +1,7 @@
 package io.postrider.cli.api;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import io.postrider.cli.runtime.Arguments;
 import io.postrider.cli.runtime.Call;
 import io.postrider.cli.runtime.ControlRuntime;
@@ -47,8 +49,24 @@ final class SenderFunctions {
 
     private static Value createObject(ControlRuntime runtime, Sender sender) {
         Namespace methods = new Namespace(runtime);
-        methods.defineProcedure("send", 2, call -> sender.send(call.getName(0, "mailbox"), readBody(call)));
-        methods.defineFunction("trySend", 2, call -> sender.trySend(call.getName(0, "mailbox"), readBody(call)));
+        methods.defineProcedure("send", 3, call -> {
+            Long sentAtMs = findSentAtMs(call);
+            if (sentAtMs == null) {
+                sender.send(call.getName(0, "mailbox"), readBody(call));
+            } else {
+                sender.send(call.getName(0, "mailbox"), readBody(call), sentAtMs);
+            }
+        });
+        methods.defineFunction("trySend", 3, call -> {
+            Long sentAtMs = findSentAtMs(call);
+            return sentAtMs == null
+                    ? sender.trySend(call.getName(0, "mailbox"), readBody(call))
+                    : sender.trySend(call.getName(0, "mailbox"), readBody(call), sentAtMs);
+        });
+        methods.defineProcedure(
+                "promiseTime",
+                2,
+                call -> call.awaitResult(sender.promiseTime(call.getName(0, "mailbox"), readTimeMs(call.getValue(1), "untilMs"))));
         methods.defineFunction(
                 "getLastSequence", 1, call -> call.awaitResult(sender.getLastSequence(call.getName(0, "mailbox"))));
         methods.defineProcedure("flush", 1, call -> awaitFlush(call, sender::flush, sender::flush));
@@ -70,6 +88,20 @@ final class SenderFunctions {
                 options.findValue("timeoutMs") == null
                         ? withSenderTimeout.get()
                         : withCallTimeout.apply(options.getCallOptions()));
+    }
+
+    private static @Nullable Long findSentAtMs(Call call) {
+        Value value = call.getArguments().size() < 3
+                ? null
+                : new Options(call.getValue(2), "options", List.of("sentAtMs")).findValue("sentAtMs");
+        return value == null ? null : readTimeMs(value, "sentAtMs");
+    }
+
+    private static long readTimeMs(Value value, String name) {
+        if (!value.isNumber() || !value.fitsInDouble() || !(Math.abs(value.asDouble()) < 0x1p53)) {
+            throw Arguments.createTypeError(value, name, "milliseconds since the Unix epoch");
+        }
+        return (long) value.asDouble();
     }
 
     private static EncodedValue readBody(Call call) {

@@ -42,6 +42,9 @@ public final class Channel {
     /** The mark of the last message from an outbox. */
     public int mark;
 
+    /** Whether its sender supplies its times and promises, and so is awaited without being asked. */
+    boolean hasSuppliedTimes;
+
     /** Null unless the leader has asked the sender. Not replicated. */
     public @Nullable InputProgress progress;
 
@@ -91,7 +94,7 @@ public final class Channel {
             @Field(12) @Nullable ClockImage clock) {}
 
     /** The stored form of a bound channel's times. */
-    public record ClockImage(long offsetMs, long lastStampMs, int lagMs, long blockSequence, int mark) {}
+    public record ClockImage(long offsetMs, long lastStampMs, int lagMs, long blockSequence, int mark, boolean hasSuppliedTimes) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -122,6 +125,7 @@ public final class Channel {
             lagMs = clock.lagMs();
             blockSequence = clock.blockSequence();
             mark = clock.mark();
+ hasSuppliedTimes = clock.hasSuppliedTimes();
         }
         claims = image.claims();
         if (claims != null && claims.getLastSequence() == 0) {
@@ -166,6 +170,10 @@ public final class Channel {
     public boolean isBound() {
         return offsetMs != UNBOUND;
     }
+
+    public boolean hasSuppliedTimes() {
+ return hasSuppliedTimes;
+}
 
     public long getOffsetMs() {
         return offsetMs;
@@ -219,6 +227,15 @@ public final class Channel {
         };
     }
 
+    /** A device that restarts is still awaited. Must precede the addition of this channel to its mailbox. */
+    public void inheritSuppliedTimes(Channel predecessor) {
+        if (predecessor.hasSuppliedTimes && !predecessor.closed) {
+            hasSuppliedTimes = true;
+            offsetMs = predecessor.offsetMs;
+            unselectedStampMs = predecessor.getLastStampMs();
+        }
+    }
+
     Image toImage() {
         SavedDigest saved = getSavedDigest();
         return new Image(
@@ -234,7 +251,7 @@ public final class Channel {
                 saved.messageCount(),
                 saved.digest(),
                 lastRepeatSequence,
-                isBound() ? new ClockImage(offsetMs, getLastStampMs(), lagMs, blockSequence, mark) : null);
+                isBound() || hasSuppliedTimes ? new ClockImage(offsetMs, getLastStampMs(), lagMs, blockSequence, mark, hasSuppliedTimes) : null);
     }
 
     public int getIdleMinutes() {

@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.model.EventRecord;
 
 /** The times of an event that is being stored. One instance can serve all messages of a batch. */
@@ -18,6 +19,9 @@ public final class EventTimes {
     /** The mailbox's {@link MailboxClock#lagMs}, if it has timers downstream. */
     public int lagMs;
 
+    /** The time that the sender has supplied, or 0. */
+    public long sentAtMs;
+
     public static EventTimes createUnstamped(long acceptedAtMs) {
         EventTimes times = new EventTimes();
         times.setUnstamped(acceptedAtMs);
@@ -27,9 +31,13 @@ public final class EventTimes {
     public void setUnstamped(long newAcceptedAtMs) {
         acceptedAtMs = newAcceptedAtMs;
         eventTimeMs = EventRecord.UNSTAMPED;
+        sentAtMs = SuppliedTimes.NONE;
     }
 
     public int getExtensionLength() {
+        if (sentAtMs != SuppliedTimes.NONE) {
+ return EventRecord.SUPPLIED_STAMP_BYTES;
+}
         if (eventTimeMs == EventRecord.UNSTAMPED) {
             return 0;
         }

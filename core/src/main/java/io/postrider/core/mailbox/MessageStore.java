@@ -101,10 +101,13 @@ public final class MessageStore {
         if (extensionLength != 0) {
             LittleEndian.putLong(header, index + EventRecord.EVENT_TIME_MS, times.eventTimeMs);
             LittleEndian.putInt(header, index + EventRecord.NOW_OFFSET_MS, times.getNowOffsetMs());
-            if (extensionLength == EventRecord.LONG_STAMP_BYTES) {
+            if (extensionLength >= EventRecord.LONG_STAMP_BYTES) {
                 LittleEndian.putInt(header, index + EventRecord.FLAGS, times.flags);
                 LittleEndian.putInt(header, index + EventRecord.LAG_MS, times.lagMs);
             }
+            if (extensionLength == EventRecord.SUPPLIED_STAMP_BYTES) {
+ LittleEndian.putLong(header, index + EventRecord.SENT_AT_MS, times.sentAtMs);
+}
         }
         System.arraycopy(sender, 0, header, index + EventRecord.HEADER_BYTES + extensionLength, sender.length);
         writes.write(page.buffer, position + length - bodyLength, body, bodyOffset, bodyLength);

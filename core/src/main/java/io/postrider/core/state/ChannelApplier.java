@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
@@ -53,6 +54,7 @@ final class ChannelApplier {
             channel = new Channel(mailbox.allocateChannelId(), interner.internSender(holder), lastSequence);
             if (predecessor != null) {
                 channel.inheritDigest(predecessor);
+ channel.inheritSuppliedTimes(predecessor);
                 mailbox.removeChannel(predecessor.id);
             }
             channel.claims = open.forgedGenerations() == null ? null : claims.truncateTo(lastSequence);
@@ -86,6 +88,14 @@ final class ChannelApplier {
                     "mailbox '" + mailbox.name + "' does not have this channel of sender '" + sender.name() + "'");
         }
         long savedSequence = channel.getLastSequence();
+        if (claim.firstSentAtMs() != SuppliedTimes.NONE
+                && baseSequence == savedSequence
+                && channel.hasSuppliedTimes()
+                && claim.firstSentAtMs() < channel.getLastStampMs()) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "sentAtMs " + claim.firstSentAtMs() + " is " + SuppliedTimes.describeRegression(channel.getLastStampMs()));
+        }
         SequenceClaims claims = channel.claims;
         if (claims == null) {
             // This may repeat a request whose response the upgrade has interrupted.
@@ -105,6 +115,18 @@ final class ChannelApplier {
         }
         mailbox.channels.updateHeapBytes(channel);
         return new OperationResult.Claimed(verdict, savedSequence, claims.unverifiedSequence());
+    }
+
+    static OperationResult promiseTime(ShardState state, Mailbox mailbox, Operation.PromiseTime promise) {
+        if (!mailbox.selectChannel(promise.channelId())
+                || mailbox.isSelectedChannelLink()
+                || !mailbox.mayUseSelectedChannel(Ownership.isOperator(promise.owner()) ? "" : promise.owner())) {
+            return new Failure(ErrorCode.SENDER_EXPIRED, "mailbox '" + mailbox.name + "' no longer has the channel of this sender");
+        }
+        mailbox.setSelectedTimeSource(true);
+        ClockAligner.alignWallClock(state, mailbox);
+        mailbox.recordSelectedStamp(Math.min(promise.untilMs(), state.timeMs + SuppliedTimes.MAX_LEAD_MS));
+        return OperationResult.COMPLETED;
     }
 
     static void registerClient(ShardState state, Command.RegisterClient command) {

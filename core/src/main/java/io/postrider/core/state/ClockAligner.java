@@ -58,7 +58,10 @@ public final class ClockAligner {
     /** Precedes the run at {@code position} of the selected channel. */
     static void alignRun(ShardState state, Mailbox mailbox, @Nullable SenderClock clock, byte[] array, int position) {
         Channel channel = mailbox.getSelectedChannel();
-        if (channel.isLink()) {
+        mailbox.setSelectedTimeSource(clock != null && clock.hasSuppliedTimes());
+        if (channel.hasSuppliedTimes()) {
+            alignWallClock(state, mailbox);
+        } else if (channel.isLink()) {
             alignLink(state, mailbox, array, RunStamper.findLastStamp(array, position));
         } else if (clock == null) {
             updateWallOffset(state, mailbox, true);
@@ -68,6 +71,11 @@ public final class ClockAligner {
             long maxClockMs = state.clockMs - (!channel.isBound() && ageMs > SenderClock.MAX_WALL_ERROR_MS ? ageMs : 0);
             alignChannel(state, mailbox, channel, clock.nowMs(), clock.getExactMinShardClockMs(), maxClockMs);
         }
+    }
+
+    /** Supplied times are on the wall clock. Their channel is selected. */
+    static void alignWallClock(ShardState state, Mailbox mailbox) {
+        alignChannel(state, mailbox, mailbox.getSelectedChannel(), state.timeMs, 0, state.clockMs);
     }
 
     /** Precedes the message with the stamp at {@code position}, whose channel is selected. */

@@ -84,6 +84,7 @@ final class OperationApplier {
         return switch (operation) {
             case Operation.OpenChannel open -> ChannelApplier.openChannel(mailbox, open, state.interner);
             case Operation.ClaimSequences claim -> ChannelApplier.claimSequences(state, mailbox, claim);
+            case Operation.PromiseTime promise -> ChannelApplier.promiseTime(state, mailbox, promise);
             case Operation.CloseChannel close -> ChannelApplier.closeChannel(mailbox, close);
             case Operation.AttachGroups attach -> groups.attach(mailbox, attach.groups(), attach.force());
             case Operation.ReplaceGroup replace ->

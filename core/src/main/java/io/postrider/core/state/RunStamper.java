@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.core.handler.SendStamp;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.EventTimes;
@@ -81,6 +82,9 @@ public final class RunStamper {
 
     /** Returns whether the run at {@code position} may change the mailbox's clock or its channel's offset, or postpone timers. */
     public boolean needsAlignment(Mailbox mailbox, byte[] array, int position, long shardClockMs, long wallMs) {
+        if (hasSuppliedTimes() || mailbox.hasSelectedSuppliedTimes()) {
+            return true;
+        }
         if (getMode(mailbox) == Mode.UNTIMED) {
             return false;
         }
@@ -107,6 +111,10 @@ public final class RunStamper {
                 || ClockAligner.mustSetWallOffset(wallErrorMs, clock.hasExactBound());
     }
 
+    boolean hasSuppliedTimes() {
+ return senderClock != null && senderClock.hasSuppliedTimes();
+}
+
     /** Returns the position of the last stamp in an outbox's run, or -1. */
     static int findLastStamp(byte[] array, int runPosition) {
         int stampPosition = -1;
@@ -131,6 +139,9 @@ public final class RunStamper {
 
     /** Sets the event time of that message, and returns false if the mailbox needs none. */
     public boolean readStamp(Mailbox mailbox, byte[] array, int position) {
+        if (senderClock != null && senderClock.hasSuppliedTimes()) {
+            return readSuppliedTime(mailbox, LittleEndian.getInt(array, position), senderClock.nowMs());
+        }
         if (mode == Mode.UNTIMED) {
             return false;
         }
@@ -149,6 +160,21 @@ public final class RunStamper {
             times.eventTimeMs = Math.max(times.eventTimeMs, lastEventTimeMs);
         }
         times.eventTimeMs = Math.max(times.eventTimeMs, MIN_TIME_MS);
+        return true;
+    }
+
+    /** A client that has restarted, or whose clock is wrong, cannot refuse every bad time. Its message is kept, at the nearest valid time. */
+    private boolean readSuppliedTime(Mailbox mailbox, int stamp, long batchWallMs) {
+        times.sentAtMs = SuppliedTimes.expandStamp(stamp, batchWallMs);
+        times.flags = 0;
+        times.lagMs = 0;
+        times.nowMs = times.acceptedAtMs;
+        mailbox.recordSelectedStamp(Math.min(times.sentAtMs, batchWallMs + SuppliedTimes.MAX_LEAD_MS));
+        if (mode == Mode.UNTIMED) {
+            return false;
+        }
+        stampMs = mailbox.getSelectedChannel().getLastStampMs();
+        times.eventTimeMs = Math.max(stampMs + mailbox.getSelectedOffsetMs(), mode == Mode.MERGING ? Math.max(1, lastEventTimeMs) : 1);
         return true;
     }
 

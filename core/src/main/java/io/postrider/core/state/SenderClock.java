@@ -12,6 +12,7 @@ import java.util.List;
  * @param wallOffsetMs converts the client's clock to the scale of the cluster's wall clock
  * @param minShardClockMs the client's lower bound for the shard's clock at {@code nowMs}, or 0 if it has none
  * @param hasExactBound whether that bound holds: it stems from this leader, whose clock has not stopped, and {@code nowMs} was the present
+ * @param hasSuppliedTimes whether the stamps are times that devices have supplied. Their clock is the cluster's wall clock.
  */
 public record SenderClock(
         long clientKey,
@@ -19,7 +20,7 @@ public record SenderClock(
         long wallOffsetMs,
         long minShardClockMs,
         boolean hasExactBound,
-        List<ClientTime.Block> blocks) {
+        List<ClientTime.Block> blocks, boolean hasSuppliedTimes) {
 
     /** The offset of the wall clocks changes only beyond this error. */
     public static final int MAX_WALL_ERROR_MS = 1000;

@@ -23,4 +23,7 @@ public interface HandlerMessage {
     long getOffset();
 
     long getAcceptedAtMs();
+
+    /** Returns the time that the sender has supplied, in milliseconds since the Unix epoch, or 0. */
+    long getSentAtMs();
 }

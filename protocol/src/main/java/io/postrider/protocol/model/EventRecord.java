@@ -16,7 +16,7 @@ public final class EventRecord {
     /** Marks the kind of a message for one group only. The sequence is the group's id, and the body is the message's record. */
     public static final int REPLAY_FLAG = 0x80;
 
-    /** Position of the uint8 length of the extension, which is 0, {@link #STAMP_BYTES} or {@link #LONG_STAMP_BYTES}. */
+    /** Position of the uint8 length of the extension, which is 0, {@link #STAMP_BYTES}, {@link #LONG_STAMP_BYTES} or {@link #SUPPLIED_STAMP_BYTES}. */
     public static final int EXTENSION_LENGTH = 5;
 
     /** Position of the uint16 length of the sender's name. */
@@ -43,6 +43,11 @@ public final class EventRecord {
     public static final int LAG_MS = 40;
 
     public static final int LONG_STAMP_BYTES = 20;
+
+    /** After a long stamp, the position of the int64 time that the sender has supplied. */
+    public static final int SENT_AT_MS = 44;
+
+    public static final int SUPPLIED_STAMP_BYTES = 28;
 
     /** The event time of a record without a stamp. */
     public static final long UNSTAMPED = 0;
@@ -72,6 +77,13 @@ public final class EventRecord {
         return array[position + EXTENSION_LENGTH] < LONG_STAMP_BYTES
                 ? 0
                 : LittleEndian.getInt(array, position + LAG_MS);
+    }
+
+    /** Returns the supplied time, or {@link SuppliedTimes#NONE}. */
+    public static long getSentAtMs(byte[] array, int position) {
+        return array[position + EXTENSION_LENGTH] < SUPPLIED_STAMP_BYTES
+                ? SuppliedTimes.NONE
+                : LittleEndian.getLong(array, position + SENT_AT_MS);
     }
 
     /** Returns {@code ctx.nowMs}: the event time on the wall clock's scale, or without a stamp the time of acceptance. */

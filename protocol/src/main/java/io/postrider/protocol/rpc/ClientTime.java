@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param promiseMs all messages with an earlier stamp are acknowledged, if the client sends them to this shard; 0 promises nothing
  * @param delayedMailboxIds the exceptions to the promise
  * @param lastBlockMs the promise does not cover a channel whose last stamp is below this, because it may have been blocked since
- * @param blocks the messages of the batch that follow blocked time, in {@link Block#ORDER}
+ * @param blocks the messages of the batch that follow blocked time
+ * @param hasSuppliedTimes whether the stamps are instead the low bits of times that devices have supplied. The rest then has no meaning.
  */
 public record ClientTime(
         long clientKey,
@@ -21,7 +22,10 @@ public record ClientTime(
         long promiseMs,
         List<Long> delayedMailboxIds,
         long lastBlockMs,
-        List<Block> blocks) {
+        List<Block> blocks,
+ boolean hasSuppliedTimes) {
+    public static final ClientTime SUPPLIED = new ClientTime(0, 0, null, 0, List.of(), 0, List.of(), true);
+
     public static final int STAMP_BYTES = Integer.BYTES;
 
     /** The cluster has blocked the application for {@code blockedMs} between the message {@code sequence}, which starts a run, and the one before. */

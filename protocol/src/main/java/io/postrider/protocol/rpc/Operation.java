@@ -57,14 +57,19 @@ public sealed interface Operation {
      *
      * @param hashes the int32 {@code MessageHash} of each body
      * @param itemEnds a {@code BitSet} of the indexes of the bodies with which an item ends. Each item can later be repeated alone.
+     * @param firstSentAtMs the supplied time of the first body, which must not run backwards, or 0
      */
     @Tag(60)
-    record ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes, byte[] itemEnds)
+    record ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes, byte[] itemEnds, @Field(5) long firstSentAtMs)
             implements Operation {
         public ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes) {
-            this(sender, channelId, firstSequence, hashes, new byte[0]);
+            this(sender, channelId, firstSequence, hashes, new byte[0], 0);
         }
     }
+
+    /** Declares that the channel's further messages have supplied times of at least {@code untilMs}. */
+    @Tag(241)
+    record PromiseTime(int channelId, String owner, long untilMs) implements Operation {}
 
     @Tag(2)
     record CloseChannel(int channelId, String owner) implements Operation {

@@ -27,6 +27,7 @@ public final class CallRunner {
             "openChannels",
             "sendMessage",
             "flush",
+            "promiseTime",
             "close",
             "getLastSequence",
             "getBriefcase",

@@ -77,7 +77,7 @@ public final class SendChannel extends MailboxTracker
     /** Whether the mailbox may not know {@link #client} yet. */
     private boolean needsRegistration;
 
-    /** The clock of {@link #client}, if that is another process and stamps its messages. */
+    /** The clock of {@link #client}, if that is another process and stamps its messages, or that of supplied times. */
     private @Nullable RemoteClock remoteClock;
 
     /** When a gateway got the request with the first buffered message. */
@@ -214,6 +214,27 @@ public final class SendChannel extends MailboxTracker
                     : arrivalMs;
             buffer.addMessage(body, offset, length);
         }
+        onMessageAdded(previousBytes);
+    }
+
+    /** Like {@link #send}, with the time that a device has supplied. All messages of the channel must have one. */
+    public void sendWithTime(long sentAtMs, byte[] body, int offset, int length) {
+        if (!closed) {
+            int previousBytes = buffer.getByteCount();
+            remoteClock = context.suppliedClock;
+            buffer.addStampedMessage((int) sentAtMs, body, offset, length);
+            onMessageAdded(previousBytes);
+        }
+    }
+
+    /** Declares that no further message has a time before {@code untilMs}. The channel must be open, and the earlier ones acknowledged. */
+    public Cancellable promiseTime(long untilMs, Consumer<@Nullable Failure> callback) {
+        return executeOperation(
+                new Operation.PromiseTime(channelId, "", untilMs),
+                (_, result) -> callback.accept(result instanceof Failure failure ? failure : null));
+    }
+
+    private void onMessageAdded(int previousBytes) {
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
         } else {
@@ -253,7 +274,7 @@ public final class SendChannel extends MailboxTracker
     /** Must follow each change of the buffer, the queue or the attempt. */
     private void updateDelay() {
         boolean wasDelayed = isDelayed;
-        isDelayed = isStamping
+        isDelayed = isStamping && remoteClock == null
                 && !buffer.isEmpty()
                 && (!isSettled || (queuedShardId == NOT_QUEUED && buffer.getSentCount() < buffer.getMessageCount()));
         if (isDelayed != wasDelayed) {

@@ -37,6 +37,7 @@ public final class SendContext {
 
     public final BatchClock batchClock;
     public final ClientClock clock;
+    final RemoteClock suppliedClock;
     final DelayedChannels delayedChannels;
 
     /** The last {@code ClientTime.wallOffsetMs} of any stream, with which a new stream starts. */
@@ -76,6 +77,7 @@ public final class SendContext {
         this.operations = operations;
         this.topology = topology;
         shards.addOutageListener(shardId -> getShardSender(shardId).verifyLocations());
+        suppliedClock = RemoteClock.createForSuppliedTimes(this);
     }
 
     /** A gateway does not know when its devices have sent. */

@@ -239,7 +239,7 @@ final class ShardSender {
                     if (response instanceof DataResponse.Appended appended) {
                         connectingShardIds = appended.destinationShardIds();
                         wallOffsetMs = appended.wallOffsetMs();
-                        context.wallOffsetMs = wallOffsetMs;
+                        context.wallOffsetMs = remoteClock == null ? wallOffsetMs : context.wallOffsetMs;
                         long roundTripMs = context.loop.getMonotonicMs() - nowMs + 1;
                         baseRoundTripMs =
                                 baseRoundTripMs == 0 ? roundTripMs : Math.min(roundTripMs, baseRoundTripMs + 1);
@@ -277,7 +277,7 @@ final class ShardSender {
                 promiseMs,
                 delayedMailboxIds,
                 context.clock.recordPromise(promiseMs),
-                blocks);
+                blocks, false);
     }
 
     private void prefetchChannels() {

@@ -1,5 +1,6 @@
 package io.postrider.script.jvm;
 
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.handler.HandlerMessage;
 import io.postrider.protocol.value.ObjectView;
 import io.postrider.protocol.value.ValueReader;
@@ -54,6 +55,11 @@ final class JavaMessage implements HandlerMessage {
     public long getOffset() {
         return record.offset();
     }
+
+    @Override
+    public long getSentAtMs() {
+ return EventRecord.getSentAtMs(record.array(), record.position());
+}
 
     @Override
     public long getAcceptedAtMs() {

@@ -26,6 +26,8 @@ const SEQUENCE = 16;
 const RECORD_HEADER_BYTES = 24;
 const EVENT_TIME_MS = 24;
 const NOW_OFFSET_MS = 32;
+const SENT_AT_MS = 44;
+const SUPPLIED_STAMP_BYTES = 28;
 
 // V8 folds the constants of a module into optimized code, but not its imports.
 const { TASK_INDEX, COMPLETED_COUNT, TICK_COUNT } = Word;
@@ -115,6 +117,7 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
       nextBodies[2 * index] = copyBody(body);
       nextBodies[2 * index + 1] = copyBody;
     }
+    /** @type {Record<string, unknown>} */
     const message = {
       body,
       sender: readsSender ? senders.get(input, senderPosition, senderLength) : '',
@@ -122,6 +125,7 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
       offset: firstOffset + index,
       acceptedAtMs,
     };
+    if (extensionLength === SUPPLIED_STAMP_BYTES) message.sentAtMs = readLong(view, position + SENT_AT_MS);
     task.nowMs = extensionLength === 0 ? acceptedAtMs : acceptedAtMs + view.getInt32(position + NOW_OFFSET_MS, true);
     beginStep(HANDLER);
     handler.call(object, message, context);

@@ -95,6 +95,8 @@ final class AppendCall implements ClusterAccess.ChannelListener {
                 byte[] body = item.bodies().get(index);
                 if (times == null) {
                     channel.send(body);
+                } else if (run.key().hasSuppliedTimes()) {
+ channel.sendWithTime(times.stampsMs()[index], body, 0, body.length);
                 } else {
                     channel.addStampedMessage(times.stampsMs()[index], times.blockedMs()[index], body);
                 }
@@ -107,7 +109,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
                 handle.channelId(),
                 firstSequence,
                 hashes.toByteArray(),
-                itemEnds.toByteArray());
+                itemEnds.toByteArray(), run.getUncheckedTimeMs());
         call.setAbortHandler(failure -> new PostriderException(failure, true));
         call.setStep(() -> {
             isCancelled = true;

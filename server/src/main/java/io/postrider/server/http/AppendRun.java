@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.runtime.Principal;
@@ -14,6 +15,7 @@ record AppendRun(Key key, List<Item> items) {
             ChannelHandle handle,
             Principal principal,
             @Nullable Client client,
+ boolean hasSuppliedTimes,
             long timeoutMs) {
         CallOptions getCallOptions() {
             return CallOptions.DEFAULT.withTimeoutMs(timeoutMs);
@@ -23,7 +25,7 @@ record AppendRun(Key key, List<Item> items) {
     /** A client that stamps its messages. */
     record Client(ClientId id, RemoteClock clock) {}
 
-    /** {@code times} is null unless the key has a client. */
+    /** {@code times} is null unless the key has a client or supplied times. */
     record Item(
             long firstSequence,
             List<byte[]> bodies,
@@ -33,6 +35,21 @@ record AppendRun(Key key, List<Item> items) {
         long getLastSequence() {
             return firstSequence + bodies.size() - 1;
         }
+    }
+
+    /** Returns whether {@code item} continues the sequences, and the times if it has any. */
+    boolean mayAppend(Item item) {
+        Item last = items.getLast();
+        MessageTimes lastTimes = last.times();
+        MessageTimes times = item.times();
+        return last.getLastSequence() + 1 == item.firstSequence()
+                && (lastTimes == null || times == null || lastTimes.stampsMs()[last.bodies().size() - 1] <= times.stampsMs()[0]);
+    }
+
+    /** Returns the time that the mailbox must compare with the channel's last, or 0. A client does that itself, and would discard its buffer. */
+    long getUncheckedTimeMs() {
+        MessageTimes times = items.getFirst().times();
+        return times != null && key.hasSuppliedTimes() && key.client() == null ? times.stampsMs()[0] : SuppliedTimes.NONE;
     }
 
     long getFirstSequence() {

@@ -1,8 +1,10 @@
 package io.postrider.server.http;
 
+import java.util.Arrays;
+import io.postrider.protocol.model.SuppliedTimes;
 import com.fasterxml.jackson.databind.JsonNode;
 
-/** For each body of an item, its send time on the client's clock, and the time for which the cluster blocked the client before it. */
+/** For each body of an item, its send time, and the time for which the cluster blocked the client before it. */
 @SuppressWarnings("ArrayRecordComponent") // An item has thousands of bodies.
 record MessageTimes(long[] stampsMs, long[] blockedMs) {
     /** A stamp has 32 bits, and counts back from its batch's time. */
@@ -21,6 +23,20 @@ record MessageTimes(long[] stampsMs, long[] blockedMs) {
                 item.contains("blockedMs")
                         ? parseArray(item, "blockedMs", bodyCount, 0, MAX_AGE_MS)
                         : new long[bodyCount]);
+    }
+
+    /** {@code sentAtMs} is an array, or one time for all bodies. A client with promises has checked its times against its own clock. */
+    static MessageTimes parseSupplied(Parameters item, int bodyCount, boolean isChecked, long nowMs) {
+        long[] timesMs = new long[bodyCount];
+        if (item.body().path("sentAtMs").isArray()) {
+            timesMs = parseArray(item, "sentAtMs", bodyCount, 1, Parameters.MAX_INTEGER);
+        } else {
+            Arrays.fill(timesMs, item.getInteger("sentAtMs", 1, Parameters.MAX_INTEGER));
+        }
+        for (int index = 0; index < bodyCount && !isChecked; index++) {
+            SuppliedTimes.checkTime("sentAtMs", timesMs[index], index == 0 ? 0 : timesMs[index - 1], nowMs);
+        }
+        return new MessageTimes(timesMs, new long[0]);
     }
 
     private static long[] parseArray(Parameters item, String name, int count, long minimum, long maximum) {

@@ -1,5 +1,6 @@
 package io.postrider.server.http;
 
+import io.postrider.protocol.model.SuppliedTimes;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.policy.RequestValidator;
@@ -43,7 +44,7 @@ final class SendingEndpoints {
     static final List<String> OPEN_NAMES =
             List.of("sender", "mailbox", "site", "generation", "clientId", "replacedChannelId", "channel", "location");
     static final List<String> SEND_NAMES =
-            List.of("channel", "firstSequence", "bodies", "location", "clientId", "clockMs", "stampsMs", "blockedMs");
+            List.of("channel", "firstSequence", "bodies", "location", "clientId", "clockMs", "stampsMs", "blockedMs", "sentAtMs");
 
     /** Without the directory, a generation is accepted if a clock that is ahead by this much may have produced it. */
     private static final long MAX_CLOCK_ERROR_MS = TimeUnit.DAYS.toMillis(1);
@@ -225,16 +226,17 @@ final class SendingEndpoints {
             AppendRun.Item item = new AppendRun.Item(
                     firstSequence,
                     bodies,
-                    time == null ? null : MessageTimes.parseItem(parameters, bodies.size(), time.clockMs()),
+                    parseTimes(parameters, bodies.size(), time),
                     parameters.getText("location", ""),
                     new CompletableFuture<>());
             AppendRun.Key key = new AppendRun.Key(
                     handle,
                     parameters.principal(),
                     time == null ? null : stampingClients.computeIfAbsent(time, this::createClient),
+ parameters.contains("sentAtMs"),
                     parameters.getCallOptions().timeoutMs());
             AppendRun run = latestRuns.get(key);
-            if (run == null || run.items().getLast().getLastSequence() + 1 != item.firstSequence()) {
+            if (run == null || !run.mayAppend(item)) {
                 run = new AppendRun(key, new ArrayList<>(1));
                 latestRuns.put(key, run);
                 runs.add(run);
@@ -270,6 +272,24 @@ final class SendingEndpoints {
         });
     }
 
+    CompletableFuture<Object> promiseTime(Parameters parameters) {
+        ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
+        Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
+        long untilMs = parameters.getInteger("untilMs", 1, Parameters.MAX_INTEGER);
+        SuppliedTimes.checkTime("untilMs", untilMs, 0, gateway.getRouter().getLoop().getWallClockMs());
+        String location = parameters.getText("location", handle.location());
+        return gateway.runCall("promiseTime", parameters.getCallOptions(), call -> {
+            locations.adoptLocation(handle.mailbox(), handle.mailboxId(), location);
+            gateway.executeOperation(
+                    call,
+                    handle.mailbox(),
+                    handle.mailboxId(),
+                    RequestId.NONE,
+                    new Operation.PromiseTime(handle.channelId(), parameters.principal().getName(), untilMs),
+                    (_, _) -> call.complete(Map.of()));
+        });
+    }
+
     CompletableFuture<Object> closeChannel(Parameters parameters) {
         ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
         Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
@@ -298,6 +318,13 @@ final class SendingEndpoints {
                 principal);
     }
 
+    private @Nullable MessageTimes parseTimes(Parameters item, int bodyCount, @Nullable RequestTime time) {
+        if (item.contains("sentAtMs")) {
+            return MessageTimes.parseSupplied(item, bodyCount, time != null, gateway.getRouter().getLoop().getWallClockMs());
+        }
+        return time == null ? null : MessageTimes.parseItem(item, bodyCount, time.clockMs());
+    }
+
     /** Returns null if the item has no stamps. */
     private @Nullable RequestTime parseRequestTime(Parameters parameters) {
         return Stream.of("clientId", "clockMs", "stampsMs", "blockedMs").anyMatch(parameters::contains)
@@ -309,7 +336,7 @@ final class SendingEndpoints {
     private AppendRun.Client createClient(RequestTime time) {
         return new AppendRun.Client(
                 time.client(),
-                new RemoteClock(
+                RemoteClock.createForClient(
                         gateway.getRouter().getSendContext(), time.client().key(), time.clockMs()));
     }
 

@@ -27,6 +27,7 @@ class RandomHttpRequestTest {
             "POST /v1/messages",
             "POST /v1/clients/promises",
             "GET /v1/channels/outputs",
+"POST /v1/channels/promises",
             "DELETE /v1/clients",
             "POST /v1/subscriptions",
             "DELETE /v1/subscriptions",
@@ -64,7 +65,7 @@ class RandomHttpRequestTest {
         ObjectNode valid = (ObjectNode) Reply.MAPPER.readTree("""
                 {"sender": "second", "site": "a", "name": "reader", "group": "a", "glob": "random/*", "limit": 1, "offset": 0,
                  "fromOffset": 0, "waitMs": 0, "firstSequence": 1, "bodies": [{"a": [1]}], "generation": null, "mailboxId": null,
-                 "stampsMs": [1], "blockedMs": [0], "clockMs": 1,
+                 "sentAtMs": null, "untilMs": 1, "stampsMs": [1], "blockedMs": [0], "clockMs": 1,
                  "answers": [{"id": 1, "clockMs": 1, "promises": [{"promiseMs": 1, "blockedMs": 0}]}]}""");
         valid.put("mailbox", mailbox).set("channel", opened.readField("/channel"));
         valid.set("clientId", opened.readField("/clientId"));

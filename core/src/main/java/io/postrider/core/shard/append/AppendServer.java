@@ -97,7 +97,7 @@ public final class AppendServer {
 
     public void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
         SenderClock clock = SenderClocks.readClock(leadership, append);
-        if (clock != null) {
+        if (clock != null && !clock.hasSuppliedTimes()) {
             scheduler.timers.recordBatch(Objects.requireNonNull(append.clientTime()), clock, getDeviceName(principal));
         }
         Slice runs = append.runs();

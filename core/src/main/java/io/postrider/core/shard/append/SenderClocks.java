@@ -1,5 +1,6 @@
 package io.postrider.core.shard.append;
 
+import java.util.List;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.SenderClock;
 import io.postrider.protocol.rpc.ClientTime;
@@ -19,6 +20,9 @@ final class SenderClocks {
         if (time == null) {
             return null;
         }
+        if (time.hasSuppliedTimes()) {
+ return new SenderClock(0, leadership.context.loop().getWallClockMs(), 0, 0, false, List.of(), true);
+}
         DataResponse.LeaderTime sentAfter = append.sentAfter();
         long shardClockMs = leadership.clock.getNowMs();
         long minShardClockMs = sentAfter == null ? 0 : Math.min(sentAfter.clockMs(), shardClockMs);
@@ -32,6 +36,6 @@ final class SenderClocks {
         if (isTooLow || offsetMs > maxOffsetMs + SenderClock.MAX_WALL_ERROR_MS) {
             offsetMs = isTooLow ? minOffsetMs : maxOffsetMs;
         }
-        return new SenderClock(time.clientKey(), time.nowMs(), offsetMs, minShardClockMs, isSameTerm, time.blocks());
+        return new SenderClock(time.clientKey(), time.nowMs(), offsetMs, minShardClockMs, isSameTerm, time.blocks(), false);
     }
 }

@@ -139,14 +139,20 @@ final class ClientPromises {
 
     /** Returns the least event time of the channel's future messages, without the blocked time that has postponed no timer yet. */
     long findTimeMs(Frontier frontier, Mailbox mailbox, Channel channel) {
+        if (channel.hasSuppliedTimes()) {
+            // It counts the wait for this input.
+            channel.getOrCreateProgress();
+            return channel.getLastStampMs() + channel.getOffsetMs();
+        }
         ClientId client = channel.client;
         if (client == null) {
             return Frontier.EXCLUDED;
         }
         long nowMs = leadership.clock.getNowMs();
         Stream stream = getStream(client.key(), nowMs);
-        if (stream.absence != null
-                && (stream.absence == Uncertainty.NONE || nowMs - stream.lastBatchMs > BATCH_EVIDENCE_MS)) {
+        // A query gives up after the default maxLagMs, and a group may ask for more.
+        boolean isAwaitedLonger = stream.absence == Uncertainty.OUTAGE && mailbox.getMaxLagMs(maxLagMs) > maxLagMs;
+        if (stream.absence != null && !isAwaitedLonger && nowMs - stream.lastBatchMs > BATCH_EVIDENCE_MS) {
             frontier.addMark(TimeFlags.createMark(stream.absence));
             if (nowMs >= stream.nextProbeMs) {
                 queryStream(client, stream, null);

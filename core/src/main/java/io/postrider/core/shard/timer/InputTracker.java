@@ -76,8 +76,7 @@ final class InputTracker {
                     mailbox.stage.getLastTimeMs(channel.sender.identity().name()));
         }
         InputProgress progress = channel.progress;
-
-        if (progress != null && isLost(progress, timeMs, frontier.targetMs, nowMs)) {
+        if (progress != null && isLost(progress, mailbox.getMaxLagMs(settings.maxLagMs()), timeMs, frontier.targetMs, nowMs)) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
         } else if (timeMs < frontier.targetMs
                 && !channel.isLink()
@@ -96,8 +95,8 @@ final class InputTracker {
     }
 
     /** Returns whether the input has needed over {@code maxLagMs} for one time, and has not caught up since. */
-    private boolean isLost(InputProgress progress, long timeMs, long targetMs, long nowMs) {
-        boolean wasLost = progress.stalledMs > settings.maxLagMs();
+    private boolean isLost(InputProgress progress, int maxLagMs, long timeMs, long targetMs, long nowMs) {
+        boolean wasLost = progress.stalledMs > maxLagMs;
         long elapsedMs = Math.min(nowMs - progress.countedAtMs, 2L * settings.maxQueryIntervalMs());
         progress.countedAtMs = nowMs;
         if (timeMs >= progress.awaitedMs || (wasLost && timeMs >= targetMs)) {
@@ -108,6 +107,6 @@ final class InputTracker {
         } else if (!leadership.clock.isDelayed()) {
             progress.stalledMs += elapsedMs;
         }
-        return progress.stalledMs > settings.maxLagMs();
+        return progress.stalledMs > maxLagMs;
     }
 }
