@@ -140,6 +140,18 @@ class ClusterTest(ClientTestCase):
             sender.send("python/replying", 0)
             self.assertEqual([reply.body for reply in read_messages(replies, 2)], ["reply", "alarm"])
 
+    def test_timers_follow_supplied_times_and_promises(self) -> None:
+        alarms = self.client.open_subscription("python/buffered-alarms", "reader")
+        start_ms = int(time.time() * 1000) - 600_000
+        with self.client.open_sender("buffering") as sender:
+            for offset_ms in (0, 7000, 16_000):
+                sender.send("python/buffered", 1, sent_at_ms=start_ms + offset_ms)
+            for time_ms, text in [(start_ms, "before the time"), (2 * start_ms, "future"), (1, "Unix epoch")]:
+                with self.assertRaisesRegex(postrider.PostriderError, text):
+                    sender.send("python/buffered", 1, sent_at_ms=time_ms)
+            sender.promise_time("python/buffered", start_ms + 25_000)
+        self.assertEqual([alarm.body - start_ms for alarm in read_messages(alarms, 2)], [7000, 16_000])
+
     def test_acknowledgement_does_not_wait_for_a_timer(self) -> None:
         link = Proxy(self.client.get_node_url())
         self.addCleanup(link.close)

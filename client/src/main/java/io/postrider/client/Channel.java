@@ -1,9 +1,9 @@
 package io.postrider.client;
 
-import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.calls.Call;
-import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.sending.Producer;
@@ -102,7 +102,8 @@ public final class Channel {
         if (!hasSuppliedTimes() && acceptedBytes > 0) {
             throw new PostriderException(
                     ErrorCode.INVALID_ARGUMENT,
-                    "this sender's first message to mailbox '" + mailbox + "' had no sentAtMs, so it cannot supply " + name);
+                    "this sender's first message to mailbox '" + mailbox + "' had no sentAtMs, so it cannot supply "
+                            + name);
         }
         long newTimeMs = timeMs == NO_TIME ? Math.max(nowMs, suppliedTimeMs) : timeMs;
         SuppliedTimes.checkTime(name, newTimeMs, suppliedTimeMs, nowMs);
@@ -141,10 +142,10 @@ public final class Channel {
     void deliverMessage(long sendTime, byte[] body, int offset, int length) {
         deliveredBytes += SendChannel.MESSAGE_OVERHEAD_BYTES + length;
         if (hasSuppliedTimes()) {
- openChannel().sendWithTime(sendTime, body, offset, length);
-} else {
- openChannel().send(producer, body, offset, length);
-}
+            openChannel().sendWithTime(sendTime, body, offset, length);
+        } else {
+            openChannel().send(producer, body, offset, length);
+        }
         if (failure != null) {
             sender.recordFailure(this);
             releaseBytes();

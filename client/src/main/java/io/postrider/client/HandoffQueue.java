@@ -304,8 +304,8 @@ final class HandoffQueue {
             for (int index = 0; index < messageCount; index++) {
                 int length = LittleEndian.getInt(array, position);
                 long sendTime = LittleEndian.getLong(array, position + Integer.BYTES);
- batchClock.isInHandoff = !channels[index].hasSuppliedTimes();
- batchClock.handoffSendNs = sendTime;
+                batchClock.isInHandoff = !channels[index].hasSuppliedTimes();
+                batchClock.handoffSendNs = sendTime;
                 channels[index].deliverMessage(sendTime, array, position + RECORD_HEADER_BYTES, length);
                 position += RECORD_HEADER_BYTES + length;
             }

@@ -4,7 +4,6 @@ import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
-import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;

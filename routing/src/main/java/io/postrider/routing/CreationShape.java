@@ -10,7 +10,12 @@ public record CreationShape(
         List<GroupShape> groups, @Nullable String controller) {
     /** Unlike a {@code GroupCode}, it compares the code by its content. */
     public record GroupShape(
-            String name, String codeHash, String origin, GroupSpec.@Nullable ErrorPolicy onError, int timeoutMs, int maxLagMs) {}
+            String name,
+            String codeHash,
+            String origin,
+            GroupSpec.@Nullable ErrorPolicy onError,
+            int timeoutMs,
+            int maxLagMs) {}
 
     public static CreationShape of(MailboxSpec spec) {
         return new CreationShape(
@@ -20,7 +25,8 @@ public record CreationShape(
                                 group.code().computeHash(),
                                 group.code().origin(),
                                 group.onError(),
-                                group.timeoutMs(), group.maxLagMs()))
+                                group.timeoutMs(),
+                                group.maxLagMs()))
                         .toList(),
                 spec.controller());
     }

@@ -81,7 +81,8 @@ final class GroupFunctions {
 
     private static <T> T installGroups(
             Call call, Options options, BiFunction<ClusterClient, List<GroupSpec>, Future<T>> operation) {
-        Value groupOptions = call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs", "maxLagMs");
+        Value groupOptions =
+                call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs", "maxLagMs");
         List<GroupSpec> groups = call.getBridge().readGroups(call.getValue(1), groupOptions);
         // Here timeoutMs limits handler runs, and the call may have to wait for one.
         CallOptions callOptions = options.getCallOptions();

@@ -1,7 +1,5 @@
 package io.postrider.cli.api;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.postrider.cli.runtime.Arguments;
 import io.postrider.cli.runtime.Call;
 import io.postrider.cli.runtime.ControlRuntime;
@@ -12,11 +10,13 @@ import io.postrider.client.SenderOptions;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.codec.Slice;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.graalvm.polyglot.Value;
+import org.jspecify.annotations.Nullable;
 
 /** {@code sendMessage}, {@code openSender} and the methods of a sender. */
 final class SenderFunctions {
@@ -66,7 +66,8 @@ final class SenderFunctions {
         methods.defineProcedure(
                 "promiseTime",
                 2,
-                call -> call.awaitResult(sender.promiseTime(call.getName(0, "mailbox"), readTimeMs(call.getValue(1), "untilMs"))));
+                call -> call.awaitResult(
+                        sender.promiseTime(call.getName(0, "mailbox"), readTimeMs(call.getValue(1), "untilMs"))));
         methods.defineFunction(
                 "getLastSequence", 1, call -> call.awaitResult(sender.getLastSequence(call.getName(0, "mailbox"))));
         methods.defineProcedure("flush", 1, call -> awaitFlush(call, sender::flush, sender::flush));

@@ -90,7 +90,10 @@ public final class TestMailboxFunctions implements AutoCloseable {
     private static List<GroupSpec> readGroups(Call call, Value groups, Options options) {
         return call.getBridge()
                 .readGroups(
-                        groups, call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs", "maxLagMs"));
+                        groups,
+                        call.getRuntime()
+                                .getValues()
+                                .selectMembers(options, "params", "onError", "timeoutMs", "maxLagMs"));
     }
 
     private static long readMilliseconds(Value value, String parameterName) {

@@ -33,6 +33,7 @@ class ScenarioTest {
                 "looping-groups",
                 "large-briefcases",
                 "senders",
+                "supplied-times",
                 "subscriptions"
             })
     void scenarioPassesItsAssertions(String name) {

@@ -21,7 +21,7 @@ public record GroupDefinition(
         GroupSpec.ErrorPolicy onError,
         int timeoutMs,
         long constantsTimeMs,
- @Field(7) int maxLagMs) {
+        @Field(7) int maxLagMs) {
     public GroupDefinition(
             String name,
             String codeHash,
@@ -41,7 +41,8 @@ public record GroupDefinition(
         return codeHash.equals(other.codeHash)
                 && Values.areEquivalent(params, other.params, comparesOrder)
                 && onError == other.onError
-                && timeoutMs == other.timeoutMs && maxLagMs == other.maxLagMs;
+                && timeoutMs == other.timeoutMs
+                && maxLagMs == other.maxLagMs;
     }
 
     /** Keeps {@link #codeHash}. */

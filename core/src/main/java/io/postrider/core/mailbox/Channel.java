@@ -94,7 +94,8 @@ public final class Channel {
             @Field(12) @Nullable ClockImage clock) {}
 
     /** The stored form of a bound channel's times. */
-    public record ClockImage(long offsetMs, long lastStampMs, int lagMs, long blockSequence, int mark, boolean hasSuppliedTimes) {}
+    public record ClockImage(
+            long offsetMs, long lastStampMs, int lagMs, long blockSequence, int mark, boolean hasSuppliedTimes) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -125,7 +126,7 @@ public final class Channel {
             lagMs = clock.lagMs();
             blockSequence = clock.blockSequence();
             mark = clock.mark();
- hasSuppliedTimes = clock.hasSuppliedTimes();
+            hasSuppliedTimes = clock.hasSuppliedTimes();
         }
         claims = image.claims();
         if (claims != null && claims.getLastSequence() == 0) {
@@ -172,8 +173,8 @@ public final class Channel {
     }
 
     public boolean hasSuppliedTimes() {
- return hasSuppliedTimes;
-}
+        return hasSuppliedTimes;
+    }
 
     public long getOffsetMs() {
         return offsetMs;
@@ -251,7 +252,9 @@ public final class Channel {
                 saved.messageCount(),
                 saved.digest(),
                 lastRepeatSequence,
-                isBound() || hasSuppliedTimes ? new ClockImage(offsetMs, getLastStampMs(), lagMs, blockSequence, mark, hasSuppliedTimes) : null);
+                isBound() || hasSuppliedTimes
+                        ? new ClockImage(offsetMs, getLastStampMs(), lagMs, blockSequence, mark, hasSuppliedTimes)
+                        : null);
     }
 
     public int getIdleMinutes() {

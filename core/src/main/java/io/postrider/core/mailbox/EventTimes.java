@@ -1,7 +1,7 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.SuppliedTimes;
 
 /** The times of an event that is being stored. One instance can serve all messages of a batch. */
 public final class EventTimes {
@@ -36,8 +36,8 @@ public final class EventTimes {
 
     public int getExtensionLength() {
         if (sentAtMs != SuppliedTimes.NONE) {
- return EventRecord.SUPPLIED_STAMP_BYTES;
-}
+            return EventRecord.SUPPLIED_STAMP_BYTES;
+        }
         if (eventTimeMs == EventRecord.UNSTAMPED) {
             return 0;
         }

@@ -46,7 +46,8 @@ public final class Interner {
             @Nullable ParamsKey params,
             GroupSpec.ErrorPolicy onError,
             int timeoutMs,
-            long constantsTimeMs, int maxLagMs) {}
+            long constantsTimeMs,
+            int maxLagMs) {}
 
     private record ParamsKey(int byteCount, ByteBuffer contentOrDigest) {}
 
@@ -76,7 +77,7 @@ public final class Interner {
                         spec.onError(), replaced == null ? GroupSpec.ErrorPolicy.SUSPEND : replaced.onError()),
                 spec.timeoutMs() == 0 ? defaultTimeoutMs : spec.timeoutMs(),
                 replaced != null && replaced.codeHash().equals(codeHash) ? replaced.constantsTimeMs() : 0,
- spec.maxLagMs() == 0 && replaced != null ? replaced.maxLagMs() : spec.maxLagMs()));
+                spec.maxLagMs() == 0 && replaced != null ? replaced.maxLagMs() : spec.maxLagMs()));
     }
 
     public GroupDefinition internDefinition(GroupDefinition definition) {
@@ -168,7 +169,8 @@ public final class Interner {
                 params == null ? null : createParamsKey(params),
                 definition.onError(),
                 definition.timeoutMs(),
-                definition.constantsTimeMs(), definition.maxLagMs());
+                definition.constantsTimeMs(),
+                definition.maxLagMs());
     }
 
     private ParamsKey createParamsKey(byte[] params) {

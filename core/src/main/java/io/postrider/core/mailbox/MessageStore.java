@@ -106,8 +106,8 @@ public final class MessageStore {
                 LittleEndian.putInt(header, index + EventRecord.LAG_MS, times.lagMs);
             }
             if (extensionLength == EventRecord.SUPPLIED_STAMP_BYTES) {
- LittleEndian.putLong(header, index + EventRecord.SENT_AT_MS, times.sentAtMs);
-}
+                LittleEndian.putLong(header, index + EventRecord.SENT_AT_MS, times.sentAtMs);
+            }
         }
         System.arraycopy(sender, 0, header, index + EventRecord.HEADER_BYTES + extensionLength, sender.length);
         writes.write(page.buffer, position + length - bodyLength, body, bodyOffset, bodyLength);

@@ -46,7 +46,7 @@ public final class SpecHash {
                             hashParams(group.params(), mayHashOrder && spec.hasOrderedParams()),
                             group.onError().name(),
                             // Stored hashes predate maxLagMs.
- group.maxLagMs() == 0 ? group.timeoutMs() : List.of(group.timeoutMs(), group.maxLagMs())));
+                            group.maxLagMs() == 0 ? group.timeoutMs() : List.of(group.timeoutMs(), group.maxLagMs())));
         }
         return hashValue(Arrays.asList(groupsByName, controller), false) | 1;
     }

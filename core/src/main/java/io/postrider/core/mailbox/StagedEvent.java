@@ -8,7 +8,14 @@ package io.postrider.core.mailbox;
  * @param sentAtMs the time that its sender has supplied, or 0
  */
 public record StagedEvent(
-        long timeMs, String sender, long acceptedAtMs, long sequence, int flags, byte[] body, long postponementMs, long sentAtMs) {
+        long timeMs,
+        String sender,
+        long acceptedAtMs,
+        long sequence,
+        int flags,
+        byte[] body,
+        long postponementMs,
+        long sentAtMs) {
     private static final int OVERHEAD_BYTES = 112;
 
     public boolean isMessage() {

@@ -36,7 +36,8 @@ public final class DeviceAccess {
                 new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())), returnsDigest);
             case Operation.CloseChannel(int channelId, String owner) ->
                 new Operation.CloseChannel(channelId, resolve.apply(owner));
-            case Operation.PromiseTime(int channelId, String owner, long untilMs) -> new Operation.PromiseTime(channelId, resolve.apply(owner), untilMs);
+            case Operation.PromiseTime(int channelId, String owner, long untilMs) ->
+                new Operation.PromiseTime(channelId, resolve.apply(owner), untilMs);
             case Operation.OpenSubscription open ->
                 new Operation.OpenSubscription(
                         open.name(),
@@ -56,8 +57,11 @@ public final class DeviceAccess {
     public static @Nullable Failure checkOperation(Principal principal, Operation operation, String mailbox) {
         return switch (operation) {
             case Operation.Locate _ -> null;
-            case Operation.OpenChannel _, Operation.GetChannel _, Operation.CloseChannel _, Operation.PromiseTime _, Operation.AwaitOutputs _ ->
-                checkSend(principal, mailbox);
+            case Operation.OpenChannel _,
+                    Operation.GetChannel _,
+                    Operation.CloseChannel _,
+                    Operation.PromiseTime _,
+                    Operation.AwaitOutputs _ -> checkSend(principal, mailbox);
             default -> checkSubscribe(principal, mailbox);
         };
     }

@@ -1,12 +1,12 @@
 package io.postrider.core.state;
 
-import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.SequenceClaims;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
@@ -54,7 +54,7 @@ final class ChannelApplier {
             channel = new Channel(mailbox.allocateChannelId(), interner.internSender(holder), lastSequence);
             if (predecessor != null) {
                 channel.inheritDigest(predecessor);
- channel.inheritSuppliedTimes(predecessor);
+                channel.inheritSuppliedTimes(predecessor);
                 mailbox.removeChannel(predecessor.id);
             }
             channel.claims = open.forgedGenerations() == null ? null : claims.truncateTo(lastSequence);
@@ -94,7 +94,8 @@ final class ChannelApplier {
                 && claim.firstSentAtMs() < channel.getLastStampMs()) {
             return new Failure(
                     ErrorCode.INVALID_ARGUMENT,
-                    "sentAtMs " + claim.firstSentAtMs() + " is " + SuppliedTimes.describeRegression(channel.getLastStampMs()));
+                    "sentAtMs " + claim.firstSentAtMs() + " is "
+                            + SuppliedTimes.describeRegression(channel.getLastStampMs()));
         }
         SequenceClaims claims = channel.claims;
         if (claims == null) {
@@ -121,7 +122,9 @@ final class ChannelApplier {
         if (!mailbox.selectChannel(promise.channelId())
                 || mailbox.isSelectedChannelLink()
                 || !mailbox.mayUseSelectedChannel(Ownership.isOperator(promise.owner()) ? "" : promise.owner())) {
-            return new Failure(ErrorCode.SENDER_EXPIRED, "mailbox '" + mailbox.name + "' no longer has the channel of this sender");
+            return new Failure(
+                    ErrorCode.SENDER_EXPIRED,
+                    "mailbox '" + mailbox.name + "' no longer has the channel of this sender");
         }
         mailbox.setSelectedTimeSource(true);
         ClockAligner.alignWallClock(state, mailbox);

@@ -1,12 +1,12 @@
 package io.postrider.core.state;
 
-import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.core.handler.SendStamp;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ClientTime;
@@ -112,8 +112,8 @@ public final class RunStamper {
     }
 
     boolean hasSuppliedTimes() {
- return senderClock != null && senderClock.hasSuppliedTimes();
-}
+        return senderClock != null && senderClock.hasSuppliedTimes();
+    }
 
     /** Returns the position of the last stamp in an outbox's run, or -1. */
     static int findLastStamp(byte[] array, int runPosition) {
@@ -174,7 +174,8 @@ public final class RunStamper {
             return false;
         }
         stampMs = mailbox.getSelectedChannel().getLastStampMs();
-        times.eventTimeMs = Math.max(stampMs + mailbox.getSelectedOffsetMs(), mode == Mode.MERGING ? Math.max(1, lastEventTimeMs) : 1);
+        times.eventTimeMs = Math.max(
+                stampMs + mailbox.getSelectedOffsetMs(), mode == Mode.MERGING ? Math.max(1, lastEventTimeMs) : 1);
         return true;
     }
 

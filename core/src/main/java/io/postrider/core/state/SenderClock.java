@@ -20,7 +20,8 @@ public record SenderClock(
         long wallOffsetMs,
         long minShardClockMs,
         boolean hasExactBound,
-        List<ClientTime.Block> blocks, boolean hasSuppliedTimes) {
+        List<ClientTime.Block> blocks,
+        boolean hasSuppliedTimes) {
 
     /** The offset of the wall clocks changes only beyond this error. */
     public static final int MAX_WALL_ERROR_MS = 1000;

@@ -53,7 +53,8 @@ final class StageApplier {
                 sequence,
                 times.flags,
                 Arrays.copyOfRange(array, position, position + length),
-                0, times.sentAtMs);
+                0,
+                times.sentAtMs);
         mailbox.stageEvent(message);
         mailbox.setSelectedSequence(sequence);
         state.listener.onMessageStaged(mailbox, message);
@@ -66,7 +67,8 @@ final class StageApplier {
             mailbox.inbox.addPostponement(state.timeMs, SenderHash.hashName(channel.sender.encodedName()), delayMs);
         } else {
             String sender = channel.sender.identity().name();
-            mailbox.stageEvent(new StagedEvent(lastStagedMs, sender, state.timeMs, 0, 0, Slice.EMPTY.array(), delayMs, 0));
+            mailbox.stageEvent(
+                    new StagedEvent(lastStagedMs, sender, state.timeMs, 0, 0, Slice.EMPTY.array(), delayMs, 0));
         }
     }
 
@@ -101,7 +103,7 @@ final class StageApplier {
             byte[] sender = event.sender().getBytes(StandardCharsets.UTF_8);
             if (event.isMessage()) {
                 times.acceptedAtMs = event.acceptedAtMs();
- times.sentAtMs = event.sentAtMs();
+                times.sentAtMs = event.sentAtMs();
                 times.eventTimeMs = Math.max(event.timeMs(), stamper.lastEventTimeMs);
                 times.flags = TimeFlags.addMark(event.flags(), mark);
                 stamper.finishTimes(mailbox);

@@ -21,7 +21,13 @@ public record GroupSpec(
         int timeoutMs,
         boolean hasOrderedParams,
         @Field(6) int maxLagMs) {
-    public GroupSpec(String name, GroupCode code, byte @Nullable [] params, @Nullable ErrorPolicy onError, int timeoutMs, boolean hasOrderedParams) {
+    public GroupSpec(
+            String name,
+            GroupCode code,
+            byte @Nullable [] params,
+            @Nullable ErrorPolicy onError,
+            int timeoutMs,
+            boolean hasOrderedParams) {
         this(name, code, params, onError, timeoutMs, hasOrderedParams, 0);
     }
 

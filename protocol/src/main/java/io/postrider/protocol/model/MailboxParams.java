@@ -23,15 +23,14 @@ public record MailboxParams(List<GroupParams> groups, long specHash) {
     }
 
     public static List<GroupSpec> removeParams(List<GroupSpec> specs) {
-        return specs.stream()
-                .map(spec -> spec.withParams(null, false))
-                .toList();
+        return specs.stream().map(spec -> spec.withParams(null, false)).toList();
     }
 
     /** Returns {@code specs} with these params. */
     public List<GroupSpec> completeGroups(List<GroupSpec> specs) {
         return IntStream.range(0, specs.size())
-                .mapToObj(index -> specs.get(index).withParams(groups.get(index).params, groups.get(index).hasOrderedParams))
+                .mapToObj(index ->
+                        specs.get(index).withParams(groups.get(index).params, groups.get(index).hasOrderedParams))
                 .toList();
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param promiseMs all messages with an earlier stamp are acknowledged, if the client sends them to this shard; 0 promises nothing
  * @param delayedMailboxIds the exceptions to the promise
  * @param lastBlockMs the promise does not cover a channel whose last stamp is below this, because it may have been blocked since
- * @param blocks the messages of the batch that follow blocked time
+ * @param blocks the messages of the batch that follow blocked time, in {@link Block#ORDER}
  * @param hasSuppliedTimes whether the stamps are instead the low bits of times that devices have supplied. The rest then has no meaning.
  */
 public record ClientTime(
@@ -23,7 +23,7 @@ public record ClientTime(
         List<Long> delayedMailboxIds,
         long lastBlockMs,
         List<Block> blocks,
- boolean hasSuppliedTimes) {
+        boolean hasSuppliedTimes) {
     public static final ClientTime SUPPLIED = new ClientTime(0, 0, null, 0, List.of(), 0, List.of(), true);
 
     public static final int STAMP_BYTES = Integer.BYTES;

@@ -13,7 +13,6 @@ import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +63,7 @@ public sealed interface DataRequest extends Request {
 
     /** Nodes only. Asks a client that polls this shard on behalf of {@code shardId}, and is answered with {@code ClientSequences}. */
     @Tag(32)
-    record QueryClient(long clientKey, int shardId, List<ChannelKey> channels)
-            implements DataRequest {}
+    record QueryClient(long clientKey, int shardId, List<ChannelKey> channels) implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time

@@ -127,7 +127,9 @@ public sealed interface DataResponse extends Response {
      * @param absentMs a lower bound for the time since the last poll of a client that has timed out
      */
     @Tag(31)
-    record ClientSequences(List<ChannelPromise> promises, @Nullable ClientTime time, boolean hasTimedOut, long absentMs) implements DataResponse {}
+    record ClientSequences(
+            List<ChannelPromise> promises, @Nullable ClientTime time, boolean hasTimedOut, long absentMs)
+            implements DataResponse {}
 
     /** What a shard holds of a mailbox. */
     enum Presence {

@@ -60,7 +60,13 @@ public sealed interface Operation {
      * @param firstSentAtMs the supplied time of the first body, which must not run backwards, or 0
      */
     @Tag(60)
-    record ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes, byte[] itemEnds, @Field(5) long firstSentAtMs)
+    record ClaimSequences(
+            SenderIdentity sender,
+            int channelId,
+            long firstSequence,
+            byte[] hashes,
+            byte[] itemEnds,
+            @Field(5) long firstSentAtMs)
             implements Operation {
         public ClaimSequences(SenderIdentity sender, int channelId, long firstSequence, byte[] hashes) {
             this(sender, channelId, firstSequence, hashes, new byte[0], 0);

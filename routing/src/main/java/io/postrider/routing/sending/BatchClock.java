@@ -2,7 +2,6 @@ package io.postrider.routing.sending;
 
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The times at which the streams of one event loop send their batches.

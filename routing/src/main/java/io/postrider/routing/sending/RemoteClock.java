@@ -1,9 +1,9 @@
 package io.postrider.routing.sending;
 
-import java.util.function.Function;
 import io.postrider.protocol.rpc.ClientTime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.Function;
 
 /** Another clock than that of this process: that of a client whose messages a gateway passes on, or the wall clock of supplied times.
  * A batch has one clock, so these messages have streams of their own. */
@@ -20,7 +20,8 @@ public final class RemoteClock {
     /** The client had the time {@code clockMs} when it sent the request that has just arrived. Any thread may call this. */
     public static RemoteClock createForClient(SendContext context, long clientKey, long clockMs) {
         long offsetMs = clockMs - context.loop.getMonotonicMs();
-        return new RemoteClock(context, blocks -> createTime(clientKey, context.loop.getMonotonicMs() + offsetMs, blocks));
+        return new RemoteClock(
+                context, blocks -> createTime(clientKey, context.loop.getMonotonicMs() + offsetMs, blocks));
     }
 
     static RemoteClock createForSuppliedTimes(SendContext context) {

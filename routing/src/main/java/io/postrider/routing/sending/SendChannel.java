@@ -5,12 +5,10 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClientTime;
-import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.MessageRun;
@@ -274,7 +272,8 @@ public final class SendChannel extends MailboxTracker
     /** Must follow each change of the buffer, the queue or the attempt. */
     private void updateDelay() {
         boolean wasDelayed = isDelayed;
-        isDelayed = isStamping && remoteClock == null
+        isDelayed = isStamping
+                && remoteClock == null
                 && !buffer.isEmpty()
                 && (!isSettled || (queuedShardId == NOT_QUEUED && buffer.getSentCount() < buffer.getMessageCount()));
         if (isDelayed != wasDelayed) {
@@ -325,7 +324,7 @@ public final class SendChannel extends MailboxTracker
         return arrivalMs;
     }
 
-    ChannelKey getKey() {
+    public ChannelKey getKey() {
         return new ChannelKey(getMailboxId(), channelId);
     }
 

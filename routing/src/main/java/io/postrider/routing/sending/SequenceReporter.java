@@ -10,13 +10,11 @@ import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.routing.ShardCaller;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the owners of mailboxes up to which time they have all messages of a client. See journal/design/logical-time.md. */
@@ -128,7 +126,8 @@ public final class SequenceReporter {
     private DataRequest.SequenceAnswer createPromises(DataResponse.SequenceQuery query, long collectionMs) {
         long presentMs = clock.issueTime(collectionMs);
         long releasedPromiseMs = delayedChannels.limitToOpeningChannels(presentMs);
-        ChannelPromise releasedPromise = new ChannelPromise(releasedPromiseMs, 0, releasedPromiseMs == presentMs, false);
+        ChannelPromise releasedPromise =
+                new ChannelPromise(releasedPromiseMs, 0, releasedPromiseMs == presentMs, false);
         List<ChannelPromise> promises = query.channels().stream()
                 .map(key -> {
                     if (requests.containsKey(key)) {

@@ -277,7 +277,8 @@ final class ShardSender {
                 promiseMs,
                 delayedMailboxIds,
                 context.clock.recordPromise(promiseMs),
-                blocks, false);
+                blocks,
+                false);
     }
 
     private void prefetchChannels() {

@@ -39,7 +39,9 @@ public final class ControlEffects {
                         mailbox,
                         GroupArguments.readGroups(
                                 arguments.getElement(1, "groups"),
-                                arguments.getElement(2, "options").checkKeys("params", "onError", "timeoutMs", "maxLagMs")));
+                                arguments
+                                        .getElement(2, "options")
+                                        .checkKeys("params", "onError", "timeoutMs", "maxLagMs")));
             case "detachGroup" -> {
                 Argument group = arguments.getElement(1, "group");
                 Argument name = group.getType() == ValueType.OBJECT ? group.getProperty("name") : group;

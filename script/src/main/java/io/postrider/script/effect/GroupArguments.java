@@ -43,7 +43,8 @@ public final class GroupArguments {
                                 "origin",
                                 "params",
                                 "onError",
-                                "timeoutMs", "maxLagMs"));
+                                "timeoutMs",
+                                "maxLagMs"));
     }
 
     private static List<Argument> listEntries(Argument groups) {

@@ -1,7 +1,7 @@
 package io.postrider.script.jvm;
 
-import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.handler.HandlerMessage;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.value.ObjectView;
 import io.postrider.protocol.value.ValueReader;
 import io.postrider.script.worker.MessageRecord;
@@ -58,8 +58,8 @@ final class JavaMessage implements HandlerMessage {
 
     @Override
     public long getSentAtMs() {
- return EventRecord.getSentAtMs(record.array(), record.position());
-}
+        return EventRecord.getSentAtMs(record.array(), record.position());
+    }
 
     @Override
     public long getAcceptedAtMs() {

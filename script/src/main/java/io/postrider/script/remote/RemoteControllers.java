@@ -70,7 +70,8 @@ final class RemoteControllers implements ControllerEvaluator {
                     null,
                     GroupSpec.ErrorPolicy.SUSPEND,
                     timeoutMs.getAsInt(),
-                    System.currentTimeMillis(), 0);
+                    System.currentTimeMillis(),
+                    0);
         });
     }
 

@@ -96,7 +96,7 @@ final class AppendCall implements ClusterAccess.ChannelListener {
                 if (times == null) {
                     channel.send(body);
                 } else if (run.key().hasSuppliedTimes()) {
- channel.sendWithTime(times.stampsMs()[index], body, 0, body.length);
+                    channel.sendWithTime(times.stampsMs()[index], body, 0, body.length);
                 } else {
                     channel.addStampedMessage(times.stampsMs()[index], times.blockedMs()[index], body);
                 }
@@ -109,7 +109,8 @@ final class AppendCall implements ClusterAccess.ChannelListener {
                 handle.channelId(),
                 firstSequence,
                 hashes.toByteArray(),
-                itemEnds.toByteArray(), run.getUncheckedTimeMs());
+                itemEnds.toByteArray(),
+                run.getUncheckedTimeMs());
         call.setAbortHandler(failure -> new PostriderException(failure, true));
         call.setStep(() -> {
             isCancelled = true;

@@ -1,7 +1,7 @@
 package io.postrider.server.http;
 
-import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.routing.sending.RemoteClock;
@@ -15,7 +15,7 @@ record AppendRun(Key key, List<Item> items) {
             ChannelHandle handle,
             Principal principal,
             @Nullable Client client,
- boolean hasSuppliedTimes,
+            boolean hasSuppliedTimes,
             long timeoutMs) {
         CallOptions getCallOptions() {
             return CallOptions.DEFAULT.withTimeoutMs(timeoutMs);
@@ -43,13 +43,17 @@ record AppendRun(Key key, List<Item> items) {
         MessageTimes lastTimes = last.times();
         MessageTimes times = item.times();
         return last.getLastSequence() + 1 == item.firstSequence()
-                && (lastTimes == null || times == null || lastTimes.stampsMs()[last.bodies().size() - 1] <= times.stampsMs()[0]);
+                && (lastTimes == null
+                        || times == null
+                        || lastTimes.stampsMs()[last.bodies().size() - 1] <= times.stampsMs()[0]);
     }
 
     /** Returns the time that the mailbox must compare with the channel's last, or 0. A client does that itself, and would discard its buffer. */
     long getUncheckedTimeMs() {
         MessageTimes times = items.getFirst().times();
-        return times != null && key.hasSuppliedTimes() && key.client() == null ? times.stampsMs()[0] : SuppliedTimes.NONE;
+        return times != null && key.hasSuppliedTimes() && key.client() == null
+                ? times.stampsMs()[0]
+                : SuppliedTimes.NONE;
     }
 
     long getFirstSequence() {

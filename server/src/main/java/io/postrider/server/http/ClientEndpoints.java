@@ -61,11 +61,13 @@ final class ClientEndpoints {
                 .map(promise -> {
                     long promiseMs = promise.getInteger("promiseMs", 0, clockMs);
                     return new ChannelPromise(
-                            promiseMs, promise.getInteger("blockedMs", 0, promiseMs, 0), promiseMs == clockMs, promise.contains("blockedMs"));
+                            promiseMs,
+                            promise.getInteger("blockedMs", 0, promiseMs, 0),
+                            promiseMs == clockMs,
+                            promise.contains("blockedMs"));
                 })
                 .toList();
-        return new DataRequest.SequenceAnswer(
-                id, promises, RemoteClock.createTime(client.key(), clockMs, List.of()));
+        return new DataRequest.SequenceAnswer(id, promises, RemoteClock.createTime(client.key(), clockMs, List.of()));
     }
 
     private CompletableFuture<Queries> callShard(

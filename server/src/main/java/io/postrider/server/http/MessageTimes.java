@@ -1,8 +1,8 @@
 package io.postrider.server.http;
 
-import java.util.Arrays;
-import io.postrider.protocol.model.SuppliedTimes;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.postrider.protocol.model.SuppliedTimes;
+import java.util.Arrays;
 
 /** For each body of an item, its send time, and the time for which the cluster blocked the client before it. */
 @SuppressWarnings("ArrayRecordComponent") // An item has thousands of bodies.

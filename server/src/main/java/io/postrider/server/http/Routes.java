@@ -75,7 +75,11 @@ final class Routes {
                 Access.DEVICE,
                 List.of("channel", "waitMs"),
                 parameters -> sending.awaitOutputs(parameters)::join);
-        addBulkCall("POST", "/v1/channels/promises", List.of("channel", "untilMs", "location"), items -> startEach(items, sending::promiseTime));
+        addBulkCall(
+                "POST",
+                "/v1/channels/promises",
+                List.of("channel", "untilMs", "location"),
+                items -> startEach(items, sending::promiseTime));
         addBulkCall("POST", "/v1/messages", SendingEndpoints.SEND_NAMES, sending::sendMessages);
 
         ClientEndpoints clients = new ClientEndpoints(gateway, new ClientHandles(signer));

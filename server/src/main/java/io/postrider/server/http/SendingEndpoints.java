@@ -1,6 +1,5 @@
 package io.postrider.server.http;
 
-import io.postrider.protocol.model.SuppliedTimes;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.policy.RequestValidator;
@@ -13,6 +12,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
@@ -43,8 +43,16 @@ import org.jspecify.annotations.Nullable;
 final class SendingEndpoints {
     static final List<String> OPEN_NAMES =
             List.of("sender", "mailbox", "site", "generation", "clientId", "replacedChannelId", "channel", "location");
-    static final List<String> SEND_NAMES =
-            List.of("channel", "firstSequence", "bodies", "location", "clientId", "clockMs", "stampsMs", "blockedMs", "sentAtMs");
+    static final List<String> SEND_NAMES = List.of(
+            "channel",
+            "firstSequence",
+            "bodies",
+            "location",
+            "clientId",
+            "clockMs",
+            "stampsMs",
+            "blockedMs",
+            "sentAtMs");
 
     /** Without the directory, a generation is accepted if a clock that is ahead by this much may have produced it. */
     private static final long MAX_CLOCK_ERROR_MS = TimeUnit.DAYS.toMillis(1);
@@ -233,7 +241,7 @@ final class SendingEndpoints {
                     handle,
                     parameters.principal(),
                     time == null ? null : stampingClients.computeIfAbsent(time, this::createClient),
- parameters.contains("sentAtMs"),
+                    parameters.contains("sentAtMs"),
                     parameters.getCallOptions().timeoutMs());
             AppendRun run = latestRuns.get(key);
             if (run == null || !run.mayAppend(item)) {
@@ -276,7 +284,8 @@ final class SendingEndpoints {
         ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
         Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
         long untilMs = parameters.getInteger("untilMs", 1, Parameters.MAX_INTEGER);
-        SuppliedTimes.checkTime("untilMs", untilMs, 0, gateway.getRouter().getLoop().getWallClockMs());
+        SuppliedTimes.checkTime(
+                "untilMs", untilMs, 0, gateway.getRouter().getLoop().getWallClockMs());
         String location = parameters.getText("location", handle.location());
         return gateway.runCall("promiseTime", parameters.getCallOptions(), call -> {
             locations.adoptLocation(handle.mailbox(), handle.mailboxId(), location);
@@ -285,7 +294,8 @@ final class SendingEndpoints {
                     handle.mailbox(),
                     handle.mailboxId(),
                     RequestId.NONE,
-                    new Operation.PromiseTime(handle.channelId(), parameters.principal().getName(), untilMs),
+                    new Operation.PromiseTime(
+                            handle.channelId(), parameters.principal().getName(), untilMs),
                     (_, _) -> call.complete(Map.of()));
         });
     }
@@ -320,7 +330,8 @@ final class SendingEndpoints {
 
     private @Nullable MessageTimes parseTimes(Parameters item, int bodyCount, @Nullable RequestTime time) {
         if (item.contains("sentAtMs")) {
-            return MessageTimes.parseSupplied(item, bodyCount, time != null, gateway.getRouter().getLoop().getWallClockMs());
+            return MessageTimes.parseSupplied(
+                    item, bodyCount, time != null, gateway.getRouter().getLoop().getWallClockMs());
         }
         return time == null ? null : MessageTimes.parseItem(item, bodyCount, time.clockMs());
     }

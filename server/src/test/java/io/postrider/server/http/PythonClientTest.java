@@ -50,6 +50,13 @@ class PythonClientTest {
         cluster.client
                 .attachGroup(Selector.of("python/replying"), PostriderClient.defineGroup("replying", replying))
                 .join();
+        String buffered = """
+                { onMessage({ sentAtMs }, ctx) { ctx.setTimer('silence', 8000); ctx.briefcase.sentAtMs = sentAtMs; },
+                  onTimer(name, ctx) { ctx.send('python/buffered-alarms', ctx.briefcase.sentAtMs); } }""";
+        createMailboxes("python/buffered", "python/buffered-alarms");
+        cluster.client
+                .attachGroup(Selector.of("python/buffered"), PostriderClient.defineGroup("watchdog", buffered))
+                .join();
         createMailboxes("python/deferred");
         String timeout = "{ onMessage(message, ctx) { ctx.setTimer('silence', 1000); } }";
         cluster.client

@@ -27,7 +27,7 @@ class RandomHttpRequestTest {
             "POST /v1/messages",
             "POST /v1/clients/promises",
             "GET /v1/channels/outputs",
-"POST /v1/channels/promises",
+            "POST /v1/channels/promises",
             "DELETE /v1/clients",
             "POST /v1/subscriptions",
             "DELETE /v1/subscriptions",

@@ -32,6 +32,7 @@ public record CheckedCluster(
                 new HandlingChecker(cluster, history),
                 new LifecycleChecker(cluster, history),
                 new TimerChecker(cluster, history),
+                new BlockedTimeChecker(cluster, history),
                 new LimitsChecker(cluster, history),
                 new RetentionChecker(cluster, history),
                 new LeakChecker(cluster, history),

@@ -150,15 +150,20 @@ public final class SimulatedCluster {
         return addClient(role, _ -> {});
     }
 
-    /** The clients are in the regions in turn. */
     public SimulatedClient addClient(Role role, Consumer<RemoteTopologySource> configuration) {
+        return addClient(role, ClockSettings.DEFAULT, configuration);
+    }
+
+    /** The clients are in the regions in turn. */
+    public SimulatedClient addClient(
+            Role role, ClockSettings clockSettings, Consumer<RemoteTopologySource> configuration) {
         Host host = network.addHost("client-" + clientCount);
         host.setRegion("region-" + (clientCount++ % spec.regionCount()));
         SimulatedProcess process = new SimulatedProcess(scheduler, host, host.getName());
         Endpoint endpoint = new Endpoint(network, process, role, 0);
         SimulatedLoop loop = new SimulatedLoop(process);
 
-        Router router = Router.createForClient(loop, endpoint, seeds, ClockSettings.DEFAULT, configuration);
+        Router router = Router.createForClient(loop, endpoint, seeds, clockSettings, configuration);
         return new SimulatedClient(host, process, endpoint, router, new ClusterClient(router));
     }
 

@@ -11,6 +11,7 @@ import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.environment.SimulatedProcess;
 import io.postrider.simulator.environment.Violation;
 import io.postrider.simulator.harness.ClusterObserver;
 import io.postrider.simulator.harness.ObservedReplica;
@@ -20,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** What clients and handlers sent, and what the cluster committed. */
 public final class History {
     public final List<SentMessage> messages = new ArrayList<>();
+    private final Map<SimulatedProcess, ClientWaits> waitsByClient = new HashMap<>();
     private final List<Long> sendTimesMs = new ArrayList<>();
     public final List<SenderHistory> senders = new ArrayList<>();
     public final Map<Long, MailboxHistory> mailboxes = new LinkedHashMap<>();
@@ -100,6 +103,14 @@ public final class History {
         sendTimesMs.add(getNowMs());
         messages.add(new SentMessage(messages.size(), mailbox, paddingBytes, stream, origin));
         return messages.getLast();
+    }
+
+    void setSendTimeMs(SentMessage message, long timeMs) {
+        sendTimesMs.set(message.id, timeMs);
+    }
+
+    ClientWaits getWaits(SimulatedClient client) {
+        return waitsByClient.computeIfAbsent(client.process(), _ -> new ClientWaits(scheduler, client));
     }
 
     public long getSendTimeMs(SentMessage message) {

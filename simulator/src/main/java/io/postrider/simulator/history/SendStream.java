@@ -1,5 +1,6 @@
 package io.postrider.simulator.history;
 
+import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.sending.ClientClock;
@@ -59,9 +60,31 @@ public final class SendStream implements ClusterAccess.ChannelListener {
 
     private SentMessage sendMessage(SentMessage message) {
         messages.add(message);
-        boolean isGateway = sender.client.router().getSendContext().reporter.isGateway;
-        channel.send(isGateway ? null : producer, message.body.clone(), 0, message.body.length);
+        message.waits = sender.waits.recordSend();
+        channel.send(producer, message.body.clone(), 0, message.body.length);
         return message;
+    }
+
+    /** Sends a message that the device has produced {@code ageMs} ago. */
+    public SentMessage sendBufferedMessage(long ageMs) {
+        SentMessage message = history.createMessage(mailbox, 20, this, null);
+        history.setSendTimeMs(message, history.getNowMs() - ageMs);
+        messages.add(message);
+        channel.sendWithTime(getWallClockMs() - ageMs, message.body.clone(), 0, message.body.length);
+        return message;
+    }
+
+    /** Promises that no further message is older than {@code ageMs}. All messages must be answered. */
+    public void promiseTime(long ageMs) {
+        channel.promiseTime(getWallClockMs() - ageMs, _ -> {});
+    }
+
+    public ChannelKey getKey() {
+        return channel.getKey();
+    }
+
+    private long getWallClockMs() {
+        return sender.client.router().getLoop().getWallClockMs();
     }
 
     /** Blocks the client's thread until all messages are answered, as a flush does. */
@@ -71,6 +94,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
             channel.markAwaited();
             flush = clock.startWait(producer, sender.client.router().getLoop().getMonotonicMs());
             sender.awaitsAcknowledgements = true;
+            sender.waits.startFlush();
         }
     }
 
@@ -79,6 +103,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
             flush.confirm();
             flush.end();
             flush = null;
+            sender.waits.endFlush();
         }
     }
 

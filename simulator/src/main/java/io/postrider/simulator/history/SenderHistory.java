@@ -17,6 +17,8 @@ public final class SenderHistory {
 
     public final List<SendStream> streams = new ArrayList<>();
 
+    public final ClientWaits waits;
+
     private final History history;
     private final long openStartTime;
     private long openEndTime = Long.MAX_VALUE;
@@ -27,6 +29,7 @@ public final class SenderHistory {
         this.history = history;
         this.client = client;
         this.name = name;
+        waits = history.getWaits(client);
         openStartTime = history.scheduler.getNowNanos();
         SenderSession.open(
                 client.router().getSendContext(),
@@ -45,6 +48,7 @@ public final class SenderHistory {
     public SenderHistory assumeAcknowledgementWaits() {
         client.router().getSendContext().clock.assumeAcknowledgementWaits();
         awaitsAcknowledgements = true;
+        waits.isComplete = false;
         return this;
     }
 

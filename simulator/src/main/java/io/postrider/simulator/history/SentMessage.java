@@ -33,6 +33,9 @@ public final class SentMessage {
     /** The mailbox that has saved the message without giving it an offset yet. */
     public @Nullable MailboxHistory stagingMailbox;
 
+    /** The waits of the client until it sent the message. */
+    public ClientWaits.Totals waits = ClientWaits.Totals.NONE;
+
     public Outcome outcome = Outcome.PENDING;
 
     /** Whether the outbox that held the message of a handler gave up on it. */

@@ -1,13 +1,17 @@
 package io.postrider.simulator.workload;
 
 import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.sending.ClockSettings;
 import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.History;
+import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Clients that send bursts of messages, reopen their senders and reboot. */
 final class Devices {
@@ -18,6 +22,7 @@ final class Devices {
     private final Scheduler scheduler;
     private final Profile profile;
     private final boolean hasOneSenderPerMailbox;
+    private final double flushProbability;
     private final List<SenderHistory> senders = new ArrayList<>();
 
     Devices(CheckedCluster checked, Profile profile) {
@@ -26,14 +31,30 @@ final class Devices {
         history = checked.history();
         scheduler = cluster.getScheduler();
         hasOneSenderPerMailbox = scheduler.drawChance(0.4);
+        flushProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.1, 0.5));
         for (int remaining = scheduler.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
-            senders.add(history.openSender(
-                    cluster.addClient(Role.DEVICE),
-                    scheduler.drawChance(0.5) ? null : SENDER_NAMES.get(remaining - 1)));
+            senders.add(openSender(addClient(), scheduler.drawChance(0.5) ? null : SENDER_NAMES.get(remaining - 1)));
             if (scheduler.drawChance(0.3)) {
                 senders.getLast().assumeAcknowledgementWaits();
             }
         }
+    }
+
+    private SimulatedClient addClient() {
+        ClockSettings settings = scheduler.drawChance(0.5)
+                ? ClockSettings.DEFAULT
+                : new ClockSettings(
+                        (int) scheduler.drawLogUniform(20, 200),
+                        (int) scheduler.drawLogUniform(1, 250),
+                        (int) scheduler.drawLogUniform(10, 100),
+                        scheduler.drawElement(List.of(0, 1, 128)));
+        return cluster.addClient(Role.DEVICE, settings, _ -> {});
+    }
+
+    private SenderHistory openSender(SimulatedClient client, @Nullable String name) {
+        SenderHistory sender = history.openSender(client, name);
+        sender.waits.isComplete = true;
+        return sender;
     }
 
     void addActions(ActionMix actions) {
@@ -60,8 +81,12 @@ final class Devices {
                 remaining > 0;
                 remaining--) {
             scheduler.scheduleMicros(remaining * gapMicros, () -> {
-                if (sender.isOpen() && senders.contains(sender)) {
-                    sender.getStream(mailbox).sendMessage(profile.drawSize(scheduler));
+                if (sender.isOpen() && senders.contains(sender) && !sender.waits.isFlushing()) {
+                    SendStream stream = sender.getStream(mailbox);
+                    stream.sendMessage(profile.drawSize(scheduler));
+                    if (flushProbability > 0 && scheduler.drawChance(flushProbability)) {
+                        stream.startFlush();
+                    }
                 }
             });
         }
@@ -70,7 +95,7 @@ final class Devices {
     private void rebootDevice() {
         int index = scheduler.getRandom().nextInt(senders.size());
         senders.get(index).client.kill();
-        senders.set(index, history.openSender(cluster.addClient(Role.DEVICE), senders.get(index).name));
+        senders.set(index, openSender(addClient(), senders.get(index).name));
     }
 
     /** Another device may still use the new name, and must then be fenced. */

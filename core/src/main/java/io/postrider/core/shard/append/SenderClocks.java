@@ -1,11 +1,11 @@
 package io.postrider.core.shard.append;
 
-import java.util.List;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.SenderClock;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +21,8 @@ final class SenderClocks {
             return null;
         }
         if (time.hasSuppliedTimes()) {
- return new SenderClock(0, leadership.context.loop().getWallClockMs(), 0, 0, false, List.of(), true);
-}
+            return new SenderClock(0, leadership.context.loop().getWallClockMs(), 0, 0, false, List.of(), true);
+        }
         DataResponse.LeaderTime sentAfter = append.sentAfter();
         long shardClockMs = leadership.clock.getNowMs();
         long minShardClockMs = sentAfter == null ? 0 : Math.min(sentAfter.clockMs(), shardClockMs);
@@ -36,6 +36,7 @@ final class SenderClocks {
         if (isTooLow || offsetMs > maxOffsetMs + SenderClock.MAX_WALL_ERROR_MS) {
             offsetMs = isTooLow ? minOffsetMs : maxOffsetMs;
         }
-        return new SenderClock(time.clientKey(), time.nowMs(), offsetMs, minShardClockMs, isSameTerm, time.blocks(), false);
+        return new SenderClock(
+                time.clientKey(), time.nowMs(), offsetMs, minShardClockMs, isSameTerm, time.blocks(), false);
     }
 }

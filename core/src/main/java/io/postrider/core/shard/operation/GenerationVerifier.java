@@ -98,15 +98,16 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
         query.setStep(leadership.callShard(
                 client.shardId(),
                 new DataRequest.QueryClient(
-                        client.key(),
-                        leadership.context.shardId(),
-                        List.of(new ChannelKey(mailboxId, channel.id))),
+                        client.key(), leadership.context.shardId(), List.of(new ChannelKey(mailboxId, channel.id))),
                 response -> {
                     timeout.cancel();
                     callback.accept(
                             response instanceof DataResponse.ClientSequences answer
                                     ? !answer.promises().isEmpty()
-                                            && (isRecent || answer.promises().getFirst().hasChannel())
+                                            && (isRecent
+                                                    || answer.promises()
+                                                            .getFirst()
+                                                            .hasChannel())
                                     : isRecent);
                 }));
     }

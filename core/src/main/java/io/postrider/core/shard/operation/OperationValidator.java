@@ -103,7 +103,8 @@ final class OperationValidator {
             case Operation.CloseChannel _,
                     Operation.GetChannel _,
                     Operation.Locate _,
-                    Operation.AwaitOutputs _, Operation.PromiseTime _,
+                    Operation.AwaitOutputs _,
+                    Operation.PromiseTime _,
                     Operation.OpenSubscription _,
                     Operation.Acknowledge _,
                     Operation.DeleteSubscription _ -> Role.DEVICE;

@@ -152,7 +152,9 @@ final class ClientPromises {
         Stream stream = getStream(client.key(), nowMs);
         // A query gives up after the default maxLagMs, and a group may ask for more.
         boolean isAwaitedLonger = stream.absence == Uncertainty.OUTAGE && mailbox.getMaxLagMs(maxLagMs) > maxLagMs;
-        if (stream.absence != null && !isAwaitedLonger && nowMs - stream.lastBatchMs > BATCH_EVIDENCE_MS) {
+        if (stream.absence != null
+                && !isAwaitedLonger
+                && (stream.absence == Uncertainty.NONE || nowMs - stream.lastBatchMs > BATCH_EVIDENCE_MS)) {
             frontier.addMark(TimeFlags.createMark(stream.absence));
             if (nowMs >= stream.nextProbeMs) {
                 queryStream(client, stream, null);

@@ -117,7 +117,7 @@ public final class ClientQueryServer {
                     return;
                 }
                 client.queries.remove(answer.queryId());
-query.responder().accept(new DataResponse.ClientSequences(answer.promises(), answer.time(), false, 0));
+                query.responder().accept(new DataResponse.ClientSequences(answer.promises(), answer.time(), false, 0));
             }
         }
         client.answerPoll();
@@ -173,7 +173,8 @@ query.responder().accept(new DataResponse.ClientSequences(answer.promises(), ans
             responder.accept(
                     isClosed
                             ? CLIENT_CLOSED
-                            : new DataResponse.ClientSequences(List.of(), null, true, loop.getMonotonicMs() - timeoutMs));
+                            : new DataResponse.ClientSequences(
+                                    List.of(), null, true, loop.getMonotonicMs() - timeoutMs));
             return;
         }
         // An answer to another leader must not match.
@@ -181,8 +182,7 @@ query.responder().accept(new DataResponse.ClientSequences(answer.promises(), ans
         client.queries.put(
                 id,
                 new Query(
-                        new DataResponse.SequenceQuery(
-                                id, request.shardId(), request.channels()),
+                        new DataResponse.SequenceQuery(id, request.shardId(), request.channels()),
                         elapsedMs,
                         responder));
         client.answerPoll();

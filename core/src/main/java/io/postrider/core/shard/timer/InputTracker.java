@@ -76,7 +76,8 @@ final class InputTracker {
                     mailbox.stage.getLastTimeMs(channel.sender.identity().name()));
         }
         InputProgress progress = channel.progress;
-        if (progress != null && isLost(progress, mailbox.getMaxLagMs(settings.maxLagMs()), timeMs, frontier.targetMs, nowMs)) {
+        if (progress != null
+                && isLost(progress, mailbox.getMaxLagMs(settings.maxLagMs()), timeMs, frontier.targetMs, nowMs)) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
         } else if (timeMs < frontier.targetMs
                 && !channel.isLink()

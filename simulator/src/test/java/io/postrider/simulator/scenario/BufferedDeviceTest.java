@@ -1,0 +1,117 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.HistoryListener;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.workload.RandomFaults;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A device supplies the times of its readings, which reset a watchdog of 8 s. A live console may send to the same mailbox. */
+class BufferedDeviceTest {
+    private static final int TIMEOUT_MS = 8000;
+    private static final int MINUTE_MS = 60_000;
+
+    private Scenario scenario;
+    private Scheduler scheduler;
+    private long lastSequence;
+    private final List<Alarm> alarms = new ArrayList<>();
+
+    private record Alarm(long afterSequence, Uncertainty uncertainty) {}
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, true", "4, true"})
+    void tenMinutesOfBufferedReadingsRaiseTheAlarmsOfLiveOnes(long seed, boolean hasConsole) {
+        SendStream stream = startDevice(seed, hasConsole, 15 * MINUTE_MS);
+        long timeMs = scheduler.getNowMs();
+        stream.sendBufferedMessage(0);
+        scenario.waitUntilAnswered(stream);
+        stream.sender.client.kill();
+        scheduler.runFor(11 * MINUTE_MS);
+        assertThat(alarms).isEmpty();
+
+        stream = scenario.openSender("device").getStream("rig");
+        RandomFaults faults = new RandomFaults(scenario.cluster);
+        List<Alarm> expected = new ArrayList<>();
+        long sequence = 1;
+        for (long endMs = timeMs + 10 * MINUTE_MS; timeMs < endMs; sequence++) {
+            long gapMs = scheduler.drawElement(List.of(1000L, 1000L, 1000L, 7000L, 9000L));
+            if (gapMs > TIMEOUT_MS) {
+                expected.add(new Alarm(sequence, Uncertainty.NONE));
+            }
+            timeMs += gapMs;
+            stream.sendBufferedMessage(scheduler.getNowMs() - timeMs);
+            if (scheduler.drawChance(0.05)) {
+                var _ = scenario.startMove("rig", scheduler.drawElement(scenario.cluster.getMachines()));
+                faults.injectRandomFault();
+                scheduler.runFor(scheduler.drawLogUniform(100, 3000));
+            }
+        }
+        faults.stop();
+        scenario.waitUntilAnswered(stream);
+        stream.promiseTime(0);
+        expected.add(new Alarm(sequence, Uncertainty.NONE));
+        scheduler.runFor(20_000);
+
+        assertThat(alarms).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 20000", "true, 20000", "false, 900000"})
+    void deviceThatNeverReturnsRaisesOneMarkedAlarmAfterMaxLag(boolean hasConsole, int maxLagMs) {
+        SendStream stream = startDevice(1, hasConsole, maxLagMs);
+        stream.sendBufferedMessage(0);
+        scenario.waitUntilAnswered(stream);
+        stream.sender.client.kill();
+        scheduler.runFor(maxLagMs);
+        assertThat(alarms).isEmpty();
+
+        scheduler.runFor(TIMEOUT_MS + 3000);
+        assertThat(alarms).containsExactly(new Alarm(1, Uncertainty.OUTAGE));
+    }
+
+    private SendStream startDevice(long seed, boolean hasConsole, int maxLagMs) {
+        scenario = new Scenario(seed, ClusterSpec.ofMachines(3));
+        scheduler = scenario.scheduler;
+        scenario.createMailbox("rig", scenario.getMachine(0));
+        scenario.cluster.await(scenario.operator.attachGroup(
+                Selector.of("rig"), HandlerRuntime.defineGroup("watchdog", "").withMaxLagMs(maxLagMs)));
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (isReading(run)) {
+                run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, false));
+            }
+        });
+        scenario.history.addListener(new HistoryListener() {
+            @Override
+            public void onRunCommitted(GroupHistory group, Run run) {
+                if (isReading(run)) {
+                    lastSequence = run.getInvocation().message().sequence();
+                } else if (run.getInvocation().handler() == Handler.TIMER) {
+                    alarms.add(new Alarm(lastSequence, run.getInvocation().uncertainty()));
+                }
+            }
+        });
+        if (hasConsole) {
+            scenario.startTraffic(scenario.openSender("console").getStream("rig"), 2_000_000);
+        }
+        return scenario.openSender("device").getStream("rig");
+    }
+
+    private static boolean isReading(Run run) {
+        ReceivedMessage message = run.getInvocation().message();
+        return message != null && message.sender().equals("device");
+    }
+}
