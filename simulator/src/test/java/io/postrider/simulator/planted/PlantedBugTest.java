@@ -155,6 +155,19 @@ class PlantedBugTest {
         assertThat(findViolation("delayed heartbeats", "P3", List.of(patch))).contains("false alarm");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            routing.sending.ClientClock | return activeMs;                  | return activeMs / 2;    | reports a blocked time
+            routing.sending.ChannelClock | blockedMs = 0;                    | blockedMs = 200;        | reports a blocked time
+            core.state.ClockAligner     | channel.measureNewBlockMs(blockedMs) | 0                    | false alarm
+            """)
+    void wrongBlockedTimeViolatesP3(String className, String text, String replacement, String message)
+            throws Exception {
+        assertThat(Probe.findViolation("blocked device", "P3")).isEmpty();
+        assertThat(findViolation("blocked device", "P3", List.of(new Patch(className, text, replacement))))
+                .contains(message);
+    }
+
     @Test
     void localDeliveryAheadOfEarlierSendsViolatesP2() throws Exception {
         Patch patch =

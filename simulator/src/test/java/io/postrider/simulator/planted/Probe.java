@@ -42,6 +42,7 @@ public final class Probe {
                 case "random seeds" -> runSeeds(properties);
                 case "leader returns" -> returnIsolatedLeader(new Scenario(1, Scenario.createSpec(3), properties));
                 case "delayed heartbeats" -> delayHeartbeats(new Scenario(1, ClusterSpec.ofMachines(3), properties));
+                case "blocked device" -> blockDevice(new Scenario(1, ClusterSpec.ofMachines(3), properties));
                 case "old disk" -> restoreOldDisk(new Scenario(1, Scenario.createSpec(3), properties));
                 case "commands precede messages" ->
                     interleaveCommandsWithMessages(new Scenario(
@@ -129,6 +130,26 @@ public final class Probe {
                 }
             });
         }
+    }
+
+    /** A device with a watchdog flushes while the whole cluster is paused. */
+    private static void blockDevice(Scenario scenario) {
+        scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.SetTimer("silence", 1000, false));
+            }
+        });
+        SendStream stream = scenario.openStream(MAILBOX);
+        stream.sender.waits.isComplete = true;
+        scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
+        scenario.scheduler.scheduleMs(3000, scenario.cluster::removeFaults);
+        for (int count = 0; count < 3; count++) {
+            scenario.sendMessages(stream, 1);
+            scenario.scheduler.runFor(500);
+        }
+        scenario.waitUntilHandled(MAILBOX);
+        scenario.finishAndCheck();
     }
 
     /** The batches of a device with a watchdog are lost for a while, during which it first works and then pauses. */
