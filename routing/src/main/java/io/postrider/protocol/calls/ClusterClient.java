@@ -37,6 +37,7 @@ import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.Producer;
 import io.postrider.routing.admin.ClusterAdmin;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -327,6 +328,7 @@ public class ClusterClient {
      * groups that have skipped an event, and those that {@code waitOptions} asks for.
      */
     public final CompletableFuture<List<SuspendedGroup>> waitUntilHandled(Selector selector, WaitOptions waitOptions) {
+        Producer producer = router.getSendContext().clock.getProducer();
         return runner.runCall(
                 "waitUntilHandled",
                 options,
@@ -334,7 +336,7 @@ public class ClusterClient {
                         call,
                         selector,
                         mailboxes ->
-                                new HandledWaiter(router, sessions, call, waitOptions).startWait(selector, mailboxes)));
+                                new HandledWaiter(router, sessions, call, waitOptions).startWait(producer, selector, mailboxes)));
     }
 
     public final CompletableFuture<List<MailboxDeadLetter>> listDeadLetters(Selector selector) {

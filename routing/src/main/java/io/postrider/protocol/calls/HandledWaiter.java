@@ -15,6 +15,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SendContext;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -74,16 +75,14 @@ final class HandledWaiter {
         this.options = options;
     }
 
-    void startWait(Selector selector, List<SelectedMailbox> mailboxes) {
+    void startWait(Producer producer, Selector selector, List<SelectedMailbox> mailboxes) {
         SendContext context = router.getSendContext();
         long startMs = call.getLoop().getMonotonicMs();
-        // A slow handler is no reason to delay the timers of other mailboxes, so the call blocks only the channels to
-        // these.
         call.getLoop().schedule(context.clock.getThresholdMs(), TimeUnit.MILLISECONDS, () -> {
             if (!call.hasEnded()) {
                 Set<String> names =
                         mailboxes.stream().map(SelectedMailbox::name).collect(Collectors.toSet());
-                call.setWait(context.clock.startHandlerWait(context.reporter.listIdleChannels(names, startMs)));
+                call.setWait(context.clock.startHandlerWait(context.reporter.listBlockedChannels(producer, names, startMs)));
             }
         });
         awaitSelection(selector, mailboxes);

@@ -39,6 +39,10 @@ final class ChannelClock {
         return lastSendMs;
     }
 
+    boolean hasProducer(Producer other) {
+ return producer == other;
+}
+
     /** Reads the first and the last field. The result has no meaning. */
     long prefetchFields() {
         return producerBaseMs + (producer == null ? 0 : 1);

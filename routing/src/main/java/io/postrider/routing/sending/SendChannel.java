@@ -328,7 +328,7 @@ public final class SendChannel extends MailboxTracker
         return new ChannelKey(getMailboxId(), channelId);
     }
 
-    private long getLastSentSequence() {
+    long getLastSentSequence() {
         return acknowledgedSequence + buffer.getMessageCount();
     }
 

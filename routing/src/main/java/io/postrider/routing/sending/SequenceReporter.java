@@ -94,11 +94,17 @@ public final class SequenceReporter {
         return id;
     }
 
-    /** Returns the open channels to {@code mailboxes} whose last message was sent by {@code untilMs} on the loop's clock. */
-    public List<SendChannel> listIdleChannels(Set<String> mailboxes, long untilMs) {
+    /**
+     * Returns the channels that a wait of {@code producer} for {@code mailboxes} blocks: those to these mailboxes, and the others of its
+     * thread. A channel with a single message sends no heartbeats, so the timers of that message stay punctual.
+     */
+    public List<SendChannel> listBlockedChannels(Producer producer, Set<String> mailboxes, long startMs) {
         clock.messageCollector.run();
+        boolean isBlocked = producer.lastSendMs <= startMs;
         return channels.values().stream()
-                .filter(channel -> channel.clock.getLastSendMs() <= untilMs && mailboxes.contains(channel.getName()))
+                .filter(channel -> channel.clock.getLastSendMs() <= startMs
+                        && (mailboxes.contains(channel.getName())
+                                || (isBlocked && channel.clock.hasProducer(producer) && channel.getLastSentSequence() > 1)))
                 .toList();
     }
 

@@ -102,16 +102,19 @@ class BlockedSenderTest {
         assertThat(alarms).containsExactly("second");
     }
 
-    @Test
-    void waitForOneMailboxDelaysNoTimerOfAnother() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitForOneMailboxBlocksAnotherOnlyIfThatGetsHeartbeats(boolean hasHeartbeats) {
+        scenario.sendMessages(second, hasHeartbeats ? 1 : 0);
         sendToBoth();
         runMs = 100;
         scenario.sendMessages(first, 30);
         scenario.cluster.await(client.client.operations().waitUntilHandled(Selector.of("first")));
-        scenario.sendMessages(first, 1);
+        assertThat(alarms).isEqualTo(hasHeartbeats ? List.of() : List.of("second"));
+        sendToBoth();
         scheduler.runFor(500);
 
-        assertThat(alarms).containsExactly("second");
+        assertThat(alarms).hasSize(hasHeartbeats ? 0 : 1);
     }
 
     @ParameterizedTest
