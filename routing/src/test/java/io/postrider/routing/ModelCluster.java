@@ -147,7 +147,7 @@ public final class ModelCluster implements Network {
             loop.schedule(
                     switch (response) {
                         case DataResponse.Appended _ -> appendDelayMs;
-                        case DataResponse.SequenceQueries _ -> DataRequest.PollQueries.HOLD_MS;
+                        case DataResponse.PromiseQueries _ -> DataRequest.PollQueries.HOLD_MS;
                         default -> 0;
                     },
                     TimeUnit.MILLISECONDS,

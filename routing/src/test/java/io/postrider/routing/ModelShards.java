@@ -101,7 +101,7 @@ public final class ModelShards {
     Response serveRequest(int shardId, Request request) {
         return switch (request) {
             case ClusterRequest.Ping _ -> new Response.Leading(ShardLoad.createUnknown(shardId));
-            case DataRequest.PollQueries _ -> new DataResponse.SequenceQueries(List.of());
+            case DataRequest.PollQueries _ -> new DataResponse.PromiseQueries(List.of());
             case DataRequest.Reconcile _, DataRequest.CloseClient _ -> Response.DONE;
             case DirectoryRequest.AllocateGeneration _ -> new DirectoryResponse.Generation(++lastGeneration);
             case DataRequest.FindNames find ->

@@ -48,20 +48,20 @@ public sealed interface DataRequest extends Request {
     /** Names the client that answers for {@code channels}. */
     record Registration(ClientId client, List<ChannelKey> channels) {}
 
-    /** Answers earlier queries, and waits for {@code SequenceQueries}. It also shows that the client is alive. */
+    /** Answers earlier queries, and waits for {@code PromiseQueries}. It also shows that the client is alive. */
     @Tag(30)
-    record PollQueries(long clientKey, List<SequenceAnswer> answers) implements DataRequest {
+    record PollQueries(long clientKey, List<PromiseAnswer> answers) implements DataRequest {
         public static final int HOLD_MS = 1000;
     }
 
     /** A promise for each channel of a query, and the time that a batch to the asking shard would have. */
-    record SequenceAnswer(long queryId, List<ChannelPromise> promises, ClientTime time) {}
+    record PromiseAnswer(long queryId, List<ChannelPromise> promises, ClientTime time) {}
 
     /** The client will send nothing more. Answered with {@code Done}. */
     @Tag(31)
     record CloseClient(long clientKey) implements DataRequest {}
 
-    /** Nodes only. Asks a client that polls this shard on behalf of {@code shardId}, and is answered with {@code ClientSequences}. */
+    /** Nodes only. Asks a client that polls this shard on behalf of {@code shardId}, and is answered with {@code ClientAnswer}. */
     @Tag(32)
     record QueryClient(long clientKey, int shardId, List<ChannelKey> channels) implements DataRequest {}
 

@@ -113,21 +113,21 @@ public sealed interface DataResponse extends Response {
     record Gains(List<MoveGain> gains) implements DataResponse {}
 
     @Tag(30)
-    record SequenceQueries(List<SequenceQuery> queries) implements DataResponse {}
+    record PromiseQueries(List<PromiseQuery> queries) implements DataResponse {}
 
     /** Asks for the promises of {@code channels}, and for that of the stream to {@code shardId}. */
-    record SequenceQuery(long id, int shardId, List<ChannelKey> channels) {
+    record PromiseQuery(long id, int shardId, List<ChannelKey> channels) {
         /** JSON carries smaller numbers exactly. */
         public static final long MAX_ID = 1L << 53;
     }
 
     /**
-     * The content of a {@link DataRequest.SequenceAnswer}. {@code time} is null if the client has closed or timed out.
+     * The content of a {@link DataRequest.PromiseAnswer}. {@code time} is null if the client has closed or timed out.
      *
      * @param absentMs a lower bound for the time since the last poll of a client that has timed out
      */
     @Tag(31)
-    record ClientSequences(
+    record ClientAnswer(
             List<ChannelPromise> promises, @Nullable ClientTime time, boolean hasTimedOut, long absentMs)
             implements DataResponse {}
 

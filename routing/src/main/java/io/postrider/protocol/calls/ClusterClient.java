@@ -37,8 +37,8 @@ import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.routing.access.Router;
-import io.postrider.routing.sending.Producer;
 import io.postrider.routing.admin.ClusterAdmin;
+import io.postrider.routing.sending.Producer;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -335,8 +335,8 @@ public class ClusterClient {
                 call -> names.expandSelector(
                         call,
                         selector,
-                        mailboxes ->
-                                new HandledWaiter(router, sessions, call, waitOptions).startWait(producer, selector, mailboxes)));
+                        mailboxes -> new HandledWaiter(router, sessions, call, waitOptions)
+                                .startWait(producer, selector, mailboxes)));
     }
 
     public final CompletableFuture<List<MailboxDeadLetter>> listDeadLetters(Selector selector) {

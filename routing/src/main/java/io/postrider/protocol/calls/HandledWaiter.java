@@ -82,7 +82,8 @@ final class HandledWaiter {
             if (!call.hasEnded()) {
                 Set<String> names =
                         mailboxes.stream().map(SelectedMailbox::name).collect(Collectors.toSet());
-                call.setWait(context.clock.startHandlerWait(context.reporter.listBlockedChannels(producer, names, startMs)));
+                call.setWait(
+                        context.clock.startHandlerWait(context.reporter.listBlockedChannels(producer, names, startMs)));
             }
         });
         awaitSelection(selector, mailboxes);

@@ -40,8 +40,8 @@ final class ChannelClock {
     }
 
     boolean hasProducer(Producer other) {
- return producer == other;
-}
+        return producer == other;
+    }
 
     /** Reads the first and the last field. The result has no meaning. */
     long prefetchFields() {

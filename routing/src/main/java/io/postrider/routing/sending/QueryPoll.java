@@ -23,7 +23,7 @@ final class QueryPoll {
     private final EventLoop loop;
     private final long clientKey;
     private final BiFunction<DataRequest, Consumer<Response>, Cancellable> server;
-    private final Function<List<DataResponse.SequenceQuery>, List<DataRequest.SequenceAnswer>> answerer;
+    private final Function<List<DataResponse.PromiseQuery>, List<DataRequest.PromiseAnswer>> answerer;
 
     /** The oldest unanswered poll, which keeps the search for a leader going, and the newest. */
     private final List<Cancellable> calls = new ArrayList<>();
@@ -35,7 +35,7 @@ final class QueryPoll {
             EventLoop loop,
             long clientKey,
             BiFunction<DataRequest, Consumer<Response>, Cancellable> server,
-            Function<List<DataResponse.SequenceQuery>, List<DataRequest.SequenceAnswer>> answerer) {
+            Function<List<DataResponse.PromiseQuery>, List<DataRequest.PromiseAnswer>> answerer) {
         this.loop = loop;
         this.clientKey = clientKey;
         this.server = server;
@@ -56,7 +56,7 @@ final class QueryPoll {
         calls.clear();
     }
 
-    private void pollQueries(List<DataRequest.SequenceAnswer> answers) {
+    private void pollQueries(List<DataRequest.PromiseAnswer> answers) {
         int timeoutMs = RETRY_INTERVAL_MS + (calls.isEmpty() ? DataRequest.PollQueries.HOLD_MS : 0);
         timer = loop.schedule(timeoutMs, TimeUnit.MILLISECONDS, () -> pollQueries(answers));
         if (calls.size() > 1) {
@@ -66,7 +66,7 @@ final class QueryPoll {
     }
 
     private void onResponse(Response response) {
-        if (response instanceof DataResponse.SequenceQueries(List<DataResponse.SequenceQuery> queries)) {
+        if (response instanceof DataResponse.PromiseQueries(List<DataResponse.PromiseQuery> queries)) {
             cancelCalls();
             Runnable answer = () -> {
                 lastAnswerAtNs = loop.getNanoTime();

@@ -30,7 +30,7 @@ public final class SendContext {
     /** Receives the results of prefetching, so that the JIT compiler cannot remove the loads. */
     long prefetchResult;
 
-    public final SequenceReporter reporter;
+    public final PromiseReporter reporter;
 
     /** The number of {@code setController} calls of this client that have ended. */
     public final AtomicLong controllerChangeCount = new AtomicLong();
@@ -71,7 +71,7 @@ public final class SendContext {
         clock = new ClientClock(loop, settings);
         delayedChannels = new DelayedChannels(settings.maxExceptionCount());
         this.isClient = isClient;
-        reporter = new SequenceReporter(loop, shards, witnesses, clock, delayedChannels, this::getShardSender);
+        reporter = new PromiseReporter(loop, shards, witnesses, clock, delayedChannels, this::getShardSender);
         this.shards = shards;
         this.locator = locator;
         this.operations = operations;

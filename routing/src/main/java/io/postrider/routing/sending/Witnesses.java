@@ -115,7 +115,7 @@ public final class Witnesses {
         }
 
         private static boolean hasTimedOut(Response response) {
-            return response instanceof DataResponse.ClientSequences sequences && sequences.hasTimedOut();
+            return response instanceof DataResponse.ClientAnswer answer && answer.hasTimedOut();
         }
 
         private void onShardResponse(Response response) {
@@ -166,7 +166,7 @@ public final class Witnesses {
                 return;
             }
             slot.setStep(callWitness(nodeId, client, request, response -> {
-                if (response instanceof DataResponse.ClientSequences && !hasTimedOut(response)) {
+                if (response instanceof DataResponse.ClientAnswer && !hasTimedOut(response)) {
                     finishQuery(response);
                     return;
                 }

@@ -43,7 +43,7 @@ final class ClientEndpoints {
 
     CompletableFuture<Queries> pollQueries(Parameters parameters) {
         ClientId client = clients.parseClientId(parameters);
-        List<DataRequest.SequenceAnswer> answers = parameters.getItems("answers", "id", "clockMs", "promises").stream()
+        List<DataRequest.PromiseAnswer> answers = parameters.getItems("answers", "id", "clockMs", "promises").stream()
                 .map(answer -> parseAnswer(client, answer))
                 .toList();
         return callShard("pollQueries", parameters, client, new DataRequest.PollQueries(client.key(), answers));
@@ -54,7 +54,7 @@ final class ClientEndpoints {
         return callShard("closeClient", parameters, client, new DataRequest.CloseClient(client.key()));
     }
 
-    private static DataRequest.SequenceAnswer parseAnswer(ClientId client, Parameters answer) {
+    private static DataRequest.PromiseAnswer parseAnswer(ClientId client, Parameters answer) {
         long id = answer.getInteger("id", 0, Parameters.MAX_INTEGER);
         long clockMs = answer.getInteger("clockMs", 0, Parameters.MAX_INTEGER);
         List<ChannelPromise> promises = answer.getItems("promises", "promiseMs", "blockedMs").stream()
@@ -67,7 +67,7 @@ final class ClientEndpoints {
                             promise.contains("blockedMs"));
                 })
                 .toList();
-        return new DataRequest.SequenceAnswer(id, promises, RemoteClock.createTime(client.key(), clockMs, List.of()));
+        return new DataRequest.PromiseAnswer(id, promises, RemoteClock.createTime(client.key(), clockMs, List.of()));
     }
 
     private CompletableFuture<Queries> callShard(
@@ -78,7 +78,7 @@ final class ClientEndpoints {
                 call -> call.setStep(gateway.getRouter().callUntilAvailable(client.shardId(), request, response -> {
                     switch (response) {
                         case Failure failure -> call.finish(failure);
-                        case DataResponse.SequenceQueries(List<DataResponse.SequenceQuery> queries) ->
+                        case DataResponse.PromiseQueries(List<DataResponse.PromiseQuery> queries) ->
                             call.complete(new Queries(queries.stream()
                                     .map(ClientEndpoints::formatQuery)
                                     .toList()));
@@ -87,7 +87,7 @@ final class ClientEndpoints {
                 })));
     }
 
-    private static Query formatQuery(DataResponse.SequenceQuery query) {
+    private static Query formatQuery(DataResponse.PromiseQuery query) {
         return new Query(
                 query.id(),
                 query.channels().stream().map(ClientEndpoints::formatChannelId).toList());

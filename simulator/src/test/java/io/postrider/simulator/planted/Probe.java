@@ -146,7 +146,7 @@ public final class Probe {
         scenario.scheduler.scheduleMs(3000, scenario.cluster::removeFaults);
         for (int count = 0; count < 3; count++) {
             scenario.sendMessages(stream, 1);
-            scenario.scheduler.runFor(500);
+            scenario.scheduler.runFor(250);
         }
         scenario.waitUntilHandled(MAILBOX);
         scenario.finishAndCheck();

@@ -70,8 +70,8 @@ class ReusedClientIdTest {
         assertThat(expirations).containsExactly(Uncertainty.NONE);
     }
 
-    private List<DataResponse.SequenceQuery> pollQueries(List<DataRequest.SequenceAnswer> answers) {
-        return ((DataResponse.SequenceQueries) callShard(new DataRequest.PollQueries(CLIENT_KEY, answers))).queries();
+    private List<DataResponse.PromiseQuery> pollQueries(List<DataRequest.PromiseAnswer> answers) {
+        return ((DataResponse.PromiseQueries) callShard(new DataRequest.PollQueries(CLIENT_KEY, answers))).queries();
     }
 
     private Response callShard(DataRequest request) {

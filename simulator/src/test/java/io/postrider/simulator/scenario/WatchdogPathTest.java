@@ -502,7 +502,7 @@ class WatchdogPathTest {
     void silentDeviceRaisesAlarmWhileMovesOutpaceItsAnswers() {
         startDevice(List.of("rig"));
         isSending = false;
-        Map<DataRequest.SequenceAnswer, Long> firstTimesMs = new HashMap<>();
+        Map<DataRequest.PromiseAnswer, Long> firstTimesMs = new HashMap<>();
         cluster.getNetwork()
                 .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
                         || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.PollQueries poll)

@@ -102,7 +102,7 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
                 response -> {
                     timeout.cancel();
                     callback.accept(
-                            response instanceof DataResponse.ClientSequences answer
+                            response instanceof DataResponse.ClientAnswer answer
                                     ? !answer.promises().isEmpty()
                                             && (isRecent
                                                     || answer.promises()

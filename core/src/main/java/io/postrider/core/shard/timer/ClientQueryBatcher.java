@@ -127,7 +127,7 @@ final class ClientQueryBatcher {
         }
 
         private void onResponse(Response response) {
-            if (!(response instanceof DataResponse.ClientSequences answer)) {
+            if (!(response instanceof DataResponse.ClientAnswer answer)) {
                 call = leadership.schedule(settings.maxQueryIntervalMs(), this::sendRequest);
                 return;
             }

@@ -34,8 +34,8 @@ public final class ClientQueryServer {
     private static final int MAX_IGNORED_QUERY_MS = 30_000;
     private static final int MAX_CLOSED_CLIENTS = 16_384;
 
-    private static final Response CLIENT_CLOSED = new DataResponse.ClientSequences(List.of(), null, false, 0);
-    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientSequences(List.of(), null, true, 0);
+    private static final Response CLIENT_CLOSED = new DataResponse.ClientAnswer(List.of(), null, false, 0);
+    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientAnswer(List.of(), null, true, 0);
 
     private final EventLoop loop;
     private final BiConsumer<Integer, Runnable> scheduler;
@@ -50,7 +50,7 @@ public final class ClientQueryServer {
     private long elapsedMs;
     private boolean isCheckScheduled;
 
-    private record Query(DataResponse.SequenceQuery content, long startMs, Consumer<Response> responder) {}
+    private record Query(DataResponse.PromiseQuery content, long startMs, Consumer<Response> responder) {}
 
     private static final class Client {
         final Map<Long, Query> queries = new LinkedHashMap<>();
@@ -64,7 +64,7 @@ public final class ClientQueryServer {
 
         void answerPoll() {
             if (poll != null) {
-                poll.accept(new DataResponse.SequenceQueries(
+                poll.accept(new DataResponse.PromiseQueries(
                         queries.values().stream().map(Query::content).toList()));
                 poll = null;
             }
@@ -103,7 +103,7 @@ public final class ClientQueryServer {
             closedKeys.remove(request.clientKey());
         }
         client.isClosed = false;
-        for (DataRequest.SequenceAnswer answer : request.answers()) {
+        for (DataRequest.PromiseAnswer answer : request.answers()) {
             Query query = client.queries.get(answer.queryId());
             if (query != null) {
                 int channelCount = query.content().channels().size();
@@ -117,7 +117,7 @@ public final class ClientQueryServer {
                     return;
                 }
                 client.queries.remove(answer.queryId());
-                query.responder().accept(new DataResponse.ClientSequences(answer.promises(), answer.time(), false, 0));
+                query.responder().accept(new DataResponse.ClientAnswer(answer.promises(), answer.time(), false, 0));
             }
         }
         client.answerPoll();
@@ -173,16 +173,15 @@ public final class ClientQueryServer {
             responder.accept(
                     isClosed
                             ? CLIENT_CLOSED
-                            : new DataResponse.ClientSequences(
-                                    List.of(), null, true, loop.getMonotonicMs() - timeoutMs));
+                            : new DataResponse.ClientAnswer(List.of(), null, true, loop.getMonotonicMs() - timeoutMs));
             return;
         }
         // An answer to another leader must not match.
-        long id = loop.getRandom().nextLong(DataResponse.SequenceQuery.MAX_ID);
+        long id = loop.getRandom().nextLong(DataResponse.PromiseQuery.MAX_ID);
         client.queries.put(
                 id,
                 new Query(
-                        new DataResponse.SequenceQuery(id, request.shardId(), request.channels()),
+                        new DataResponse.PromiseQuery(id, request.shardId(), request.channels()),
                         elapsedMs,
                         responder));
         client.answerPoll();

@@ -18,7 +18,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the owners of mailboxes up to which time they have all messages of a client. See journal/design/logical-time.md. */
-public final class SequenceReporter {
+public final class PromiseReporter {
     public boolean isGateway;
 
     private final EventLoop loop;
@@ -35,7 +35,7 @@ public final class SequenceReporter {
     private final List<QueryPoll> polls = new ArrayList<>();
     private @Nullable ClientId id;
 
-    SequenceReporter(
+    PromiseReporter(
             EventLoop loop,
             ShardCaller shards,
             Witnesses witnesses,
@@ -104,7 +104,9 @@ public final class SequenceReporter {
         return channels.values().stream()
                 .filter(channel -> channel.clock.getLastSendMs() <= startMs
                         && (mailboxes.contains(channel.getName())
-                                || (isBlocked && channel.clock.hasProducer(producer) && channel.getLastSentSequence() > 1)))
+                                || (isBlocked
+                                        && channel.clock.hasProducer(producer)
+                                        && channel.getLastSentSequence() > 1)))
                 .toList();
     }
 
@@ -121,7 +123,7 @@ public final class SequenceReporter {
         channels.remove(channel.getKey(), channel);
     }
 
-    private List<DataRequest.SequenceAnswer> answerQueries(List<DataResponse.SequenceQuery> queries) {
+    private List<DataRequest.PromiseAnswer> answerQueries(List<DataResponse.PromiseQuery> queries) {
         long collectionMs = loop.getMonotonicMs();
         clock.messageCollector.run();
         return queries.stream()
@@ -129,7 +131,7 @@ public final class SequenceReporter {
                 .toList();
     }
 
-    private DataRequest.SequenceAnswer createPromises(DataResponse.SequenceQuery query, long collectionMs) {
+    private DataRequest.PromiseAnswer createPromises(DataResponse.PromiseQuery query, long collectionMs) {
         long presentMs = clock.issueTime(collectionMs);
         long releasedPromiseMs = delayedChannels.limitToOpeningChannels(presentMs);
         ChannelPromise releasedPromise =
@@ -144,7 +146,7 @@ public final class SequenceReporter {
                 })
                 .toList();
         clock.recordPromise(presentMs);
-        return new DataRequest.SequenceAnswer(
+        return new DataRequest.PromiseAnswer(
                 query.id(), promises, streams.apply(query.shardId()).createClientTime(presentMs, List.of()));
     }
 }
