@@ -149,8 +149,8 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N142 | Fixed | [A proxy that answers only some unknown keys is copied without its traps](partial-proxy.md) |
 | N143 | Attempt failed | [A field's arrow function has no name in handlers](field-function-name.md) |
 | N144 | Fixed | [A reused page id suspended a group after a move](reused-page-id.md) |
-| N150 | Fixed in part | [Logical time raised false alarms for clients that wait](logical-time-waits.md) |
-| N151 | Open | [Logical time raised false alarms for clients that wait](logical-time-waits.md) |
+| N150 | Fixed | [Logical time raised false alarms for clients that wait](logical-time-waits.md) |
+| N151 | Fixed | [Logical time raised false alarms for clients that wait](logical-time-waits.md) |
 | N152 | Open | [A forced recovery without the catalog can leave two copies of a mailbox](../../docs/known-issues.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |

@@ -24,10 +24,12 @@ The fix of T8 examined only the first timer, so a shorter timer released the wat
 - For T10, counting from the mailbox's arrival: each move would restart the timer.
 - For T9, leaving logical time when an idle channel's acknowledgement is overdue: one slow move would do that to a whole gateway.
 
-## Open
+## Outcome
 
-- **N150:** one thread that serves several devices, each of which awaits its listener. It needs a lag per channel.
-- **N151:** a tick belongs to the mailbox, so that of another group runs the watchdog at the end of an awaited backlog.
+No client leaves logical time any more, and the fixes above are deleted. [Blocked time per channel](../design/blocked-senders.md) covers these cases, and the two that had remained:
+
+- **N150:** one thread that serves several devices, each of which awaits its listener.
+- **N151:** a tick belongs to the mailbox, so that of another group ran the watchdog at the end of an awaited backlog.
 
 ## Reports of the black-box checker
 

@@ -33,7 +33,7 @@ A client also polls up to three nodes on different machines of its first sender'
 
 - A client with a site has up to three more connections, and one more poll a second on each.
 - A sender without a site of two machines, Python and plain HTTP have no witnesses, and keep both faults.
-- A device that dies together with all nodes of its site raises its alarm after 10 minutes instead of 6 s. That limit cannot be set yet.
+- A device that dies together with all nodes of its site raises its alarm after 10 minutes instead of 6 s. A group sets that limit with `maxLagMs`.
 
 ## Evidence
 

@@ -1,0 +1,24 @@
+# Devices can supply their times
+
+## Problem
+
+A device that buffers its readings for minutes looked silent, and its upload then hid the real gaps.
+
+## Decision
+
+A supplied time replaces the stamp. Such messages travel in batches of their own (`ClientTime.SUPPLIED`), whose clock is the leader's wall clock, so the binding and
+alignment of [logical time](logical-time.md) apply unchanged. The channel's promise is its greatest time, which `PromiseTime` also raises. It is replicated, needs no query,
+and passes to the next generation of a named sender. The record has the exact time in a longer extension, for `message.sentAtMs`.
+
+| Choice | Why |
+|---|---|
+| The first message decides whether a channel supplies times | A flag per run needs a lookup for each run, and a plain message before a buffered one is a step backwards anyway. |
+| The sender refuses a bad time, and the owner clamps one | A refusal by the owner would discard the buffer of a pipelined sender. Plain HTTP has no buffer, so its claim is refused. |
+| These runs are never predicted | It keeps the common path unchanged, and costs such a message one more commit of latency. |
+| The greatest `maxLagMs` of the groups applies | The frontier belongs to the mailbox. |
+
+## Limits
+
+- The wait for an input is local to a leader, so a move or a failover restarts it.
+- Subscriptions and history do not show `sentAtMs`.
+- `BufferedDeviceTest` runs ten minutes of readings through random faults and moves. The random workload has no such device.
