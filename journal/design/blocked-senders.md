@@ -15,7 +15,7 @@ A promise reports the pending time too, so a timer waits, and the owner learns f
 | Class | Job |
 |---|---|
 | `ChannelClock` | The channel's own wait, and its share of the thread's |
-| `Producer` | A thread's open waits, in two generations, so that a message discards the overdue ones in constant time |
+| `Producer` | A thread's open waits, in two generations, so that a message discards the old ones in constant time |
 | `ClientClock` | The check every 50 ms, and pauses of the process, which are silences |
 | `ReplyWaits` | While a poll is open, asks whether an idle thread's last message is handled (`AwaitOutputs`) |
 | `RemoteClock` | Lets the gateway pass on Python's stamps in batches of their own, so that the owner sees an ordinary client |
@@ -27,6 +27,7 @@ A promise reports the pending time too, so a timer waits, and the owner learns f
 | A blocked client holds its promise | `waitUntilHandled` follows staged messages, which would await that promise: a deadlock. A blocked console would also delay every other sender. |
 | A cumulative lag per channel, subtracted from the stamps | A released and reopened channel forgets it, and timers then expire early. A difference is applied exactly once, with its message. |
 | Only a mark, and no credit | It is the least code, but every failover then fails each synchronous device with a marked alarm. |
+| A message ends every overdue wait of its thread | A client with a window sends on and waits later, which raised a false alarm. Never ending them would let one stuck channel hold all alarms of an idle client. |
 | Every poll blocks | A script that awaits an alarm would never get it. |
 | A poll is credited with the lateness of the delivered message | The promise is given before the delivery, so the owner must be asked in any case. |
 | `waitUntilHandled` blocks every channel of its thread | A lease of 3 s in another mailbox would be late by a whole backlog. With only the selected mailboxes, a failover fails the thread's other devices. The second message of a channel separates the two. |
@@ -51,7 +52,7 @@ A thread that is idle for 100 ms while its client polls costs one `AwaitOutputs`
 
 These give an alarm without a mark:
 
-- A thread keeps sending beside an overdue acknowledgement and later waits for it in a listener, as with a window. Its other channels get no credit.
+- A thread keeps sending for over 15 s beside an overdue acknowledgement, and then waits for it in a listener. Its other channels may get no credit.
 - A reply that passes through a further mailbox is delayed there.
 - One thread awaits a reply behind a backlog, without blocking, while it sends for other devices.
 

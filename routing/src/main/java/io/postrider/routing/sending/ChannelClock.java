@@ -56,7 +56,7 @@ final class ChannelClock {
             endProducerWait();
             producer = sender;
         }
-        sender.recordSend(sendMs, sendMs - client.getThresholdMs());
+        sender.recordSend(sendMs, sendMs - client.settings.maxWindowMs());
         producerBaseMs = sender.blockedMs;
         blockedMs = 0;
         lastSendMs = sendMs;

@@ -6,8 +6,10 @@ package io.postrider.routing.sending;
  * @param minBlockMs a shorter wait, beyond the round trip, is ordinary latency
  * @param maxRoundTripMs a longer round trip counts as blocked time
  * @param checkIntervalMs how often open waits are examined. A check that is {@code minBlockMs} late shows a pause of the process.
+ * @param maxWindowMs a thread that keeps sending for this long beside an open wait does not depend on it
  * @param maxExceptionCount with more delayed channels, batches promise nothing, and owners ask about each due timer
  */
-public record ClockSettings(int minBlockMs, int maxRoundTripMs, int checkIntervalMs, int maxExceptionCount) {
-    public static final ClockSettings DEFAULT = new ClockSettings(100, 250, 50, 128);
+public record ClockSettings(
+        int minBlockMs, int maxRoundTripMs, int checkIntervalMs, int maxWindowMs, int maxExceptionCount) {
+    public static final ClockSettings DEFAULT = new ClockSettings(100, 250, 50, 15_000, 128);
 }

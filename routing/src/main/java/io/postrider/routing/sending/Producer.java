@@ -3,8 +3,8 @@ package io.postrider.routing.sending;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread of the application that sends. It is blocked while it waits for the cluster and sends nothing. A message shows that the thread
- * does not depend on the waits that are overdue by then. Only the event loop uses the state.
+ * One thread of the application that sends. It is blocked while it waits for the cluster and sends nothing. A message shows that it was
+ * not blocked so far, and that it does not depend on much older waits. Only the event loop uses the state.
  */
 public final class Producer {
     long lastSendMs = Long.MIN_VALUE / 2;
@@ -27,11 +27,11 @@ public final class Producer {
     /** The channel of the last message, if the client has a subscription and has yet to ask whether a reply may follow. */
     public @Nullable SendChannel unprobedChannel;
 
-    // Open waits are counted in two generations, so that a message discards the overdue ones in constant time.
+    // Open waits are counted in two generations, so that a message discards the old ones in constant time.
     private int generation;
     private long generationStartMs = Long.MIN_VALUE / 2;
     private int waitCount;
-    private long lastWaitStartMs;
+    private long lastWaitStartMs = Long.MIN_VALUE / 2;
     private int previousWaitCount;
     private long previousLastWaitStartMs;
 
@@ -64,15 +64,15 @@ public final class Producer {
         }
     }
 
-    /** Waits that began before {@code overdueMs} are overdue. */
-    void recordSend(long sendMs, long overdueMs) {
+    /** Discards some or all of the waits that began before {@code expiryMs}. */
+    void recordSend(long sendMs, long expiryMs) {
         lastSendMs = sendMs;
         pendingMs = 0;
-        if (previousLastWaitStartMs < overdueMs) {
+        if (previousLastWaitStartMs < expiryMs) {
             previousWaitCount = 0;
         }
-        if (generationStartMs < overdueMs && previousWaitCount == 0) {
-            previousWaitCount = lastWaitStartMs < overdueMs ? 0 : waitCount;
+        if (generationStartMs < expiryMs && previousWaitCount == 0) {
+            previousWaitCount = lastWaitStartMs < expiryMs ? 0 : waitCount;
             previousLastWaitStartMs = lastWaitStartMs;
             waitCount = 0;
             generation++;

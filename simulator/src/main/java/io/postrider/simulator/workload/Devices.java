@@ -47,6 +47,7 @@ final class Devices {
                         (int) scheduler.drawLogUniform(20, 200),
                         (int) scheduler.drawLogUniform(1, 250),
                         (int) scheduler.drawLogUniform(10, 100),
+                        (int) scheduler.drawLogUniform(500, 15_000),
                         scheduler.drawElement(List.of(0, 1, 128)));
         return cluster.addClient(Role.DEVICE, settings, _ -> {});
     }

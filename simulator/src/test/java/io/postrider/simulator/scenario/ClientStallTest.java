@@ -10,6 +10,8 @@ import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client's wait for one mailbox changes no verdict of a watchdog in another. */
@@ -31,20 +33,37 @@ class ClientStallTest {
         scenario.sendMessages(archive, 1);
     }
 
-    @Test
-    void flushAfterSeveralSendsRaisesNoAlarm() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flushAfterSeveralSendsRaisesNoAlarm(boolean usesListener) {
+        if (usesListener) {
+            device.sender.assumeAcknowledgementWaits();
+        }
         scenario.cluster.getNetwork().addFilter(archiveOutage);
         archive.sendMessage(20);
         device.startSilence(300);
         scheduler.runFor(500);
         device.isSending = false;
-        archive.startFlush();
+        if (!usesListener) {
+            archive.startFlush();
+        }
         scheduler.runFor(3000);
         scenario.cluster.getNetwork().removeFilter(archiveOutage);
         scenario.waitUntilAnswered(archive);
         device.isSending = true;
         scheduler.runFor(10_000);
         assertThat(device.countAlarms()).isZero();
+    }
+
+    @Test
+    void channelThatIsStuckForLongDelaysNoAlarm() {
+        device.sender.assumeAcknowledgementWaits();
+        scenario.cluster.getNetwork().addFilter(archiveOutage);
+        archive.sendMessage(20);
+        scheduler.runFor(31_000);
+        device.isSending = false;
+        scheduler.runFor(1300);
+        assertThat(device.countAlarms()).isOne();
     }
 
     @Test
