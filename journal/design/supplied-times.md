@@ -19,6 +19,6 @@ and passes to the next generation of a named sender. The record has the exact ti
 
 ## Limits
 
-- The wait for an input is local to a leader, so a move or a failover restarts it.
+- A sender that keeps delivering ever older times is awaited forever.
 - Subscriptions and history do not show `sentAtMs`.
 - `BufferedDeviceTest` runs ten minutes of readings through random faults and moves. The random workload has no such device.

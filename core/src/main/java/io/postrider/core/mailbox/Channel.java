@@ -45,6 +45,9 @@ public final class Channel {
     /** Whether its sender supplies its times and promises, and so is awaited without being asked. */
     boolean hasSuppliedTimes;
 
+    /** When such a sender last delivered a message or a promise, on the mailbox's clock. */
+    public long suppliedAtMs;
+
     /** Null unless the leader has asked the sender. Not replicated. */
     public @Nullable InputProgress progress;
 
@@ -95,7 +98,13 @@ public final class Channel {
 
     /** The stored form of a bound channel's times. */
     public record ClockImage(
-            long offsetMs, long lastStampMs, int lagMs, long blockSequence, int mark, boolean hasSuppliedTimes) {}
+            long offsetMs,
+            long lastStampMs,
+            int lagMs,
+            long blockSequence,
+            int mark,
+            boolean hasSuppliedTimes,
+            long suppliedAtMs) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -127,6 +136,7 @@ public final class Channel {
             blockSequence = clock.blockSequence();
             mark = clock.mark();
             hasSuppliedTimes = clock.hasSuppliedTimes();
+            suppliedAtMs = clock.suppliedAtMs();
         }
         claims = image.claims();
         if (claims != null && claims.getLastSequence() == 0) {
@@ -232,6 +242,7 @@ public final class Channel {
     public void inheritSuppliedTimes(Channel predecessor) {
         if (predecessor.hasSuppliedTimes && !predecessor.closed) {
             hasSuppliedTimes = true;
+            suppliedAtMs = predecessor.suppliedAtMs;
             offsetMs = predecessor.offsetMs;
             unselectedStampMs = predecessor.getLastStampMs();
         }
@@ -253,7 +264,8 @@ public final class Channel {
                 saved.digest(),
                 lastRepeatSequence,
                 isBound() || hasSuppliedTimes
-                        ? new ClockImage(offsetMs, getLastStampMs(), lagMs, blockSequence, mark, hasSuppliedTimes)
+                        ? new ClockImage(
+                                offsetMs, getLastStampMs(), lagMs, blockSequence, mark, hasSuppliedTimes, suppliedAtMs)
                         : null);
     }
 

@@ -76,6 +76,7 @@ public final class ClockAligner {
     /** Supplied times are on the wall clock. Their channel is selected. */
     static void alignWallClock(ShardState state, Mailbox mailbox) {
         alignChannel(state, mailbox, mailbox.getSelectedChannel(), state.timeMs, 0, state.clockMs);
+        mailbox.getSelectedChannel().suppliedAtMs = state.clockMs + mailbox.clockOffsetMs;
     }
 
     /** Precedes the message with the stamp at {@code position}, whose channel is selected. */

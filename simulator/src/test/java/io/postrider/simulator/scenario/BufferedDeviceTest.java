@@ -76,10 +76,11 @@ class BufferedDeviceTest {
         stream.sendBufferedMessage(0);
         scenario.waitUntilAnswered(stream);
         stream.sender.client.kill();
-        scheduler.runFor(maxLagMs);
+        scheduler.runFor(maxLagMs - 5000);
+        scenario.moveMailbox("rig", scenario.getMachine(1));
         assertThat(alarms).isEmpty();
 
-        scheduler.runFor(TIMEOUT_MS + 3000);
+        scheduler.runFor(6000);
         assertThat(alarms).containsExactly(new Alarm(1, Uncertainty.OUTAGE));
     }
 

@@ -140,9 +140,7 @@ final class ClientPromises {
     /** Returns the least event time of the channel's future messages, without the blocked time that has postponed no timer yet. */
     long findTimeMs(Frontier frontier, Mailbox mailbox, Channel channel) {
         if (channel.hasSuppliedTimes()) {
-            // It counts the wait for this input.
-            channel.getOrCreateProgress();
-            return channel.getLastStampMs() + channel.getOffsetMs();
+            return findSuppliedTimeMs(frontier, mailbox, channel);
         }
         ClientId client = channel.client;
         if (client == null) {
@@ -194,6 +192,17 @@ final class ClientPromises {
         return client.isGateway() && !channel.isBound()
                 ? Math.min(timeMs, TimerHolds.predictWatermarkMs(leadership.clock, mailbox))
                 : timeMs;
+    }
+
+    /** The wait is replicated, so that moves do not prolong it. */
+    private long findSuppliedTimeMs(Frontier frontier, Mailbox mailbox, Channel channel) {
+        long timeMs = channel.getLastStampMs() + channel.getOffsetMs();
+        long absentMs = leadership.clock.getNowMs() + mailbox.clockOffsetMs - channel.suppliedAtMs;
+        if (timeMs < frontier.targetMs && absentMs > mailbox.getMaxLagMs(maxLagMs)) {
+            frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
+            return Frontier.EXCLUDED;
+        }
+        return timeMs;
     }
 
     /** A stream covers a channel once its client has sent a message to the mailbox here, or has answered about it. */
