@@ -110,8 +110,12 @@ final class ClientPromises {
         } else {
             stream.absentSinceMs = stream.absence == null ? nowMs : stream.absentSinceMs;
             stream.absence = answer.absence();
-            stream.nextProbeMs = nowMs
-                    + Math.clamp((nowMs - stream.absentSinceMs) / 4, MIN_PROBE_INTERVAL_MS, MAX_PROBE_INTERVAL_MS);
+            // The mark of a stopped gateway ends after a minute, which only a probe shows.
+            int maxIntervalMs = client.isGateway() && stream.absence == Uncertainty.CLIENT_TIMEOUT
+                    ? MIN_PROBE_INTERVAL_MS
+                    : MAX_PROBE_INTERVAL_MS;
+            stream.nextProbeMs =
+                    nowMs + Math.clamp((nowMs - stream.absentSinceMs) / 4, MIN_PROBE_INTERVAL_MS, maxIntervalMs);
         }
     }
 
