@@ -17,8 +17,10 @@ final class QueryPoll {
     /** Several polls must fit into the time after which the cluster gives up on a client. */
     static final int RETRY_INTERVAL_MS = 400;
 
-    private static final int PRESSURE_DELAYS_PER_ANSWER = 24;
-    private static final long MAX_ANSWER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(360);
+    private static final int PRESSURE_DELAYS_PER_ANSWER = 3;
+
+    /** Other senders' messages wait for a promise, and a query that just misses a poll takes twice this long. */
+    private static final long MAX_ANSWER_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private final EventLoop loop;
     private final long clientKey;

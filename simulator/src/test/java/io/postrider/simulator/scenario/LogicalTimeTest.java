@@ -169,6 +169,29 @@ class LogicalTimeTest {
     }
 
     @Test
+    void idleClientUnderCpuPressureDoesNotStallAnotherSender() {
+        startCluster(1, "rig");
+        scenario.createMailbox("other", scenario.getMachine(1), "group");
+        setFirstTimer(new Effect.SetTimer("silence", 8000, true));
+        SenderHistory idle = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), null);
+        scenario.cluster.waitUntil("the sender is open", idle::isOpen);
+        idle.client.host().setPressureDelayMs(120);
+        for (String mailbox : List.of("rig", "other")) {
+            scenario.sendMessages(idle.getStream(mailbox), 1);
+            scenario.startTraffic(scenario.openStream(mailbox), 10_000);
+            scheduler.runFor(1100);
+        }
+
+        for (int count = 0; count < 50; count++) {
+            int runCount = scenario.cluster.getHandlers().getRuns().size();
+            scheduler.runFor(100);
+            assertThat(scenario.cluster.getHandlers().getRuns().size() - runCount)
+                    .isGreaterThan(15);
+        }
+        assertThat(queryCount).isPositive();
+    }
+
+    @Test
     void lostBatchHoldsBackThePromisesOfItsStream() {
         startCluster(1, "rig", "busy");
         WatchdogOracle.Device device = new WatchdogOracle(scenario).startDevice("rig");
