@@ -2,6 +2,7 @@ package io.postrider.server.history;
 
 import io.postrider.core.history.HistoryArchive;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -50,8 +51,11 @@ final class HistoryCompactor {
             long neededBytes = discardedBytes == position ? Long.MAX_VALUE : garbageBytes - garbageBytes / 4;
             replica.flushEvents();
             volume.runAfterQueuedWork(() -> collectGarbage(
-                    listFiles(position).stream()
-                            .filter(file -> file.eventBytes() > 0)
+                    fileSet.streamAllFiles()
+                            .filter(file ->
+                                    file.eventBytes() > 0 && file.getPositions().beforeOffset() <= position)
+                            .sorted(Comparator.comparingLong(
+                                    file -> file.getPositions().fromOffset()))
                             .iterator(),
                     firstOffsets,
                     neededBytes,

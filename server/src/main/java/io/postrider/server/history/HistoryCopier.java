@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fills the holes of a replica, which a downloaded snapshot, a damaged file or an eviction leaves, with the files of its peers. It
- * copies the newest first, for as long as the disk has space.
+ * copies the newest first, for as long as the disk has space. If no peer has an intact file, it keeps the good blocks of all.
  */
 final class HistoryCopier {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryCopier.class);
@@ -40,6 +40,8 @@ final class HistoryCopier {
     private final FileSet fileSet;
     private final HistoryPeers peers;
     private final HistoryReplica replica;
+
+    /** The peers' files that have turned out to be damaged. */
     private final Set<HistoryFileName> damagedNames = new HashSet<>();
 
     /** The holes that the last conclusive round could not fill. */
@@ -90,8 +92,8 @@ final class HistoryCopier {
                 listing.files().forEach(file -> sources.add(new Source(peer, file)));
             }
         });
-        sources.sort(Comparator.comparingLong(
-                source -> -source.file.name().positions().beforeOffset()));
+        sources.sort(Comparator.comparing((Source source) -> source.file.name().isDamaged())
+                .thenComparingLong(source -> -source.file.name().positions().beforeOffset()));
         long nowMs = volume.loop.getMonotonicMs();
         boolean hasSilentPeer = responses.values().stream().anyMatch(Failure.class::isInstance);
         silentSinceMs = hasSilentPeer ? Objects.requireNonNullElse(silentSinceMs, nowMs) : null;
@@ -117,6 +119,8 @@ final class HistoryCopier {
             Source source = sources.next();
             HistoryFileName name = source.file.name();
             if (!damagedNames.contains(name)
+                    && fileSet.getDamagedFiles().stream()
+                            .noneMatch(file -> file.name().equals(name))
                     && holes.stream()
                             .anyMatch(hole -> !hole.intersect(name.positions()).isEmpty())) {
                 new Download(source, () -> copyFiles(sources, onEnded), onEnded).start();
@@ -136,12 +140,17 @@ final class HistoryCopier {
         private @Nullable PendingFile file;
         private @Nullable HistoryFileReader verifier;
         private int verifiedBlockCount;
+        private @Nullable DamagedFileException damage;
 
         Download(Source source, Runnable onNext, Consumer<Boolean> onEnded) {
             this.source = source;
             this.onNext = onNext;
             this.onEnded = onEnded;
-            name = new HistoryFileName(peers.getShardId(), source.file.name().positions(), volume.drawFileId());
+            HistoryFileName original = source.file.name();
+            // A damaged file keeps its name, so that replicas do not copy it back and forth.
+            name = original.isDamaged()
+                    ? original
+                    : new HistoryFileName(peers.getShardId(), original.positions(), volume.drawFileId());
         }
 
         void start() {
@@ -188,6 +197,9 @@ final class HistoryCopier {
             }
             submitStep(this::verifyNextBlocks, isAdded -> {
                 if (isAdded) {
+                    if (damage != null) {
+                        damagedNames.add(source.file.name());
+                    }
                     finish(onNext);
                 } else {
                     verifyFile();
@@ -201,14 +213,20 @@ final class HistoryCopier {
             if (verifier == null) {
                 verifier = new HistoryFileReader(HistoryFile.readFooter(name, pending.file), pending.file);
             }
-            for (long byteCount = 0; verifiedBlockCount < verifier.info.blockCount(); ) {
-                byteCount += verifier.readSection(verifiedBlockCount++).length();
+            for (long byteCount = 0;
+                    verifiedBlockCount < verifier.info.blockCount() && damage == null && !name.isDamaged(); ) {
+                try {
+                    byteCount += verifier.readSection(verifiedBlockCount++).length();
+                } catch (DamagedFileException exception) {
+                    damage = exception;
+                }
                 if (byteCount >= volume.settings.stepBytes()) {
                     return false;
                 }
             }
-            pending.commit();
-            fileSet.addFile(verifier.info);
+            HistoryFile copy = damage == null ? verifier.info : verifier.info.markDamaged(damage);
+            pending.commit(copy.name());
+            fileSet.addFile(copy);
             return true;
         }
 

@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.OffsetRange;
+import io.postrider.replication.disk.DamagedFileException;
 import io.postrider.replication.disk.Disk;
 import io.postrider.replication.disk.DiskFile;
 import java.io.Closeable;
@@ -63,8 +64,17 @@ final class HistoryFileReader implements RunSource, Closeable {
         }
     }
 
+    /** Returns no run for a bad block of a file that is known to be damaged. */
     List<Run> readBlock(int blockIndex) throws IOException {
-        ByteReader section = new ByteReader(readSection(blockIndex));
+        ByteReader section;
+        try {
+            section = new ByteReader(readSection(blockIndex));
+        } catch (DamagedFileException exception) {
+            if (info.name().isDamaged()) {
+                return List.of();
+            }
+            throw exception;
+        }
         byte[] block = new byte[section.readInt()];
         LZ4.safeDecompressor().decompress(section.getArray(), section.getPosition(), section.getRemaining(), block, 0);
         List<Run> runs = new ArrayList<>();

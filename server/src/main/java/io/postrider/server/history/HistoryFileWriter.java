@@ -90,7 +90,7 @@ final class HistoryFileWriter {
         output.writeLong(maxMs);
         finishSection(footerStart);
         writeOutput();
-        file.commit();
+        file.commit(file.name);
         return new HistoryFile(file.name, file.getSize(), blockCount, eventBytes, minMs, maxMs);
     }
 

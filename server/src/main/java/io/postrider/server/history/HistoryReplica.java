@@ -37,6 +37,7 @@ public final class HistoryReplica implements HistoryArchive {
     private final HistoryPeers peers;
     private final HistoryCopier copier;
     private final HistoryCompactor compactor;
+    private final Scrubber scrubber;
     private EventBuffer buffer;
     private @Nullable Owner owner;
 
@@ -57,6 +58,7 @@ public final class HistoryReplica implements HistoryArchive {
         this.peers = peers;
         buffer = new EventBuffer(volume.pages);
         copier = new HistoryCopier(volume, fileSet, peers, this);
+        scrubber = new Scrubber(volume, fileSet);
         compactor = new HistoryCompactor(volume, fileSet, this);
     }
 
@@ -144,11 +146,10 @@ public final class HistoryReplica implements HistoryArchive {
                 if (bufferPosition < endPosition) {
                     flushEvents();
                 }
-                volume.runAfterQueuedWork(() ->
-                        responder.accept(new DataResponse.HistoryFiles(fileSet.getFiles().stream()
-                                .filter(file -> file.getPositions().fromOffset() < endPosition)
-                                .map(file -> new DataResponse.ListedFile(file.name(), file.fileBytes(), file.maxMs()))
-                                .toList())));
+                volume.runAfterQueuedWork(() -> responder.accept(new DataResponse.HistoryFiles(fileSet.streamAllFiles()
+                        .filter(file -> file.getPositions().fromOffset() < endPosition)
+                        .map(file -> new DataResponse.ListedFile(file.name(), file.fileBytes(), file.maxMs()))
+                        .toList())));
             }
             case HistoryRequest.ReadHistoryFile read ->
                 volume.queue.submitQuery(
@@ -196,6 +197,7 @@ public final class HistoryReplica implements HistoryArchive {
         if (owner != null && owner.getPosition() > 0) {
             copier.onTick();
             compactor.onTick(owner);
+            scrubber.onTick();
         }
     }
 
@@ -206,7 +208,7 @@ public final class HistoryReplica implements HistoryArchive {
         if (buffer.getByteCount() > 0) {
             volume.runAfterQueuedWork(buffer::releasePages);
         }
-        return bufferPosition > 0 || !fileSet.getFiles().isEmpty();
+        return bufferPosition > 0 || fileSet.streamAllFiles().findAny().isPresent();
     }
 
     private boolean hasHistory(long position) {
@@ -222,7 +224,7 @@ public final class HistoryReplica implements HistoryArchive {
             hasStarted = true;
             long position = bufferPosition;
             Predicate<HistoryFile> isLater = file -> file.getPositions().fromOffset() >= position;
-            if (fileSet.getFiles().stream().anyMatch(isLater)) {
+            if (fileSet.streamAllFiles().anyMatch(isLater)) {
                 volume.queue.submitCleanup(() -> fileSet.deleteFiles(isLater));
             }
         }
@@ -262,7 +264,7 @@ public final class HistoryReplica implements HistoryArchive {
 
     /** Disk thread. */
     private Response readFile(HistoryRequest.ReadHistoryFile request) throws IOException {
-        if (fileSet.getFiles().stream().noneMatch(file -> file.name().equals(request.name()))) {
+        if (fileSet.streamAllFiles().noneMatch(file -> file.name().equals(request.name()))) {
             return createFailure(request.name().format() + " no longer exists");
         }
         try (DiskFile file = fileSet.disk.openFile(request.name().format())) {

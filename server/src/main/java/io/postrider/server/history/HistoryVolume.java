@@ -99,8 +99,7 @@ public final class HistoryVolume {
 
     public void onTick() {
         replicas.values().forEach(HistoryReplica::onTick);
-        if (!isCheckingSpace
-                && fileSets.values().stream().anyMatch(set -> !set.getFiles().isEmpty())) {
+        if (!isCheckingSpace && fileSets.values().stream().anyMatch(set -> set.sumEventBytes() > 0)) {
             isCheckingSpace = true;
             queue.submitQuery(
                     this::evictFiles,
@@ -162,9 +161,12 @@ public final class HistoryVolume {
         // Some file systems report the space of a deleted file only later.
         for (long neededBytes = (long) (EVICTION_FACTOR * reserveBytes) - disk.getFreeBytes(); neededBytes > 0; ) {
             Map.Entry<FileSet, HistoryFile> oldest = fileSets.values().stream()
-                    .flatMap(set -> set.getFiles().stream()
+                    .flatMap(set -> set
+                            .streamAllFiles()
                             .filter(file -> file.eventBytes() > 0)
-                            .limit(1)
+                            .min(Comparator.comparingLong(
+                                    file -> file.getPositions().fromOffset()))
+                            .stream()
                             .map(file -> Map.entry(set, file)))
                     .min(Comparator.comparingLong(entry -> entry.getValue().maxMs()))
                     .orElse(null);

@@ -32,9 +32,9 @@ final class PendingFile implements Closeable {
         size += bytes.length();
     }
 
-    void commit() throws IOException {
+    void commit(HistoryFileName finalName) throws IOException {
         file.sync();
-        disk.renameFile(getTemporaryName(), name.format());
+        disk.renameFile(getTemporaryName(), finalName.format());
         disk.syncDirectory();
     }
 

@@ -56,7 +56,16 @@ final class ReplicaScan {
         if (!builder.isFinished()) {
             builder.skipOffsets(query.isBackward() ? early : late);
         }
-        return builder.buildExcerpt();
+        Excerpt excerpt = builder.buildExcerpt();
+        // These have gaps of their own, which a later one can fill.
+        for (HistoryFile file : fileSet.getDamagedFiles()) {
+            if (!excerpt.listMissingOffsets(query).isEmpty()) {
+                ReplicaScan salvage = new ReplicaScan(fileSet, scan);
+                salvage.scanSource(createSource(file));
+                excerpt = excerpt.merge(salvage.builder.buildExcerpt(), query);
+            }
+        }
+        return excerpt;
     }
 
     private void scanFiles(List<HistoryFile> files) throws IOException {
@@ -113,7 +122,7 @@ final class ReplicaScan {
             try (HistoryFileReader reader = HistoryFileReader.openFile(fileSet.disk, file)) {
                 reader.visitRuns(mailboxId, offsets, isBackward, visitor);
             } catch (DamagedFileException exception) {
-                fileSet.deleteDamagedFile(file, exception);
+                fileSet.markDamaged(file, exception);
             }
         };
     }

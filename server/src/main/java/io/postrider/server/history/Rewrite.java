@@ -51,7 +51,7 @@ final class Rewrite implements Closeable {
 
     /** Returns whether the rewrite has ended. */
     boolean runStep() throws IOException {
-        if (!fileSet.getFiles().containsAll(inputs)) {
+        if (!fileSet.streamAllFiles().toList().containsAll(inputs)) {
             return true;
         }
         if (writer == null && inputs.size() > 1) {
@@ -86,6 +86,11 @@ final class Rewrite implements Closeable {
             HistoryFile output = writer.finishFile();
             fileSet.addFile(output);
             freedBytes = inputBytes - output.eventBytes();
+            return true;
+        }
+        if (inputs.getFirst().name().isDamaged()) {
+            // Its bad blocks may have had retained events, so no intact file may take its positions.
+            fileSet.deleteFiles(candidate -> liveBytes == 0 && inputs.contains(candidate));
             return true;
         }
         merger.close();

@@ -39,14 +39,14 @@ final class RunMerger implements Closeable {
         unopenedFiles = new ArrayDeque<>(files);
     }
 
-    /** Returns null after the last run. A damaged file is deleted before the exception is thrown. */
+    /** Returns null after the last run. A damaged file is marked before the exception is thrown. */
     HistoryFileReader.@Nullable Run readRun() throws IOException {
         while (!unopenedFiles.isEmpty()) {
             HistoryFile file = unopenedFiles.removeFirst();
             try {
                 readers.add(HistoryFileReader.openFile(fileSet.disk, file));
             } catch (DamagedFileException exception) {
-                fileSet.deleteDamagedFile(file, exception);
+                fileSet.markDamaged(file, exception);
                 throw exception;
             }
             advanceCursor(new Cursor(readers.getLast()));
@@ -68,17 +68,16 @@ final class RunMerger implements Closeable {
     }
 
     private void advanceCursor(Cursor cursor) throws IOException {
-        if (++cursor.runIndex == cursor.runs.size()) {
+        for (cursor.runIndex++; cursor.runIndex == cursor.runs.size(); cursor.runIndex = 0) {
             if (cursor.nextBlockIndex == cursor.reader.info.blockCount()) {
                 return;
             }
             try {
                 cursor.runs = cursor.reader.readBlock(cursor.nextBlockIndex++);
             } catch (DamagedFileException exception) {
-                fileSet.deleteDamagedFile(cursor.reader.info, exception);
+                fileSet.markDamaged(cursor.reader.info, exception);
                 throw exception;
             }
-            cursor.runIndex = 0;
         }
         cursors.add(cursor);
     }

@@ -6,6 +6,7 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.MessageHistory;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.HistoryDescription;
 import io.postrider.protocol.history.HistoryFileName;
 import io.postrider.protocol.history.HistoryGap;
@@ -19,15 +20,18 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.replication.api.ReplicationSettings;
+import io.postrider.replication.disk.DiskFile;
 import io.postrider.server.history.HistoryReplica;
 import io.postrider.server.node.config.HistorySettings;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.Property;
+import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -142,6 +146,54 @@ final class RetentionTest {
         scenario.getMachine(1).start();
         waitForStatus(ClusterStatus::isHealthy);
         assertWholeHistory();
+    }
+
+    @Test
+    void goodBlocksOfDamagedFilesAddUpToTheWholeHistory() throws IOException {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(300);
+        scenario.scheduler.runFor(3000);
+        for (int index = 1; index <= 2; index++) {
+            SimulatedDisk disk = scenario.getMachine(index).getDisks().getFirst();
+            scenario.getMachine(index).kill();
+            try (DiskFile file =
+                    disk.openFile(listFiles(scenario.getMachine(index)).getFirst())) {
+                long position = index == 1 ? 10 : file.getSize() / 2;
+                file.write(position, List.of(Slice.of(new byte[] {(byte) ~file.read(position, 1)[0]})));
+            }
+        }
+        scenario.getMachine(0).installEmptyDisk();
+        scenario.cluster.startMachines();
+        waitForStatus(ClusterStatus::isHealthy);
+        scenario.scheduler.runFor(20_000);
+        waitForStatus(ClusterStatus::isHealthy);
+        assertWholeHistory();
+        for (int index = 1; index <= 2; index++) {
+            scenario.getMachine(index).installEmptyDisk();
+            scenario.getMachine(index).start();
+            waitForStatus(ClusterStatus::isHealthy);
+        }
+        assertWholeHistory();
+        scenario.cluster.await(scenario.operator.deleteMailbox(Selector.of(NAME), true));
+        scenario.cluster.waitUntil("no replica stores history", () -> sumStoredBytes() == 0);
+    }
+
+    @Test
+    void followersRepairDeletedAndDamagedFilesThatNobodyReads() {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(300);
+        scenario.scheduler.runFor(5000);
+        listFiles(scenario.getMachine(1))
+                .forEach(scenario.getMachine(1).getDisks().getFirst()::deleteFile);
+        listFiles(scenario.getMachine(2))
+                .forEach(scenario.getMachine(2).getDisks().getFirst()::corruptFile);
+        scenario.scheduler.runFor(30_000);
+        scenario.getMachine(0).installEmptyDisk();
+        scenario.getMachine(0).start();
+        waitForStatus(ClusterStatus::isHealthy);
+        assertWholeHistory();
+        assertThat(scenario.cluster.getMachines())
+                .allMatch(machine -> listFiles(machine).stream().noneMatch(name -> name.endsWith(".damaged")));
     }
 
     @ParameterizedTest
