@@ -320,7 +320,7 @@ public sealed interface Operation {
     @Tag(220)
     record SetRetention(@Nullable Retention retention) implements Deduplicated {}
 
-    /** Returns a {@code HistoryPage}. */
+    /** Returns a {@code HistoryPage}. It does not wait again for {@code silentShardIds}, which earlier pages have reported. */
     @Tag(221)
-    record ReadMessages(HistoryQuery query) implements Read {}
+    record ReadMessages(HistoryQuery query, List<Integer> silentShardIds) implements Read {}
 }

@@ -177,7 +177,9 @@ public sealed interface OperationResult
     record HistoryPage(
             List<StoredMessage> messages,
             List<HistoryGap> gaps,
-            @Nullable OffsetRange remainder) implements OperationResult {}
+            @Nullable OffsetRange remainder,
+            List<Integer> silentShardIds)
+            implements OperationResult {}
 
     @Tag(13)
     record LogLines(List<LogLine> lines) implements OperationResult {}

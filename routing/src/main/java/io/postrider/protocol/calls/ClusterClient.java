@@ -256,7 +256,7 @@ public class ClusterClient {
         return readMessages(mailbox, query, Long.MAX_VALUE);
     }
 
-    /** Leaves a remainder once the messages have reached {@code maxBytes}, which they can exceed by a page of about 1 MiB. */
+    /** Leaves a remainder once the messages have reached {@code maxBytes}, which they can exceed by a page of about 1 MiB, or after two waits for unreachable shards. */
     public final CompletableFuture<MessageHistory> readMessages(String mailbox, HistoryQuery query, long maxBytes) {
         return runner.runCall("readMessages", options, call -> {
             Arguments.checkMailboxName(mailbox, getCachedLimits());

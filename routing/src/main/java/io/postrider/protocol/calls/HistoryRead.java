@@ -7,6 +7,7 @@ import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.history.OffsetRange;
 import io.postrider.protocol.history.StoredMessage;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -16,9 +17,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** One call that reads a mailbox's history, page by page. All pages come from one mailbox, even if its name is reused. */
 final class HistoryRead {
+    /** Small messages take many times their size once a script has them as objects. */
+    private static final int HEAP_DIVISOR = 20;
+
+    private static final int MAX_TIMED_OUT_PAGE_COUNT = 2;
+
     private final Router router;
     private final Call<MessageHistory> call;
     private final String mailbox;
@@ -26,9 +34,11 @@ final class HistoryRead {
     private final long maxBytes;
     private final ArrayDeque<Message> messages = new ArrayDeque<>();
     private final List<HistoryGap> gaps = new ArrayList<>();
+    private final Set<Integer> silentShardIds = new TreeSet<>();
     private long byteCount;
+    private int timedOutPageCount;
 
-    /** The call ends after the page with which its messages reach {@code maxBytes}. */
+    /** The call ends after the page with which its messages reach {@code maxBytes}. With such a limit, it also bounds its waits. */
     HistoryRead(Router router, Call<MessageHistory> call, String mailbox, HistoryQuery query, long maxBytes) {
         this.router = router;
         this.call = call;
@@ -38,8 +48,8 @@ final class HistoryRead {
     }
 
     void readPage(long mailboxId, OffsetRange offsets) {
-        Operation operation =
-                new Operation.ReadMessages(query.withOffsets(offsets).withLimit(query.limit() - messages.size()));
+        Operation operation = new Operation.ReadMessages(
+                query.withOffsets(offsets).withLimit(query.limit() - messages.size()), List.copyOf(silentShardIds));
         call.setStep(router.execute(mailbox, mailboxId, RequestId.NONE, operation, (id, result) -> {
             if (result instanceof OperationResult.HistoryPage page) {
                 onPage(id, page);
@@ -60,8 +70,19 @@ final class HistoryRead {
             byteCount += stored.record().length();
         }
         gaps.addAll(page.gaps());
+        timedOutPageCount += silentShardIds.addAll(page.silentShardIds()) ? 1 : 0;
+        boolean isFull = messages.size() >= query.limit()
+                || byteCount >= maxBytes
+                || (maxBytes != Long.MAX_VALUE && timedOutPageCount >= MAX_TIMED_OUT_PAGE_COUNT);
         OffsetRange remainder = page.remainder();
-        if (remainder != null && messages.size() < query.limit() && byteCount < maxBytes) {
+        if (remainder != null && !isFull && byteCount > Runtime.getRuntime().maxMemory() / HEAP_DIVISOR) {
+            call.finish(
+                    new Failure(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            "the selected messages of '" + mailbox + "' have over " + byteCount + " bytes, a "
+                                    + HEAP_DIVISOR
+                                    + "th of this process's heap; read them in parts with a limit, or use 'postrider history'"));
+        } else if (remainder != null && !isFull) {
             call.recordProgress();
             readPage(mailboxId, remainder);
         } else {

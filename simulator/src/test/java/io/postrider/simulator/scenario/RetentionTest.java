@@ -271,15 +271,29 @@ final class RetentionTest {
         long endOffset = getEndOffset();
         scenario.moveMailbox(NAME, scenario.getMachine(1));
         sendAndHandle(50);
-        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
-                || RequestFrame.decodeFrame(frame, Role.NODE).shardId() != formerShardId;
-        scenario.cluster.getNetwork().addFilter(filter);
+        SimulatedNetwork.FrameFilter filter = dropRequests(formerShardId);
         MessageHistory history = readHistory(HistoryQuery.ALL);
         assertThat(history.gaps()).containsExactly(createGap(0, endOffset, HistoryGap.Reason.UNREACHABLE));
         assertThat(history.messages().stream().map(Message::sequence)).isEqualTo(listSequences(52, sentCount));
         assertThat(readHistory(HistoryQuery.ALL.withLimit(50)).gaps()).isEmpty();
         scenario.cluster.getNetwork().removeFilter(filter);
         assertWholeHistory();
+    }
+
+    @Test
+    void readWaitsOnceForAnUnreachableShardThatHasManyRanges() {
+        startCluster(3, UNLIMITED);
+        int formerShardId = scenario.history.findMailbox(NAME).shardId;
+        for (int hop = 1; hop <= 31; hop++) {
+            sendAndHandle(5);
+            scenario.moveMailbox(NAME, scenario.getMachine(hop % 2));
+        }
+        dropRequests(formerShardId);
+        long startMs = scenario.scheduler.getNowMs();
+        MessageHistory history = readHistory(HistoryQuery.ALL);
+        assertThat(scenario.scheduler.getNowMs() - startMs).isLessThan(8000);
+        assertThat(history.gaps()).hasSize(16).allMatch(gap -> gap.reason() == HistoryGap.Reason.UNREACHABLE);
+        assertThat(history.messages()).hasSize(15 * 5);
     }
 
     @Test
@@ -311,6 +325,13 @@ final class RetentionTest {
         scenario.cluster.await(scenario.operator.createMailbox(createSpec(retention)));
         stream = scenario.openStream(NAME);
         sentCount = 1;
+    }
+
+    private SimulatedNetwork.FrameFilter dropRequests(int shardId) {
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || RequestFrame.decodeFrame(frame, Role.NODE).shardId() != shardId;
+        scenario.cluster.getNetwork().addFilter(filter);
+        return filter;
     }
 
     private MailboxSpec createSpec(Retention retention) {

@@ -10,6 +10,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -69,7 +70,8 @@ public final class HistoryServer {
     }
 
     /** Starts to read a page, and returns its token, or 0 if it must wait for other reads. */
-    public long startRead(Mailbox mailbox, RetainedHistory history, HistoryQuery query) {
+    public long startRead(Mailbox mailbox, RetainedHistory history, Operation.ReadMessages operation) {
+        HistoryQuery query = operation.query();
         if (readsByToken.size() >= MAX_READ_COUNT) {
             waitingMailboxIds.add(mailbox.id);
             return 0;
@@ -80,7 +82,7 @@ public final class HistoryServer {
         int maxBytes = CHUNKS_PER_PAGE * leadership.context.settings().chunkBytes();
         PageRead pageRead =
                 new PageRead(mailbox, history.createView(mailbox, leadership.clock.getNowMs()), query, maxBytes);
-        pageRead.start(mailbox.id, this::scanShard, () -> {
+        pageRead.start(mailbox.id, this::scanShard, operation.silentShardIds(), () -> {
             read.page = pageRead.buildPage(mailbox.readerOffsets.toReaderOffset(history.getFirstOffset()));
             read.expiry = leadership.schedule(RESULT_LIFETIME_MS, () -> endRead(token));
             leadership.execute(() -> onReadFinished.accept(mailbox.id));

@@ -16,6 +16,8 @@ import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class PageRead {
     /** Where the segments end, if the page does not reach the end of the query. */
     private long plannedBoundary;
 
+    private final Set<Integer> silentShardIds = new TreeSet<>();
     private final OffsetRange stagedOffsets;
     private int pendingCount;
 
@@ -81,7 +84,7 @@ final class PageRead {
     }
 
     /** Runs {@code onDone} once {@link #buildPage} may be called, which can be at once. */
-    void start(long mailboxId, Scanner scanner, Runnable onDone) {
+    void start(long mailboxId, Scanner scanner, List<Integer> skippedShardIds, Runnable onDone) {
         Runnable onStepDone = () -> {
             if (--pendingCount == 0) {
                 onDone.run();
@@ -94,11 +97,19 @@ final class PageRead {
                 HistoryScan scan = new HistoryScan(mailboxId, segment.query, span.minMs(), span.maxMs(), maxBytes);
                 for (int shardId : span.shardIds()) {
                     pendingCount++;
-                    scanner.scanShard(shardId, scan, excerpt -> {
+                    Consumer<Excerpt> onScanned = excerpt -> {
                         segment.excerpt =
                                 segment.excerpt == null ? excerpt : segment.excerpt.merge(excerpt, segment.query);
+                        if (excerpt.isUncertain() && excerpt.covered().isEmpty()) {
+                            silentShardIds.add(shardId);
+                        }
                         onStepDone.run();
-                    });
+                    };
+                    if (skippedShardIds.contains(shardId)) {
+                        onScanned.accept(Excerpt.createEmpty(segment.query, true));
+                    } else {
+                        scanner.scanShard(shardId, scan, onScanned);
+                    }
                 }
             }
         }
@@ -139,7 +150,10 @@ final class PageRead {
         }
         OffsetRange remainder = query.getOffsetsAfter(boundary);
         return new OperationResult.HistoryPage(
-                query.isBackward() ? messages.reversed() : messages, gaps, remainder.isEmpty() ? null : remainder);
+                query.isBackward() ? messages.reversed() : messages,
+                gaps,
+                remainder.isEmpty() ? null : remainder,
+                List.copyOf(silentShardIds));
     }
 
     private void addSegments(

@@ -17,7 +17,6 @@ import io.postrider.core.state.DeletionRules;
 import io.postrider.core.state.Failures;
 import io.postrider.core.state.Ownership;
 import io.postrider.core.state.ShardState;
-import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
@@ -74,21 +73,21 @@ public final class OperationEvaluator {
     }
 
     private @Nullable OperationResult evaluateOperation(Item item, @Nullable Mailbox mailbox) {
-        if (item.operation instanceof Operation.ReadMessages(HistoryQuery query)
-                && history.hasRead(item.resumeToken, item.request.mailboxId(), query)) {
+        if (item.operation instanceof Operation.ReadMessages read
+                && history.hasRead(item.resumeToken, item.request.mailboxId(), read.query())) {
             // The read continues after a move, so that it also ends for a mailbox that keeps moving.
             return history.findPage(item.resumeToken);
         }
         return mailbox == null ? evaluateAbsent(item) : evaluatePresent(item, mailbox);
     }
 
-    private @Nullable OperationResult startRead(Item item, Mailbox mailbox, HistoryQuery query) {
+    private @Nullable OperationResult startRead(Item item, Mailbox mailbox, Operation.ReadMessages read) {
         if (mailbox.history == null) {
             return new Failure(
                     ErrorCode.INVALID_ARGUMENT,
                     "mailbox '" + mailbox.name + "' has no retention, and so no history; use setRetention");
         }
-        item.resumeToken = history.startRead(mailbox, mailbox.history, query);
+        item.resumeToken = history.startRead(mailbox, mailbox.history, read);
         return history.findPage(item.resumeToken);
     }
 
@@ -181,7 +180,7 @@ public final class OperationEvaluator {
                                 .map(Failures::describeFailedEvent)
                                 .toList(),
                         list.afterId());
-            case Operation.ReadMessages read -> startRead(item, mailbox, read.query());
+            case Operation.ReadMessages read -> startRead(item, mailbox, read);
             case Operation.ReadLog read -> readLog(mailbox, read.afterId());
             // The mailbox arrived after the request, so the change has not been logged.
             default -> requestRetry(item, 0);
