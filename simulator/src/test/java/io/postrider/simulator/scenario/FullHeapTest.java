@@ -78,6 +78,28 @@ class FullHeapTest {
     }
 
     @Test
+    void arrivalThatFollowersHaveYetToReportRefusesNoOperation() {
+        scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        cluster.getHandlers().setBehavior(run -> run.writeField(HEAP_BYTES / 9));
+        scenario.openStream("rig");
+        scenario.waitUntilHandled("rig");
+        cluster.getHandlers().setBehavior(_ -> {});
+        long freeBytes = HEAP_BYTES / 100 * 35 - getMaxUsedBytes();
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(freeBytes));
+
+        for (int index = 1; index <= 6; index++) {
+            scenario.scheduler.runFor(3000);
+            cluster.await(scenario.startMove("rig", scenario.getMachine(index % 3)));
+            scenario.scheduler.runFor(50 * index);
+            cluster.await(scenario.operator.attachGroup(
+                    Selector.of("rig"), HandlerRuntime.defineGroup("group-" + index, "version 1")));
+        }
+
+        assertThat(getMaxUsedBytes()).isLessThan(HEAP_BYTES / 100 * 68);
+        scenario.finishAndCheck();
+    }
+
+    @Test
     void newSenderReachesALargeMailboxDuringAShortage() {
         scenario.createMailbox("rig", scenario.getMachine(0), "check");
         cluster.getHandlers().setBehavior(run -> run.writeField(HEAP_BYTES / 20));

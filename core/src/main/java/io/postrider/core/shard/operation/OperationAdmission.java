@@ -109,6 +109,10 @@ final class OperationAdmission {
                 }
                 Failure failure =
                         codeFailure != null ? codeFailure : leadership.growth.checkOperation(mailbox, operation);
+                if (failure != null && codeFailure == null && leadership.heap.isShortageUnconfirmed()) {
+                    // The caller repeats an item without a verdict.
+                    continue;
+                }
                 Operation accepted = router == null ? operation : router.routeMailbox(mailbox);
                 verdicts.put(item, failure == null ? accepted : new Operation.Refuse(failure));
                 if (failure == null) {

@@ -57,6 +57,14 @@ public final class HeapAdmission {
                 && byteCount <= budget.getFreeBytes(HeapLevel.MESSAGES);
     }
 
+    /** Returns whether a follower is above a level only if its report lacks the shard's latest growth. The next reports decide. */
+    public boolean isShortageUnconfirmed() {
+        return followerUsages.stream().anyMatch(usage -> {
+            long freeBytes = HeapLevel.GROWTH.computeLimitBytes(usage.maxBytes()) - usage.usedBytes();
+            return freeBytes >= 0 && freeBytes < getUnreportedBytes();
+        });
+    }
+
     /** Returns null unless a heap is too full for new mailboxes and groups. */
     public @Nullable Failure checkSpace() {
         Failure failure = budget.checkSpace();
@@ -64,7 +72,7 @@ public final class HeapAdmission {
         return follower == null
                 ? failure
                 : new Failure(
-                        ErrorCode.LIMIT_EXCEEDED,
+                        isShortageUnconfirmed() ? ErrorCode.UNAVAILABLE : ErrorCode.LIMIT_EXCEEDED,
                         FOLLOWER_HEAP + HeapBudget.describeUsage(follower, HeapLevel.FOLLOWER_CREATION));
     }
 
