@@ -111,7 +111,7 @@ public final class CommandApplier {
             case Command.RecordRestore restore -> RecoveryApplier.recordRestore(state, restore);
             case Command.VerifyReader verify -> RestartGuard.verifyReader(state, verify);
             case Command.FinishRecovery _ -> state.recovery.isSuspended = false;
-            case Command.RecordUnnamed unnamed -> RecoveryApplier.recordUnnamedMailboxes(state, unnamed);
+            case Command.RecordUnnamed unnamed -> state.setUnnamedMailboxes(unnamed.mailboxIds());
             case Command.ForgetDeletion forget -> {
                 state.deletions.remove(forget.mailboxId());
                 state.deletionNotices.remove(forget.mailboxId());

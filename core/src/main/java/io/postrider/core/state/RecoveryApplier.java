@@ -84,11 +84,6 @@ final class RecoveryApplier {
         mailbox.getOrCreateOutbox().recordRecovery(0, doubtMs);
     }
 
-    static void recordUnnamedMailboxes(ShardState state, Command.RecordUnnamed command) {
-        state.recovery.unnamedMailboxIds.clear();
-        state.recovery.unnamedMailboxIds.addAll(command.mailboxIds());
-    }
-
     private static void markRepeatableEvents(ShardState state, Mailbox mailbox) {
         // The offset of a mailbox that no shard serves is its clock.
         long nowMs = mailbox.clockOffsetMs + (state.findMailbox(mailbox.id) == mailbox ? state.clockMs : 0);

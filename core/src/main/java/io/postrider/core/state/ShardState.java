@@ -115,15 +115,26 @@ public final class ShardState {
     public List<DirectoryRequest.NamedLocation> findNames(List<String> names) {
         if (mailboxesByName == null) {
             mailboxesByName = new HashMap<>();
-            for (Mailbox mailbox : getMailboxes()) {
-                mailboxesByName.put(mailbox.name, mailbox);
-            }
+            getMailboxes().forEach(this::indexName);
         }
         return names.stream()
                 .map(mailboxesByName::get)
                 .filter(Objects::nonNull)
                 .map(mailbox -> new DirectoryRequest.NamedLocation(mailbox.name, getLocation(mailbox)))
                 .toList();
+    }
+
+    /** After a forced recovery, the directory may list another mailbox under the name of one that keeps running. */
+    private void indexName(Mailbox mailbox) {
+        if (mailboxesByName != null && !recovery.unnamedMailboxIds.contains(mailbox.id)) {
+            mailboxesByName.put(mailbox.name, mailbox);
+        }
+    }
+
+    void setUnnamedMailboxes(List<Long> mailboxIds) {
+        recovery.unnamedMailboxIds.clear();
+        recovery.unnamedMailboxIds.addAll(mailboxIds);
+        mailboxesByName = null;
     }
 
     /** Returns the mailbox of this shard to which {@code effect} sends, if {@code source} has a channel to it. */
@@ -215,9 +226,7 @@ public final class ShardState {
     void addMailbox(Mailbox mailbox) {
         mailbox.snapshotNumber = snapshotNumber;
         mailboxes.put(mailbox.id, mailbox);
-        if (mailboxesByName != null) {
-            mailboxesByName.put(mailbox.name, mailbox);
-        }
+        indexName(mailbox);
         hints.remove(mailbox.id);
         history.onMailboxAdded(mailbox);
         heap.measureMailbox(mailbox);

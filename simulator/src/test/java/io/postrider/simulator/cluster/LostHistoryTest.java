@@ -10,8 +10,10 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.HandlerRuntime;
@@ -19,6 +21,7 @@ import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -294,6 +297,26 @@ class LostHistoryTest extends RecoveryTestBase {
     }
 
     @Test
+    void siteLookupFindsAMailboxOnlyWhileItHasItsName() {
+        loseChanges(
+                () -> {
+                    deleteMailbox(NAME);
+                    createMailbox(NAME, destinationShardId);
+                    createMailbox(OTHER_NAME, destinationShardId);
+                },
+                DIRECTORY_SHARD_ID);
+
+        assertThat(findNamesAt(destinationShardId)).containsExactly(OTHER_NAME);
+        deleteMailbox(NAME);
+        createMailbox(NAME, destinationShardId);
+        assertThat(findNamesAt(destinationShardId)).containsExactly(NAME, OTHER_NAME);
+        deleteMailbox(NAME);
+        assertThat(findNamesAt(destinationShardId)).containsExactly(OTHER_NAME);
+        fixture.await(fixture.getOperator().recover(RecoveryMode.ACCEPT_DATA_LOSS));
+        assertThat(findNamesAt(destinationShardId)).containsExactly(NAME, OTHER_NAME);
+    }
+
+    @Test
     void deletionThatOnlyTheShardLostStaysInEffectAfterARecoveryOfTheDirectory() {
         loseChanges(() -> {}, DIRECTORY_SHARD_ID);
 
@@ -356,6 +379,15 @@ class LostHistoryTest extends RecoveryTestBase {
                         && requestClass.isInstance(
                                 RequestFrame.CODEC.decode(frame).request())));
         return isDropping;
+    }
+
+    private List<String> findNamesAt(int shardId) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        fixture.getClient()
+                .router()
+                .callUntilAvailable(shardId, new DataRequest.FindNames(List.of(NAME, OTHER_NAME)), response::complete);
+        return ((DataResponse.FoundNames) fixture.await(response))
+                .entries().stream().map(DirectoryRequest.NamedLocation::name).toList();
     }
 
     private void startMove(int shardId) {
