@@ -25,9 +25,9 @@ public record ReleasedMessages(long keptEventCount, long keptByteCount, long dis
                 0, 0, discardedCount + countMessages(mailbox, endOffset - keptEventCount, endOffset));
     }
 
-    /** Only groups cause other events, so a mailbox that never had one need not read its records. */
+    /** Only groups and stamps cause other events, so a mailbox that never had one need not read its records. */
     private static long countMessages(Mailbox mailbox, long fromOffset, long endOffset) {
-        return mailbox.lastGroupId == 0
+        return mailbox.lastGroupId == 0 && mailbox.lastEventTimeMs == 0
                 ? endOffset - fromOffset
                 : mailbox.inbox.countMessages(fromOffset, endOffset, 0);
     }

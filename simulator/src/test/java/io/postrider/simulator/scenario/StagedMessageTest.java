@@ -17,6 +17,7 @@ import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.HistoryListener;
+import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.history.SentMessage;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device's messages are staged behind those of a delayed sender. They meet faults, operations and limits. */
 class StagedMessageTest {
@@ -97,6 +99,51 @@ class StagedMessageTest {
         scenario.finishAndCheck();
         assertThat(staged.acceptance.readerOffset())
                 .isGreaterThan(delayed.messages.getLast().acceptance.readerOffset());
+    }
+
+    @Test
+    void newSubscriptionStartsAfterTheAcknowledgedMessages() {
+        stageMessage();
+        var subscription = scenario.operator.openSubscription("rig", "reader");
+        scheduler.runFor(1000);
+        assertThat(subscription).isNotDone();
+
+        isDelaying = false;
+        scenario.cluster.await(subscription);
+        assertThat(device.messages.getLast().acceptance).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 300, 2500})
+    void idleRelaysDelayAMessageToTheirHubOnlyForAQuery(int pauseMs) {
+        MailboxHistory hub = scenario.createMailbox("hub", scenario.getMachine(1), "watchdog");
+        SenderHistory sender = scenario.openSender(null);
+        List<SendStream> streams = new ArrayList<>();
+        for (int index = 0; index < 6; index++) {
+            streams.add(sender.getStream(
+                    scenario.createMailbox("relay/" + index, scenario.getMachine(index % 3), "relay").name));
+        }
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().mailbox().equals(hub.name)) {
+                run.emitEffect(new Effect.SetTimer("silence", 30_000, false));
+            } else if (run.getInvocation().message() != null) {
+                scenario.history.emitMessage(run, hub.name, 0);
+            }
+        });
+        for (int index = 0; index < 40; index++) {
+            int expectedCount = index + 1;
+            streams.get(index % streams.size()).sendMessage(20);
+            assertThat(scheduler.runUntil(
+                            () -> hub.events.stream()
+                                            .filter(event -> event.message() != null)
+                                            .count()
+                                    == expectedCount,
+                            150))
+                    .as("message %d", index)
+                    .isTrue();
+            scheduler.runFor(pauseMs);
+        }
     }
 
     @Test

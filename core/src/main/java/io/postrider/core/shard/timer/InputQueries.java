@@ -14,8 +14,8 @@ final class InputQueries {
     /** The sequence of an alignment that applies no blocked time. */
     static final long NO_BLOCK = -1;
 
-    /** A later retry waits for the next check of a timer or a stage. */
-    private static final int MAX_PROMPT_RETRY_MS = 16;
+    /** A query that is later than its retry by this plus twice the delay begins a new wait. */
+    private static final int MAX_RETRY_SLACK_MS = 20;
 
     private final Leadership leadership;
     private final TimeSettings settings;
@@ -36,6 +36,9 @@ final class InputQueries {
                 || progress.nextQueryMs > leadership.clock.getNowMs()
                 || frontier.remainingQueryCount == 0) {
             return false;
+        }
+        if (leadership.clock.getNowMs() > progress.nextQueryMs + 2L * progress.retryDelayMs + MAX_RETRY_SLACK_MS) {
+            progress.retryDelayMs = 0;
         }
         frontier.remainingQueryCount--;
         progress.awaitsAnswer = true;
@@ -61,7 +64,7 @@ final class InputQueries {
                 mailbox.channels.asList().size() / settings.queriesPerMs());
         progress.nextQueryMs = leadership.clock.getNowMs() + delayMs;
         notifyListener(mailbox);
-        if (delayMs > 0 && (delayMs <= MAX_PROMPT_RETRY_MS || expectedWaitMs != 0)) {
+        if (delayMs > 0 && (!hasAdvanced || delayMs <= MAX_RETRY_SLACK_MS)) {
             leadership.schedule(delayMs, () -> notifyListener(mailbox));
         }
     }

@@ -140,7 +140,7 @@ final class LinkPromises {
         });
     }
 
-    /** Returns whether the answer follows a new message, is a large step, or is part of a pass around a cycle. */
+    /** Returns whether the answer follows a new message, is a large step or nearly current, or is part of a pass around a cycle. */
     private boolean recordAnswer(
             Mailbox mailbox, Channel channel, long sequence, long startMs, OperationResult.Promised answer) {
         InputProgress progress = channel.getOrCreateProgress();
@@ -152,6 +152,7 @@ final class LinkPromises {
         boolean hasAdvanced = previous == null
                 || progress.sequence != sequence
                 || promiseMs > progress.promiseMs + mailbox.getToleranceMs() / 2
+                || (promiseMs > progress.promiseMs && promiseMs >= previous.nowMs() - mailbox.getToleranceMs() / 2)
                 || answer.tentativeLeadsMs().size()
                         > previous.tentativeLeadsMs().size();
         progress.answer = answer;

@@ -57,6 +57,7 @@ public final class StageDriver {
         Merge merge = mailbox.stage == null ? null : merges.get(mailbox.id);
         boolean isOrdered = switch (operation) {
             case Operation.AttachGroups _ -> true;
+            case Operation.OpenSubscription open -> mailbox.findSubscription(open.name()) == null;
             case Operation.ReplaceGroup replace -> !replace.immediate();
             case Operation.SetParams set -> !set.immediate();
             case Operation.DetachGroup detach -> !detach.force();
