@@ -5,6 +5,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.history.Excerpt;
 import io.postrider.protocol.history.HistoryFileName;
+import io.postrider.protocol.history.HistoryState;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MoveGain;
 import java.util.List;
@@ -18,8 +19,10 @@ public sealed interface DataResponse extends Response {
     @Tag(221)
     record HistoryFiles(List<ListedFile> files) implements DataResponse {}
 
-    /** {@code maxMs} is the time of its newest event. */
-    record ListedFile(HistoryFileName name, long byteCount, long maxMs) {}
+    record ListedFile(HistoryFileName name, long byteCount) {}
+
+    @Tag(223)
+    record HistoryChecked(HistoryState state) implements DataResponse {}
 
     @Tag(222)
     record HistoryBytes(byte[] bytes) implements DataResponse {}

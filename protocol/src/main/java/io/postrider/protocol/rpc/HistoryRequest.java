@@ -18,7 +18,7 @@ public sealed interface HistoryRequest extends Request {
     @Tag(224)
     record ReadHistoryFile(HistoryFileName name, long position) implements HistoryRequest {}
 
-    /** Answered with {@code Done} unless the replica may lack history before {@code position} that its peers have. */
+    /** Answered with {@code HistoryChecked}, which is about the history up to at least {@code position}. */
     @Tag(225)
     record CheckHistory(long position) implements HistoryRequest {}
 }

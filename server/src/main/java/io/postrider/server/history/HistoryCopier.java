@@ -13,6 +13,7 @@ import io.postrider.replication.disk.DiskQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -50,7 +51,15 @@ final class HistoryCopier {
     private long nextRoundMs;
     private @Nullable Long silentSinceMs;
     private boolean isRunning;
+    private boolean isShortOfSpace;
     private long copiedBytes;
+
+    private enum Outcome {
+        FINISHED,
+        NO_SPACE,
+        /** A peer has failed or has replaced a file, so the round must be repeated. */
+        INTERRUPTED
+    }
 
     private record Source(NodeInfo peer, DataResponse.ListedFile file) {}
 
@@ -66,6 +75,11 @@ final class HistoryCopier {
     boolean isComplete() {
         return replica.listHoles().stream()
                 .allMatch(hole -> hole.subtract(acceptedHoles).isEmpty());
+    }
+
+    /** Returns whether a peer has history that does not fit on this disk. */
+    boolean isShortOfSpace() {
+        return isShortOfSpace && !replica.listHoles().isEmpty();
     }
 
     long getCopiedBytes() {
@@ -87,21 +101,27 @@ final class HistoryCopier {
 
     private void onListed(List<OffsetRange> holes, Map<NodeInfo, Response> responses) {
         List<Source> sources = new ArrayList<>();
+        Map<NodeInfo, Long> missingCounts = new HashMap<>();
         responses.forEach((peer, response) -> {
             if (response instanceof DataResponse.HistoryFiles listing) {
                 listing.files().forEach(file -> sources.add(new Source(peer, file)));
+                missingCounts.put(peer, countMissing(holes, listing));
             }
         });
+        // Replicas cut their files differently, so files from several peers would overlap.
         sources.sort(Comparator.comparing((Source source) -> source.file.name().isDamaged())
+                .thenComparingLong(source -> missingCounts.getOrDefault(source.peer, 0L))
+                .thenComparingLong(source -> source.peer.id())
                 .thenComparingLong(source -> -source.file.name().positions().beforeOffset()));
         long nowMs = volume.loop.getMonotonicMs();
         boolean hasSilentPeer = responses.values().stream().anyMatch(Failure.class::isInstance);
         silentSinceMs = hasSilentPeer ? Objects.requireNonNullElse(silentSinceMs, nowMs) : null;
         boolean isConclusive = silentSinceMs == null || nowMs - silentSinceMs >= volume.settings.peerTimeoutMs();
-        copyFiles(sources.iterator(), isSuccessful -> {
+        copyFiles(sources.iterator(), outcome -> {
             isRunning = false;
             nextRoundMs = volume.loop.getMonotonicMs() + RETRY_DELAY_MS;
-            if (isSuccessful && isConclusive) {
+            isShortOfSpace = outcome == Outcome.NO_SPACE || (isShortOfSpace && outcome == Outcome.INTERRUPTED);
+            if (outcome != Outcome.INTERRUPTED && isConclusive) {
                 List<OffsetRange> filled = fileSet.getFiles().stream()
                         .map(HistoryFile::getPositions)
                         .toList();
@@ -112,8 +132,19 @@ final class HistoryCopier {
         });
     }
 
-    /** Reports false if a peer has failed or has replaced a file, so that the round must be repeated. */
-    private void copyFiles(Iterator<Source> sources, Consumer<Boolean> onEnded) {
+    /** Returns the number of positions in {@code holes} that {@code listing} cannot fill. */
+    private static long countMissing(List<OffsetRange> holes, DataResponse.HistoryFiles listing) {
+        List<OffsetRange> listed = listing.files().stream()
+                .filter(file -> !file.name().isDamaged())
+                .map(file -> file.name().positions())
+                .toList();
+        return holes.stream()
+                .flatMap(hole -> hole.subtract(listed).stream())
+                .mapToLong(range -> range.beforeOffset() - range.fromOffset())
+                .sum();
+    }
+
+    private void copyFiles(Iterator<Source> sources, Consumer<Outcome> onEnded) {
         List<OffsetRange> holes = replica.listHoles();
         while (sources.hasNext() && !replica.isClosed()) {
             Source source = sources.next();
@@ -127,13 +158,13 @@ final class HistoryCopier {
                 return;
             }
         }
-        onEnded.accept(true);
+        onEnded.accept(Outcome.FINISHED);
     }
 
     private final class Download {
         private final Source source;
         private final Runnable onNext;
-        private final Consumer<Boolean> onEnded;
+        private final Consumer<Outcome> onEnded;
         private final HistoryFileName name;
 
         // These belong to the disk thread.
@@ -142,7 +173,7 @@ final class HistoryCopier {
         private int verifiedBlockCount;
         private @Nullable DamagedFileException damage;
 
-        Download(Source source, Runnable onNext, Consumer<Boolean> onEnded) {
+        Download(Source source, Runnable onNext, Consumer<Outcome> onEnded) {
             this.source = source;
             this.onNext = onNext;
             this.onEnded = onEnded;
@@ -158,8 +189,7 @@ final class HistoryCopier {
                 if (hasSpace) {
                     requestBytes(0);
                 } else {
-                    volume.recordEviction(source.file.maxMs());
-                    onEnded.accept(true);
+                    onEnded.accept(Outcome.NO_SPACE);
                 }
             });
         }
@@ -177,7 +207,7 @@ final class HistoryCopier {
                     submitStep(
                             () -> appendBytes(bytes), size -> requestBytes(bytes.length == 0 ? Long.MAX_VALUE : size));
                 } else {
-                    finish(() -> onEnded.accept(false));
+                    finish(() -> onEnded.accept(Outcome.INTERRUPTED));
                 }
             });
         }
@@ -241,7 +271,7 @@ final class HistoryCopier {
                     damagedNames.add(source.file.name());
                     finish(onNext);
                 } else {
-                    finish(() -> onEnded.accept(false));
+                    finish(() -> onEnded.accept(Outcome.INTERRUPTED));
                 }
             });
         }

@@ -1,6 +1,8 @@
 package io.postrider.server.history;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.history.HistoryState;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.HistoryRequest;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.replication.api.Replica;
@@ -28,7 +30,7 @@ final class HistoryPeers {
         final long position;
         long askedAtMs;
         boolean isPending;
-        boolean isComplete;
+        HistoryState state = HistoryState.COPYING;
 
         Check(long position) {
             this.position = position;
@@ -73,8 +75,8 @@ final class HistoryPeers {
         }
     }
 
-    /** Returns whether {@code peer} has recently had all history up to about {@code position}, and asks it again. */
-    boolean isCompleteAt(NodeInfo peer, long position) {
+    /** Returns the recent state of {@code peer} up to about {@code position}, and asks it again. */
+    HistoryState checkPeer(NodeInfo peer, long position) {
         long nowMs = router.getLoop().getMonotonicMs();
         checksByNodeId.values().removeIf(check -> nowMs - check.askedAtMs > CHECK_LIFETIME_MS);
         Check check = checksByNodeId.computeIfAbsent(peer.id(), _ -> new Check(position));
@@ -83,9 +85,11 @@ final class HistoryPeers {
             check.askedAtMs = nowMs;
             callPeer(peer, new HistoryRequest.CheckHistory(check.position), CHECK_TIMEOUT_MS, response -> {
                 check.isPending = false;
-                check.isComplete = response instanceof Response.Done;
+                check.state = response instanceof DataResponse.HistoryChecked checked
+                        ? checked.state()
+                        : HistoryState.COPYING;
             });
         }
-        return check.isComplete;
+        return check.state;
     }
 }

@@ -7,6 +7,7 @@ import io.postrider.protocol.history.Excerpt;
 import io.postrider.protocol.history.HistoryFileName;
 import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.history.HistoryScan;
+import io.postrider.protocol.history.HistoryState;
 import io.postrider.protocol.history.OffsetRange;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataResponse;
@@ -148,7 +149,7 @@ public final class HistoryReplica implements HistoryArchive {
                 }
                 volume.runAfterQueuedWork(() -> responder.accept(new DataResponse.HistoryFiles(fileSet.streamAllFiles()
                         .filter(file -> file.getPositions().fromOffset() < endPosition)
-                        .map(file -> new DataResponse.ListedFile(file.name(), file.fileBytes(), file.maxMs()))
+                        .map(file -> new DataResponse.ListedFile(file.name(), file.fileBytes()))
                         .toList())));
             }
             case HistoryRequest.ReadHistoryFile read ->
@@ -157,17 +158,17 @@ public final class HistoryReplica implements HistoryArchive {
                         responder,
                         exception -> responder.accept(createFailure(String.valueOf(exception.getMessage()))));
             case HistoryRequest.CheckHistory(long position) ->
-                responder.accept(hasHistory(position) ? Response.DONE : createFailure("its history is incomplete"));
+                responder.accept(new DataResponse.HistoryChecked(getState(position)));
         }
     }
 
-    /**
-     * Returns whether the member {@code node} is known to have all history that this shard can still provide. A caller that gets
-     * false must ask again, because the answer of another node arrives later.
-     */
-    public boolean isCompleteAt(NodeInfo node) {
+    /** Returns the last known state of the member {@code node}. The answer of another node arrives later, so the caller must repeat this. */
+    public HistoryState checkMember(NodeInfo node) {
+        if (owner != null && owner.getPosition() == 0) {
+            return HistoryState.COMPLETE;
+        }
         long position = owner == null ? 0 : owner.getPosition();
-        return position == 0 || (peers.isSelf(node) ? hasHistory(position) : peers.isCompleteAt(node, position));
+        return peers.isSelf(node) ? getState(position) : peers.checkPeer(node, position);
     }
 
     /** Returns the size of the events in the files and buffers, including discarded ones. */
@@ -211,8 +212,11 @@ public final class HistoryReplica implements HistoryArchive {
         return bufferPosition > 0 || fileSet.streamAllFiles().findAny().isPresent();
     }
 
-    private boolean hasHistory(long position) {
-        return owner != null && owner.getPosition() >= position && copier.isComplete();
+    HistoryState getState(long position) {
+        if (owner == null || owner.getPosition() < position || !copier.isComplete()) {
+            return HistoryState.COPYING;
+        }
+        return copier.isShortOfSpace() ? HistoryState.SHORT_OF_SPACE : HistoryState.COMPLETE;
     }
 
     /**

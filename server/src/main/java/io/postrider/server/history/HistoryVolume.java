@@ -2,6 +2,7 @@ package io.postrider.server.history;
 
 import io.postrider.core.log.PageAllocator;
 import io.postrider.protocol.history.HistoryFileName;
+import io.postrider.protocol.history.HistoryState;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.disk.DamagedFileException;
@@ -121,6 +122,9 @@ public final class HistoryVolume {
         replicas.forEach((shardId, replica) -> {
             if (replica.isCopying()) {
                 problems.add(nodeName + " is copying the history of shard " + shardId + " from its peers");
+            } else if (replica.getState(0) == HistoryState.SHORT_OF_SPACE) {
+                problems.add("the disk of " + nodeName + " has no space for all history of shard " + shardId
+                        + ", so no replica of that shard can be drained to it; add space, or shorten the retention");
             }
         });
         return problems;

@@ -60,7 +60,8 @@ class PlantedBugTest {
     @Test
     void snapshotWithoutItsHistoryViolatesRetention() throws Exception {
         Patch patch = new Patch("core.shard.DataShard", "context.archive().flushEvents();", "");
-        assertThat(findViolation("random seeds", "HISTORY", List.of(patch)))
+        assertThat(Probe.findViolation("history", "HISTORY")).isEmpty();
+        assertThat(findViolation("history", "HISTORY", List.of(patch)))
                 .startsWith("HISTORY")
                 .contains("without a cause");
     }
@@ -71,7 +72,7 @@ class PlantedBugTest {
                 "core.history.ShardHistory",
                 "if (history != null && byteCount > 0) {",
                 "if (history != null && byteCount < 0) {");
-        assertThat(findViolation("random seeds", "HISTORY", List.of(patch)))
+        assertThat(findViolation("history", "HISTORY", List.of(patch)))
                 .startsWith("HISTORY")
                 .contains("without a cause");
     }

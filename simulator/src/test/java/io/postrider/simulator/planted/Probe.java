@@ -2,6 +2,7 @@ package io.postrider.simulator.planted;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -43,6 +44,7 @@ public final class Probe {
                 case "leader returns" -> returnIsolatedLeader(new Scenario(1, Scenario.createSpec(3), properties));
                 case "delayed heartbeats" -> delayHeartbeats(new Scenario(1, ClusterSpec.ofMachines(3), properties));
                 case "blocked device" -> blockDevice(new Scenario(1, ClusterSpec.ofMachines(3), properties));
+                case "history" -> readHistoryAfterMoveAndReboot(new Scenario(1, Scenario.createSpec(3), properties));
                 case "old disk" -> restoreOldDisk(new Scenario(1, Scenario.createSpec(3), properties));
                 case "commands precede messages" ->
                     interleaveCommandsWithMessages(new Scenario(
@@ -55,6 +57,23 @@ public final class Probe {
         } catch (Violation violation) {
             return violation.getMessage();
         }
+    }
+
+    /** Snapshots and a collection precede the read. */
+    private static void readHistoryAfterMoveAndReboot(Scenario scenario) {
+        MailboxHistory mailbox = scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check");
+        scenario.cluster.await(scenario.operator.setRetention(Selector.of(MAILBOX), Retention.ofBytes(1 << 30)));
+        SendStream stream = scenario.openStream(MAILBOX);
+        for (int round = 0; round < 20; round++) {
+            scenario.sendMessages(stream, 100);
+            scenario.waitUntilHandled(MAILBOX);
+        }
+        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        scenario.cluster.startMachines();
+        scenario.waitUntilSettled();
+        scenario.moveMailbox(MAILBOX, scenario.getMachine(1));
+        scenario.scheduler.runFor(30_000);
+        scenario.checkHistory(mailbox);
     }
 
     private static void runSeeds(Set<Property> properties) {

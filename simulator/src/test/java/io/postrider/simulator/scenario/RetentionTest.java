@@ -134,6 +134,36 @@ final class RetentionTest {
     }
 
     @Test
+    void drainWaitsUntilTheHistoryFitsAndCopiesItOnce() {
+        startCluster(3, UNLIMITED);
+        for (int round = 0; round < 100; round++) {
+            sendAndHandle(100);
+        }
+        scenario.scheduler.runFor(3000);
+        long storedBytes = sumStoredBytes();
+        SimulatedMachine added = scenario.cluster.addMachine();
+        added.getDisks().getFirst().limitFreeBytes(ReplicationSettings.TINY.reserveBytes() * 2);
+        added.start();
+        scenario.cluster.waitUntil(
+                "the machine serves",
+                () -> scenario.cluster.await(scenario.operator.listNodes()).size() == 4);
+        CompletableFuture<Void> drain =
+                scenario.operator.drain(Target.ofMachine(scenario.getMachine(0).getName()));
+        waitForStatus(
+                status -> status.reasons().stream().anyMatch(reason -> reason.contains("no space for all history")));
+        scenario.scheduler.runFor(20_000);
+        assertThat(drain).isNotDone();
+
+        added.removeFaults();
+        scenario.cluster.await(drain);
+        scenario.cluster.waitUntil(
+                "the drained machine has no history",
+                () -> listFiles(scenario.getMachine(0)).isEmpty());
+        assertThat(sumStoredBytes()).isBetween(storedBytes, storedBytes * 11 / 10);
+        assertWholeHistory();
+    }
+
+    @Test
     void damagedFilesAreReadFromPeersAndCopiedAgain() {
         startCluster(3, UNLIMITED);
         sendAndHandle(300);

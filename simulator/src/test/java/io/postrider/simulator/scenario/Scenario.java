@@ -7,11 +7,13 @@ import io.postrider.core.directory.DirectoryCommand;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.client.MessageHistory;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
@@ -20,6 +22,7 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.check.CheckedCluster;
+import io.postrider.simulator.check.RetentionChecker;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
@@ -221,6 +224,12 @@ public final class Scenario {
     /** Counts the runs of messages that a shard refused for {@code reason}. */
     public long countRefusals(DataResponse.Reason reason) {
         return cluster.getCoverage().getCount("refusal " + reason);
+    }
+
+    /** Reads the whole history of {@code mailbox}, and compares it with what was accepted. */
+    public void checkHistory(MailboxHistory mailbox) {
+        MessageHistory result = cluster.await(operator.readMessages(mailbox.name, HistoryQuery.ALL));
+        RetentionChecker.checkRead(checked, mailbox, Set.copyOf(history.messages), HistoryQuery.ALL, result, true);
     }
 
     /** Ends the traffic and the faults, and waits until every checker is satisfied. */

@@ -2,6 +2,7 @@ package io.postrider.server.node.placement;
 
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.history.HistoryState;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
@@ -166,14 +167,20 @@ public final class MembershipReconciler {
         }
     }
 
-    /** Only the repair of a lost voter whose peers have all history need not wait until the learner has copied it. */
+    /** A planned change must not reduce the history. A repair waits only if the learner may be needed for a second copy. */
     private boolean isHistorySafe(ShardPlan plan, ReplicaStatus status, NodeInfo learner, NodeInfo predecessor) {
         HistoryReplica history = loop.getHistory().findReplica(replica.getShardId());
-        return history == null
-                || history.isCompleteAt(learner)
-                || (getFitness(plan, status, predecessor) == Fitness.LOST
-                        && replica.getMembership().voters().stream()
-                                .allMatch(voter -> voter.id() == predecessor.id() || history.isCompleteAt(voter)));
+        if (history == null) {
+            return true;
+        }
+        HistoryState state = history.checkMember(learner);
+        if (getFitness(plan, status, predecessor) != Fitness.LOST) {
+            return state == HistoryState.COMPLETE;
+        }
+        return state != HistoryState.COPYING
+                || replica.getMembership().voters().stream()
+                        .allMatch(voter ->
+                                voter.id() == predecessor.id() || history.checkMember(voter) != HistoryState.COPYING);
     }
 
     private void promoteLearner(ShardPlan plan, ReplicaStatus status, NodeInfo node, @Nullable NodeInfo predecessor) {
