@@ -43,8 +43,8 @@ public final class OutgoingMove {
     private static final long MAX_DRAIN_MS = 50;
     private static final long MAX_DRAINED_BYTES = 4 << 20;
 
-    /** This pressure means that under a seventh of a core is idle. */
-    private static final long SATURATED_PRESSURE_NS = TimeUnit.MILLISECONDS.toNanos(60);
+    /** This pressure means that under a fifth of a core is idle. */
+    private static final long SATURATED_PRESSURE_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private static final long MAX_EVACUATED_BYTES = 16 << 20;
 
@@ -233,7 +233,6 @@ public final class OutgoingMove {
         isEvacuating = (isEvacuating || isSaturated())
                 && isBusy
                 && remainingBytes <= MAX_EVACUATED_BYTES
-                && !isLinkSlow()
                 && hasOnlyFastGroups()
                 && !awaitsTimer();
         if (isEvacuating) {
