@@ -20,8 +20,11 @@ final class ChannelClock {
     private long lastSendMs;
     private long blockedMs;
 
-    /** The start of the channel's own wait. It moves forward as blocked time is confirmed. */
+    /** The start of the channel's own wait. */
     private long waitStartMs = NOT_WAITING;
+
+    /** {@link #blockedMs} includes its own waits up to this time. */
+    private long confirmedUntilMs = Long.MIN_VALUE;
 
     private int handlerWaitCount;
     private boolean isUnacknowledged;
@@ -136,7 +139,7 @@ final class ChannelClock {
             // The thread may be in the same wait, which must count once.
             client.confirmBlock(producer);
             addProducerTime(waitedMs);
-            waitStartMs = nowMs - client.getThresholdMs();
+            confirmedUntilMs = nowMs;
             client.recordBlock(nowMs);
         }
     }
@@ -158,7 +161,9 @@ final class ChannelClock {
 
     private long measureWaitMs(long nowMs) {
         long startMs = getWaitStartMs();
-        return startMs == NOT_WAITING ? 0 : client.measureActiveMs(startMs + client.getThresholdMs(), nowMs);
+        return startMs == NOT_WAITING
+                ? 0
+                : client.measureActiveMs(Math.max(startMs + client.getThresholdMs(), confirmedUntilMs), nowMs);
     }
 
     /** Adds the thread's new blocked time, or {@code overlappingMs} if that is more. */
