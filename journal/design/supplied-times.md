@@ -17,7 +17,22 @@ and passes to the next generation of a named sender. The record has the exact ti
 | These runs are never predicted | It keeps the common path unchanged, and costs such a message one more commit of latency. |
 | The greatest `maxLagMs` of the groups applies | The frontier belongs to the mailbox. |
 
+## Faults of the first version
+
+A tester (a model) found these with real processes. The first three were unmarked wrong verdicts.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A first upload after another sender's message raised 0 of 3 alarms. | A mailbox with several inputs gives a late message its present time. | The mailbox's order starts again at the upload (`rewindTime`). |
+| So did one through a relay. | The relay stamps its sends only after it has learnt of timers downstream. | A mailbox that has had supplied times always stamps them. |
+| An alarm followed each `close`. | It released an operator's named channel. | Such a channel stays. |
+| Each move took 15 s. | It waited for a timer that was behind by design. | Such a timer is not starved, and no problem in the status. |
+| A request through another node could run backwards. | A new gateway reset the channel's last time. | Supplied times do not depend on the client. |
+
 ## Limits
+
+- A tick that was proposed just before a first upload can follow it, and expire its timers early.
+- A link's late first messages are not rewound, so a second relay or a mailbox with other senders loses the gaps of a first upload.
 
 - A sender that keeps delivering ever older times is awaited forever.
 - Subscriptions and history do not show `sentAtMs`.

@@ -1,6 +1,6 @@
 """The buffers of a sender. The sender's lock guards all of them."""
 
-import operator
+import math
 import threading
 import time
 from collections import deque
@@ -55,10 +55,10 @@ class Channel:
         self._producer = producer
         self._producer_blocked_seconds = producer.blocked_seconds
 
-    def advance_time(self, name: str, time_ms: int | None) -> None:
+    def advance_time(self, name: str, time_ms: float | None) -> None:
         """Checks and records a supplied time. None stands for the present."""
         now_ms = int(time.time() * 1000)
-        time_ms = max(now_ms, self.supplied_time_ms) if time_ms is None else operator.index(time_ms)
+        time_ms = max(now_ms, self.supplied_time_ms) if time_ms is None else math.floor(time_ms)
         if not self.supplied_time_ms and (self.bodies or self.acknowledged_count):
             problem = f"not possible, because this sender's first message to {self.mailbox!r} had no sent_at_ms"
         elif time_ms < now_ms - _MAX_AGE_MS:

@@ -55,18 +55,18 @@ class Sender:
             threading.Thread(target=self._run_queue, args=(queue,), name=f"postrider-{name}", daemon=True).start()
         register_close(self.close)
 
-    def send(self, mailbox: str, body: Any, *, sent_at_ms: int | None = None) -> None:
+    def send(self, mailbox: str, body: Any, *, sent_at_ms: float | None = None) -> None:
         """Buffers a copy of `body`. Blocks only while the buffer of `mailbox` is full.
 
         If the first message to `mailbox` has `sent_at_ms`, its timers follow this sender's times and promises.
         """
         self._buffer_body(mailbox, body, sent_at_ms, block=True)
 
-    def try_send(self, mailbox: str, body: Any, *, sent_at_ms: int | None = None) -> bool:
+    def try_send(self, mailbox: str, body: Any, *, sent_at_ms: float | None = None) -> bool:
         """Like `send`, but returns False instead of blocking."""
         return self._buffer_body(mailbox, body, sent_at_ms, block=False)
 
-    def promise_time(self, mailbox: str, until_ms: int) -> None:
+    def promise_time(self, mailbox: str, until_ms: float) -> None:
         """Declares that no further message to `mailbox` has an earlier `sent_at_ms`, so that timers can expire."""
         self._check_process()
         with self._lock:
@@ -75,7 +75,7 @@ class Sender:
             count = channel.acknowledged_count + len(channel.bodies)
             self._schedule_channel(channel)
             self._wait_or_raise(channel, lambda: channel.handle is not None and channel.acknowledged_count >= count)
-            query = {"channel": channel.handle, "location": channel.location, "untilMs": until_ms}
+            query = {"channel": channel.handle, "location": channel.location, "untilMs": int(until_ms)}
         self._pool.call_with_retry("POST", "/v1/channels/promises", query)
 
     def flush(self) -> None:
@@ -136,7 +136,7 @@ class Sender:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _buffer_body(self, mailbox: str, body: Any, sent_at_ms: int | None, block: bool) -> bool:
+    def _buffer_body(self, mailbox: str, body: Any, sent_at_ms: float | None, block: bool) -> bool:
         text = encode_value(body)
         if len(text) > self._max_body_bytes:
             message = f"body has {len(text)} bytes of JSON; the limit is {self._max_body_bytes}"

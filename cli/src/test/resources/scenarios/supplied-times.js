@@ -36,8 +36,45 @@ assertEqual(readAlarms().length, 1);
 
 // Only a promise shows the last silence.
 sender.promiseTime('supplied/rig', startMs + 509_000);
-while (readAlarms().length < 2) sleep(20);
+waitUntilHandled('supplied/rig');
 assertEqual(readAlarms()[1], [startMs + 500_000, null]);
+
+// A first upload counts after another sender's message and through a relay, and a close between uploads is no silence.
+const perDevice = defineGroup('per-device', {
+  createBriefcase: () => [],
+  onMessage({ body }, ctx) {
+    if (body !== 'start') ctx.setTimer(body, 1000);
+  },
+  onTimer(name, ctx) {
+    ctx.briefcase.push([name, ctx.uncertainty]);
+  },
+});
+const relay = defineGroup('relay', {
+  onMessage({ body }, ctx) {
+    ctx.send('supplied/behind-relay', body);
+  },
+});
+createMailboxes(['supplied/shared', 'supplied/behind-relay'], { groups: perDevice });
+createMailbox('supplied/relay', { groups: relay });
+sendMessage('supplied/shared', 'start');
+for (const offsetsMs of [[0, 900, 2000], [2900]]) {
+  for (const [name, mailbox] of [
+    ['a', 'supplied/shared'],
+    ['b', 'supplied/shared'],
+    ['c', 'supplied/relay'],
+  ]) {
+    const device = openSender(`supplied-${name}`);
+    for (const offsetMs of offsetsMs) device.send(mailbox, name, { sentAtMs: startMs + offsetMs });
+    device.close();
+  }
+  sleep(500);
+}
+waitUntilHandled(['supplied/shared', 'supplied/relay'], { transitive: true });
+assertEqual(getBriefcase('supplied/shared', perDevice), [
+  ['a', null],
+  ['b', null],
+]);
+assertEqual(getBriefcase('supplied/behind-relay', perDevice), [['c', null]]);
 
 // A mailbox without timers gets the time too, and an ordinary message has none.
 const times = defineGroup('times', {

@@ -422,7 +422,7 @@ components:
         bodies: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Value" } }
         sentAtMs:
           description: When the device produced each body, or all of them, in milliseconds since the Unix epoch.
-          oneOf: [{ type: integer }, { type: array, items: { type: integer } }]
+          oneOf: [{ type: number }, { type: array, items: { type: number } }]
         clientId: { type: string, description: The client that gives promises. It needs clockMs and stampsMs. }
         clockMs: { type: integer, description: The client's monotonic clock at the request. }
         stampsMs: { type: array, items: { type: integer }, description: The send time of each body on that clock. }

@@ -123,6 +123,7 @@ public final class MailboxAssembler {
         mailbox.releaseLimitMs = times.releaseLimitMs();
         mailbox.releaseMark = times.releaseMark();
         mailbox.blockedUntilMs = times.blockedUntilMs();
+        mailbox.hasHadSuppliedTimes = times.hasHadSuppliedTimes();
     }
 
     private Group restoreGroup(Mailbox mailbox, MailboxPart.GroupImage image) {

@@ -115,8 +115,9 @@ public sealed interface MailboxPart {
             long arrivalMs,
             long releaseLimitMs,
             int releaseMark,
-            long blockedUntilMs) {
-        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0);
+            long blockedUntilMs,
+            boolean hasHadSuppliedTimes) {
+        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false);
     }
 
     @Tag(190)

@@ -278,7 +278,8 @@ public final class MailboxWriter {
                 mailbox.arrivalMs,
                 mailbox.releaseLimitMs,
                 mailbox.releaseMark,
-                mailbox.blockedUntilMs);
+                mailbox.blockedUntilMs,
+                mailbox.hasHadSuppliedTimes);
         return times.equals(MailboxPart.Times.NONE) ? null : times;
     }
 

@@ -7,6 +7,7 @@ import io.postrider.core.mailbox.SequenceClaims;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.SuppliedTimes;
+import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
@@ -129,7 +130,26 @@ final class ChannelApplier {
         mailbox.setSelectedTimeSource(true);
         ClockAligner.alignWallClock(state, mailbox);
         mailbox.recordSelectedStamp(Math.min(promise.untilMs(), state.timeMs + SuppliedTimes.MAX_LEAD_MS));
+        RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
+        stamper.rewindTime(mailbox, mailbox.getSelectedChannel().getLastStampMs() + mailbox.getSelectedOffsetMs());
+        stamper.storeTimes(mailbox);
+        addPromisedTick(state, mailbox);
         return OperationResult.COMPLETED;
+    }
+
+    /** If no input has to be asked, the due timers are in the inbox when the promise returns, so that a wait covers them. */
+    private static void addPromisedTick(ShardState state, Mailbox mailbox) {
+        long timeMs = state.clockMs + mailbox.clockOffsetMs;
+        for (Channel channel : mailbox.channels.asList()) {
+            if (!channel.closed) {
+                timeMs = channel.hasSuppliedTimes()
+                        ? Math.min(timeMs, channel.getLastStampMs() + channel.getOffsetMs())
+                        : 0;
+            }
+        }
+        if (timeMs > mailbox.lastEventTimeMs && mailbox.affectsTimers()) {
+            TimerApplier.applyTick(state, new Command.Tick(mailbox.id, timeMs, TimeFlags.NO_MARK, 0));
+        }
     }
 
     static void registerClient(ShardState state, Command.RegisterClient command) {
@@ -159,7 +179,10 @@ final class ChannelApplier {
         }
         SenderIdentity sender = channel.sender.identity();
         if (sender.kind() == SenderIdentity.Kind.NAMED) {
-            if (sender.owner().equals(Principal.OPERATOR_NAME) && close.owner().equals(sender.owner())) {
+            // A buffered device closes its sender after each upload.
+            if (!channel.hasSuppliedTimes()
+                    && sender.owner().equals(Principal.OPERATOR_NAME)
+                    && close.owner().equals(sender.owner())) {
                 mailbox.expireChannel(channel, true);
             }
             return OperationResult.COMPLETED;

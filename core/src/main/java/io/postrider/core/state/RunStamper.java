@@ -140,7 +140,8 @@ public final class RunStamper {
     /** Sets the event time of that message, and returns false if the mailbox needs none. */
     public boolean readStamp(Mailbox mailbox, byte[] array, int position) {
         if (senderClock != null && senderClock.hasSuppliedTimes()) {
-            return readSuppliedTime(mailbox, LittleEndian.getInt(array, position), senderClock.nowMs());
+            readSuppliedTime(mailbox, LittleEndian.getInt(array, position), senderClock.nowMs());
+            return true;
         }
         if (mode == Mode.UNTIMED) {
             return false;
@@ -164,19 +165,25 @@ public final class RunStamper {
     }
 
     /** A client that has restarted, or whose clock is wrong, cannot refuse every bad time. Its message is kept, at the nearest valid time. */
-    private boolean readSuppliedTime(Mailbox mailbox, int stamp, long batchWallMs) {
+    private void readSuppliedTime(Mailbox mailbox, int stamp, long batchWallMs) {
         times.sentAtMs = SuppliedTimes.expandStamp(stamp, batchWallMs);
         times.flags = 0;
-        times.lagMs = 0;
-        times.nowMs = times.acceptedAtMs;
         mailbox.recordSelectedStamp(Math.min(times.sentAtMs, batchWallMs + SuppliedTimes.MAX_LEAD_MS));
-        if (mode == Mode.UNTIMED) {
-            return false;
-        }
         stampMs = mailbox.getSelectedChannel().getLastStampMs();
-        times.eventTimeMs = Math.max(
-                stampMs + mailbox.getSelectedOffsetMs(), mode == Mode.MERGING ? Math.max(1, lastEventTimeMs) : 1);
-        return true;
+        times.eventTimeMs = Math.max(stampMs + mailbox.getSelectedOffsetMs(), MIN_TIME_MS);
+        rewindTime(mailbox, times.eventTimeMs);
+        times.eventTimeMs = Math.max(times.eventTimeMs, mode == Mode.MERGING ? lastEventTimeMs : MIN_TIME_MS);
+    }
+
+    /** A mailbox has not awaited a first upload, or one after {@code maxLagMs}. It sorts its inputs again from the start of that upload. */
+    void rewindTime(Mailbox mailbox, long timeMs) {
+        long limitMs = timeMs + mailbox.getToleranceMs();
+        if (Math.max(lastEventTimeMs, mailbox.releaseLimitMs) > limitMs) {
+            lastEventTimeMs = Math.min(lastEventTimeMs, timeMs);
+            lastNowMs = Math.min(lastNowMs, timeMs + mailbox.wallOffsetMs);
+            mailbox.releaseLimitMs = Math.min(mailbox.releaseLimitMs, limitMs);
+            mailbox.proposedLimitMs = 0;
+        }
     }
 
     /** Time must advance along a cycle, so each relay adds the delay of a message, up to its tolerance. */

@@ -31,6 +31,14 @@ public final class CallRunner {
             "close",
             "getLastSequence",
             "getBriefcase",
+            "createMailboxes",
+            "moveMailbox",
+            "moveMailboxes",
+            "deleteMailbox",
+            "attachGroup",
+            "replaceGroup",
+            "detachGroup",
+            "setParams",
             "describeMailbox");
 
     final ReplyWaits replyWaits;

@@ -27,12 +27,21 @@ record MessageTimes(long[] stampsMs, long[] blockedMs) {
 
     /** {@code sentAtMs} is an array, or one time for all bodies. A client with promises has checked its times against its own clock. */
     static MessageTimes parseSupplied(Parameters item, int bodyCount, boolean isChecked, long nowMs) {
-        long[] timesMs = new long[bodyCount];
-        if (item.body().path("sentAtMs").isArray()) {
-            timesMs = parseArray(item, "sentAtMs", bodyCount, 1, Parameters.MAX_INTEGER);
-        } else {
-            Arrays.fill(timesMs, item.getInteger("sentAtMs", 1, Parameters.MAX_INTEGER));
+        JsonNode value = item.body().path("sentAtMs");
+        if (value.isArray() && value.size() != bodyCount) {
+            throw Parameters.createInvalidArgument(
+                    "sentAtMs must have one element for each of the " + bodyCount + " bodies");
         }
+        long[] timesMs = new long[bodyCount];
+        Arrays.setAll(timesMs, index -> {
+            JsonNode element = value.isArray() ? value.get(index) : value;
+            if (value.isArray() && !element.isNumber()) {
+                throw Parameters.createInvalidArgument("sentAtMs[" + index + "] must be a number");
+            }
+            return element.isNumber()
+                    ? (long) element.doubleValue()
+                    : item.getInteger("sentAtMs", 1, Parameters.MAX_INTEGER);
+        });
         for (int index = 0; index < bodyCount && !isChecked; index++) {
             SuppliedTimes.checkTime("sentAtMs", timesMs[index], index == 0 ? 0 : timesMs[index - 1], nowMs);
         }

@@ -52,6 +52,7 @@ class SuppliedTimeTest {
     @Test
     void badTimeIsRefusedAndLeavesItsSequenceFree() throws Exception {
         sendBodies(0, 1, "1", startMs);
+        sendBodies(2, 1, "1", startMs);
         assertRefused(sendBodies(1, 2, "7", startMs - 1), "before the time " + startMs);
         assertRefused(sendBodies(1, 2, "7, 8", List.of(startMs + 2, startMs + 1)), "before the time");
         assertRefused(sendBodies(1, 2, "7", startMs + 3_600_000), "in the future");

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.report;
 
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Stage;
@@ -62,6 +63,14 @@ final class LagScanner {
         return scan.mailboxes.listItems();
     }
 
+    private static String describeAwaitedInput(Mailbox mailbox) {
+        Channel channel = mailbox.findSuppliedChannel();
+        return channel == null
+                ? "the messages of a client or of a mailbox upstream"
+                : "sender '" + channel.sender.identity().name() + "', whose last sentAtMs or promise is "
+                        + channel.getLastStampMs();
+    }
+
     private static void addProblems(Scan scan, ProblemList problems) {
         for (Lag lag : scan.stuckGroups.listItems()) {
             problems.addProblem(
@@ -83,7 +92,7 @@ final class LagScanner {
                     lag.group.mailbox.name,
                     lag.group.getName(),
                     () -> (lag.group.mailbox.stage == null ? "a timer" : "a message or timer") + " is overdue by "
-                            + lag.durationMs + " ms; it waits for the messages of a client or of a mailbox upstream");
+                            + lag.durationMs + " ms; it waits for " + describeAwaitedInput(lag.group.mailbox));
         }
         for (Stall stall : scan.stalls.listItems()) {
             problems.addProblem(
@@ -123,8 +132,9 @@ final class LagScanner {
         /** Counts a group that is not lagging for another reason. */
         private void checkTimers(Group group) {
             Stage stage = group.mailbox.stage;
+            // The timers of a buffered device are behind by design.
             long dueMs = Math.min(
-                    TimerDriver.findDueMs(group),
+                    group.mailbox.findSuppliedChannel() == null ? TimerDriver.findDueMs(group) : Long.MAX_VALUE,
                     stage == null ? Long.MAX_VALUE : stage.getFirstTimeMs() - group.mailbox.clockOffsetMs);
             if (checksTimers && group.error == null && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
                 lateCount++;

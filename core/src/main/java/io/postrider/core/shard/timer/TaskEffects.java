@@ -140,7 +140,8 @@ public final class TaskEffects {
 
     private Effect stampSend(Effect.Send send) {
         Mailbox mailbox = group.mailbox;
-        if (!mailbox.feedsTimers()) {
+        // A first upload runs before its mailbox has learnt of the timers downstream.
+        if (!mailbox.feedsTimers() && !mailbox.hasHadSuppliedTimes) {
             return send;
         }
         selectRun(send.laterRunCount());
