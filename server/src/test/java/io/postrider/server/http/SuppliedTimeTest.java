@@ -71,8 +71,9 @@ class SuppliedTimeTest {
     }
 
     private Result sendBodies(int nodeIndex, long firstSequence, String bodies, Object sentAtMs) throws Exception {
-        String item = "{\"channel\": \"%s\", \"firstSequence\": %d, \"bodies\": [%s], \"sentAtMs\": %s}";
-        return callAsDevice(nodeIndex, "POST /v1/messages", item.formatted(channel, firstSequence, bodies, sentAtMs));
+        String item = "{\"channel\": \"%s\", \"firstSequence\": %d, \"bodies\": [%s], \"sentAtMs\": %s}"
+                .formatted(channel, firstSequence, bodies, sentAtMs);
+        return callAsDevice(nodeIndex, "POST /v1/messages", item);
     }
 
     private List<Object> readEvents() {
