@@ -27,7 +27,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N19 | Fixed in part | [A delete made outputs undeliverable](n19-undeliverable-outputs.md) |
 | N20 | Fixed | [A subscription of format 1 kept messages from the first group](n20-old-subscription.md) |
 | N21 | Fixed | [A rollback erased an expiration](n21-rollback-erases-alarm.md) |
-| N22 | Fixed in part | [The end of a silence raised another device's alarm](n22-fan-in-false-alarm.md) |
+| N22 | Fixed | [The end of a silence raised another device's alarm](n22-fan-in-false-alarm.md) |
 | N23 | Fixed | [A blocked client got a false alarm after two sends](n23-flush-after-two-sends.md) |
 | N24 | Fixed | [A watchdog on a reply path raised a false alarm](n24-reply-path-false-alarm.md) |
 | N25 | Fixed | [The timer of a replay expired at once or never](n25-replayed-timer.md) |
@@ -142,7 +142,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N135 | Fixed | [Concurrent listings of names halted a node](concurrent-listings.md) |
 | N136 | Fixed | [A client on busy cores hid its silences](false-stalls.md) |
 | N137 | Fixed | [Python sends to a distant owner slowed down or never finished](python-distant-owner.md) |
-| N138 | Fixed in part | [Timers ignored an HTTP device that used its `clientId` again](reused-client-id.md) |
+| N138 | Fixed | [Timers ignored an HTTP device that used its `clientId` again](reused-client-id.md) |
 | N139 | Attempt failed | [An assignment cannot shadow a property of a frozen prototype](shadowed-properties.md) |
 | N140 | Fixed | [`status` reported a shard without a leader during a planned transfer](status-during-transfer.md) |
 | N141 | Fixed | [Concurrent descriptions of a large mailbox halted a node](concurrent-descriptions.md) |
@@ -152,6 +152,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N150 | Fixed | [Logical time raised false alarms for clients that wait](logical-time-waits.md) |
 | N151 | Fixed | [Logical time raised false alarms for clients that wait](logical-time-waits.md) |
 | N152 | Open | [A forced recovery without the catalog can leave two copies of a mailbox](../../docs/known-issues.md) |
+| N160 | Open | [A new relay keeps no send times](../design/logical-time.md#open-problems) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |
@@ -160,10 +161,10 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K6 | Impossible, by argument | [Two faults that have no fix](k6-k31-indistinguishable-faults.md) |
 | K7 | Impossible, by argument | [An expiration did not say that the timer had stopped waiting](uncertain-expirations.md) |
 | K8 | Impossible, by argument | [A suspended relay raised a false alarm](k8-suspended-relay.md) |
-| K9 | Fixed in part | [Timers did not wait for an idle relay](k9-idle-relay.md) |
+| K9 | Fixed | [Timers did not wait for an idle relay](k9-idle-relay.md) |
 | K10 | Fixed in part | [A client that was blocked for over 30 s got a false alarm](k10-k62-blocked-client.md) |
-| K11 | Attempt failed | [A backlog hid a silence](k11-backlog-hides-silence.md) |
-| K12 | Fixed in part | [A relay lost the end of a silence](k12-relay-loses-silence.md) |
+| K11 | Fixed | [A backlog hid a silence](k11-backlog-hides-silence.md) |
+| K12 | Fixed | [A relay lost the end of a silence](k12-relay-loses-silence.md) |
 | K13 | Fixed | [A dead client hid the silence of senders that share a timer](k13-shared-timer.md) |
 | K14 | Fixed in part | [A change of leader shifted timers](k14-failover-shifts-timers.md) |
 | K15 | Impossible, by argument | [A device that changed sites under overload got a false alarm](k15-timers-under-overload.md) |
@@ -268,11 +269,6 @@ The pages now state what the code does. Thirteen places promised less than the b
 Most were read in the code, and not reproduced.
 
 - N7: the control effects of a mailbox that a repeated run creates again are not compared, and a creation's evidence ends with its tombstone if the repeat has another number.
-- N22: on loaded cores at 40 ms of delay, up to half of the silences behind a lagging relay merged. A move or failover loses the marks of reordered expirations.
-- N22: a rollback, move or failover after late expirations can lengthen one period. A lagging group can overstate a silence. In 34 of 300 random lags a silence had too few expirations, and in 32 with 0.5.0; those are not traced.
-- N22: the keepalives of a second relay give unmarked false alarms behind a lag, as in 0.5.0. New in 0.6.0, periods merge if an earlier relay's silence is below 500 ms, or no timer has asked that relay lately.
-- N22: heartbeats that a relay's lag delays also mark correct expirations. Without a heartbeat after the slow messages, periods merged in 2 of 2 runs, and in 1 of 2 with 0.5.0; that is not traced.
-- K12: over 96 silences at once at a shared relay. A simulated history missed alarms with 1 of 4 seeds.
 - K18: a field that one briefcase class uses both as a ring's index and as an unwritten counter. With over 32 Java codes whose rings hold equal values, a worker reloads classes at each commit, and is 7 times slower.
 - N73: an equal body under a used sequence counts as a retry. Nothing can tell the two apart.
 - N82: offsets repeat if the clocks were set back too. A restore can go unnoticed if, in addition, its first leader fails at once.
@@ -280,7 +276,6 @@ Most were read in the code, and not reproduced.
 - N103: a change whose repeat takes over 30 s can starve behind continuous changes of the same mailbox. At a round trip of 2.6 s, `setParams` times out on a mailbox that moves every 0.5 s, as in 0.5.0.
 - N132: the CPU time of blocked Python senders grows with the square of their number. 400 used 1.1 cores, and 0.45 with 0.5.0.
 - N141: `GET /v1/status` fetches the params of the hottest mailboxes without a reservation.
-- K10: the alarm of a blocked device is not marked if another timer of the mailbox has used up the wait.
 - K2: a second forced recovery of a shard can undo a lost deletion that followed a lost move.
 - K45: the holder of the node key can run a false node that confirms a false list of voters.
 - K76: the benchmark's gate tolerates a timer that is 10 s late.
@@ -300,4 +295,4 @@ Models read the changes of tests since 0.5.0, and those of K73 and K74. These ar
 - `cluster_checks.py` does not count the time in which all senders of a mailbox restart.
 - `StaleCatalogTest` allows 21 s instead of 20, `OutboxLimitsTest` 8 s instead of 5, and `upgrade.js` 10 s for a tick.
 - `MoveFailoverTest`, `MembershipFaultsTest` and `scenario_disks.py` use other faults than before. `MoveThrottlingTest` has no case of fast traffic with a small backlog; that is throttled.
-- Two cases of `SilenceGateTest` allow the wait that [the fix of K13](k13-shared-timer.md) costs, and `WatchdogPathTest` the longer wait for [a blocked client](k10-k62-blocked-client.md).
+- [Logical time](../design/logical-time.md#weaker-tests) has weakened four tests. `WatchdogPathTest` allows the longer wait for [a blocked client](k10-k62-blocked-client.md).

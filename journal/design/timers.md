@@ -1,5 +1,7 @@
 # Timers that wait for delayed messages, and cost little
 
+[Logical time](logical-time.md) has replaced this mechanism, except for the holds that serve plain HTTP devices.
+
 ## Problem
 
 In 0.4.0 a watchdog alarmed on 100 of 100 working rigs after a 3 s freeze, because overdue timers entered the log before the

@@ -17,6 +17,7 @@ import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.workload.RandomFaults;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,6 +83,18 @@ class BufferedDeviceTest {
 
         scheduler.runFor(6000);
         assertThat(alarms).containsExactly(new Alarm(1, Uncertainty.OUTAGE));
+    }
+
+    @Test
+    void moveDoesNotWaitForTheDevice() {
+        SendStream stream = startDevice(1, false, 15 * MINUTE_MS);
+        stream.sendBufferedMessage(0);
+        scheduler.runFor(MINUTE_MS);
+        for (int index = 1; index <= 3; index++) {
+            long startMs = scheduler.getNowMs();
+            scenario.moveMailbox("rig", scenario.getMachine(index % 3));
+            assertThat(scheduler.getNowMs() - startMs).isLessThan(1000);
+        }
     }
 
     private SendStream startDevice(long seed, boolean hasConsole, int maxLagMs) {

@@ -10,6 +10,7 @@ import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.SimulatedNetwork;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device's messages are staged behind those of a delayed sender. They meet faults, operations and limits. */
 class StagedMessageTest {
@@ -144,6 +146,28 @@ class StagedMessageTest {
                     .isTrue();
             scheduler.runFor(pauseMs);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "N160", withExceptions = AssertionError.class)
+    void silenceInTheFirstBacklogOfARelayRaisesAnAlarm() {
+        MailboxHistory hub = scenario.createMailbox("hub", scenario.getMachine(1), "watchdog");
+        scenario.createMailbox("relay", scenario.getMachine(2), "relay");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null && run.getInvocation().mailbox().equals(hub.name)) {
+                run.emitEffect(new Effect.SetTimer("silence", 300, false));
+            } else if (message != null) {
+                run.setDurationMs(message.sequence() == 1 ? 900 : 1);
+                scenario.history.emitMessage(run, hub.name, 0);
+            }
+        });
+        SendStream stream = scenario.openStream("relay");
+        for (int index = 0; index < 40; index++) {
+            stream.sendMessage(20);
+            scheduler.runFor(index == 1 ? 700 : 50);
+        }
+        assertThat(hub.getGroup("watchdog").countRuns(Handler.TIMER)).isOne();
     }
 
     @Test
