@@ -40,3 +40,14 @@ so this shows no gain. It was not measured on six to ten machines, where each ho
 
 The flag was first bit 30. The simulator then lost retained history after restarts in 4 of 1,724 seeds, because the names of history files allow nine digits for a shard id. It is now bit 29.
 Such shards are never removed, so a drain must leave three sites even after their mailboxes are deleted.
+
+## Sites that reconnect
+
+A tester (a model) ran `ReconnectTest` with 128 seeds. The busiest process received 648 frames on average, and over the test's limit of 750 with 11 seeds.
+It is a system leader: in three traces, 314 to 537 of its frames were those of replication, which four followers double.
+
+The other cause was a needless repair. A new leader counts its predecessor's silence from the last append, which after a partition is as long as the partition. It added a learner 56 ms after its election,
+and removed it 76 ms later. A leader now replaces no lost voter in its first 2 s. The average fell to 615, and 4 seeds remain over the limit, with up to 867.
+
+With 2 or 3 of 128 seeds a data shard fails over. In the one trace, its leader had also won the catalog, and opened 70 connections within 0.6 s, at 10 ms each in the model: 31 at once for undelivered assignments, and most others for the
+45 mirrors. Its followers heard nothing for 0.4 s. An initial window of 24 or 12 first calls instead of 36 gave 0 and 1 such seeds, which is no evidence of a gain, so it stays.

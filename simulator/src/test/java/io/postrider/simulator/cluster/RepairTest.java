@@ -10,6 +10,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import java.util.ArrayList;
@@ -58,6 +59,34 @@ class RepairTest {
         assertThat(status.degradedShards())
                 .hasSize(15)
                 .allMatch(shard -> shard.hasLeader() && shard.reason().endsWith("machine-2 is down"));
+    }
+
+    @Test
+    void previousLeaderIsNotReplacedIfItsLinksReturnLast() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
+        fixture.runFor(30_000);
+        int shardId = ShardIds.FIRST_DATA_SHARD;
+        SimulatedMachine leader = fixture.cluster.findLeader(shardId).getNode().getMachine();
+        long version =
+                fixture.cluster.findLeader(shardId).getReplica().getMembership().version();
+        SimulatedNetwork network = fixture.cluster.getNetwork();
+        fixture.cluster.getMachines().forEach(machine -> network.isolateHosts(List.of(machine.getHost())));
+        fixture.runFor(20_000);
+
+        network.healPartitions();
+        network.isolateHosts(List.of(leader.getHost()));
+        fixture.cluster.waitUntil("the shard has a leader", () -> fixture.cluster.findLeader(shardId) != null);
+        fixture.runFor(500);
+        network.healPartitions();
+        fixture.runFor(5000);
+
+        fixture.waitUntilSettled();
+        assertThat(fixture.cluster
+                        .findLeader(shardId)
+                        .getReplica()
+                        .getMembership()
+                        .version())
+                .isEqualTo(version);
     }
 
     @Test

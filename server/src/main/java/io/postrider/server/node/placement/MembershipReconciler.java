@@ -39,6 +39,7 @@ public final class MembershipReconciler {
     private final NodeConfig config;
     private final Replica replica;
     private final Stopwatch lastSearchAge;
+    private final Stopwatch leadershipAge;
 
     private @Nullable Stopwatch learnerCaughtUpAge;
     private long lastSearchPlanVersion = -1;
@@ -63,6 +64,7 @@ public final class MembershipReconciler {
         this.replica = replica;
         config = loop.getConfig();
         lastSearchAge = new Stopwatch(loop.getRouter().getLoop());
+        leadershipAge = new Stopwatch(loop.getRouter().getLoop());
     }
 
     public static List<NodeInfo> listSilentNodes(ReplicaStatus status) {
@@ -375,7 +377,10 @@ public final class MembershipReconciler {
         boolean isLost = status.followers().stream()
                 .anyMatch(follower -> follower.node().id() == node.id()
                         && (follower.silenceMs() >= delayMs || follower.stallMs() >= 2L * delayMs));
-        if (isLost && loop.getUptimeMs() >= (long) START_UP_DELAY_COUNT * delayMs) {
+        // The previous leader's silence counts from its last append, so it includes a partition that has just ended.
+        if (isLost
+                && leadershipAge.getElapsedMs() >= Math.min(delayMs, ReplicaStatus.SILENCE_TIMEOUT_MS)
+                && loop.getUptimeMs() >= (long) START_UP_DELAY_COUNT * delayMs) {
             return Fitness.LOST;
         }
         if (plan.leavingIds().contains(node.id())) {
