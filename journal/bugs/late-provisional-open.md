@@ -1,7 +1,7 @@
 # A dead instance fenced its successor
 
 A tester (a model) cut a site off, and restarted ten HTTP devices there twice, each with a local and two remote mailboxes. After the partition, 2 of the 10
-running devices got `SENDER_FENCED`, which is not retryable, although no other instance of their names ran. No message was lost. Python (4 devices) and Java (3) were not affected.
+running devices got `SENDER_FENCED`, which is not retryable, although no other instance of their names ran. No message was lost. Python (4 devices) and Java (3) were not affected. With the fix, the same run fenced none.
 
 The node kept the dead instance's open for its `timeoutMs`, 30 s by default. That had been harmless while the directory ordered all generations. A mailbox orders
 provisional ones by arrival, and the two opens raced when the link returned.

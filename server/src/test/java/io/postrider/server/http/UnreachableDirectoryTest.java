@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Continues channels and subscriptions through a gateway that reaches no directory shard. */
 @ExtendWith(TestCluster.Resolver.class)
@@ -183,30 +184,17 @@ class UnreachableDirectoryTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void delayedOpenOfAProvisionalInstanceDoesNotFenceItsSuccessor(boolean closesConnection) throws Exception {
-        String mailbox = "cut/restarted/" + closesConnection;
-        cluster.client.createMailbox(mailbox, Target.ofSite("site-0")).join();
-        gateway.getRouter()
-                .getLoop()
-                .execute(() -> gateway.getRouter().getTopology().declareSite("site-0"));
-        String identity = "?sender=rig&mailbox=" + mailbox + "&generation=";
-        SendingEndpoints endpoints = new SendingEndpoints(gateway, new TokenSigner(cluster.file), () -> 0);
-        openWithRetries(endpoints, identity + SenderIdentity.MIN_PROVISIONAL_GENERATION);
-        dropsOperations = true;
-        CompletableFuture<?> abandoned =
-                endpoints.openChannel(createParameters(identity + (SenderIdentity.MIN_PROVISIONAL_GENERATION + 1)));
-        droppedOperation.join();
-        isConnected = !closesConnection;
-        Thread.sleep(closesConnection ? 0 : SendingEndpoints.MAX_PROVISIONAL_OPEN_DELAY_MS);
-        String successor = sendRequest("POST /v1/channels?sender=rig&mailbox=" + mailbox)
-                .readField("/channel")
-                .asText();
+        assertDelayedOpenDoesNotFence(
+                "cut/restarted/" + closesConnection, SenderIdentity.MIN_PROVISIONAL_GENERATION + 1, closesConnection);
+    }
 
-        dropsOperations = false;
-
-        assertThatThrownBy(abandoned::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
-        assertThat(sendRequest("POST /v1/messages?firstSequence=1&channel=" + successor)
-                        .status())
-                .isEqualTo(200);
+    @Test
+    @ExpectedToFail(value = "K26", withExceptions = AssertionError.class)
+    void delayedOpenOfAnAllocatedInstanceDoesNotFenceItsProvisionalSuccessor() throws Exception {
+        long generation = sendRequest("POST /v1/senders?sender=rig")
+                .readField("/generation")
+                .asLong();
+        assertDelayedOpenDoesNotFence("cut/restarted/allocated", generation, true);
     }
 
     @Test
@@ -237,6 +225,33 @@ class UnreachableDirectoryTest {
     void delayedPollDoesNotGiveAnEmptyPage() throws Exception {
         dropsWaitingPolls = true;
         assertPollReturnsSavedMessage("cut/delayed");
+    }
+
+    private void assertDelayedOpenDoesNotFence(String mailbox, long generation, boolean closesConnection)
+            throws Exception {
+        cluster.client.createMailbox(mailbox, Target.ofSite("site-0")).join();
+        gateway.getRouter()
+                .getLoop()
+                .execute(() -> gateway.getRouter().getTopology().declareSite("site-0"));
+        String identity = "?sender=rig&mailbox=" + mailbox + "&generation=";
+        SendingEndpoints endpoints = new SendingEndpoints(gateway, new TokenSigner(cluster.file), () -> 0);
+        openWithRetries(endpoints, identity + SenderIdentity.MIN_PROVISIONAL_GENERATION);
+        dropsOperations = true;
+        CompletableFuture<?> abandoned = endpoints.openChannel(createParameters(identity + generation));
+        droppedOperation.join();
+        isConnected = !closesConnection;
+        Thread.sleep(closesConnection ? 0 : SendingEndpoints.MAX_PROVISIONAL_OPEN_DELAY_MS);
+        String successor = sendRequest("POST /v1/channels" + identity + (SenderIdentity.MIN_PROVISIONAL_GENERATION + 2))
+                .readField("/channel")
+                .asText();
+
+        dropsOperations = false;
+
+        abandoned.handle((_, _) -> true).join();
+        assertThat(sendRequest("POST /v1/messages?firstSequence=1&channel=" + successor)
+                        .status())
+                .isEqualTo(200);
+        assertThatThrownBy(abandoned::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     }
 
     private SendingEndpoints.OpenedChannel openWithRetries(SendingEndpoints endpoints, String query) throws Exception {
