@@ -2,6 +2,7 @@ package io.postrider.client;
 
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.client.SuppliedTimeCheck;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.rpc.Failure;
@@ -106,7 +107,7 @@ public final class Channel {
                             + name);
         }
         long newTimeMs = timeMs == NO_TIME ? Math.max(nowMs, suppliedTimeMs) : timeMs;
-        SuppliedTimes.checkTime(name, newTimeMs, suppliedTimeMs, nowMs);
+        SuppliedTimeCheck.checkTime(name, newTimeMs, suppliedTimeMs, nowMs);
         suppliedTimeMs = newTimeMs;
         return newTimeMs;
     }

@@ -1,6 +1,5 @@
 package io.postrider.protocol.model;
 
-import io.postrider.protocol.client.PostriderException;
 import java.util.concurrent.TimeUnit;
 
 /** The limits on the times that a device supplies, in milliseconds since the Unix epoch. See journal/design/supplied-times.md. */
@@ -11,21 +10,9 @@ public final class SuppliedTimes {
     public static final long MAX_LEAD_MS = TimeUnit.MINUTES.toMillis(1);
 
     /** A stamp has 32 bits. */
-    private static final long MAX_AGE_MS = TimeUnit.DAYS.toMillis(20);
+    public static final long MAX_AGE_MS = TimeUnit.DAYS.toMillis(20);
 
     private SuppliedTimes() {}
-
-    /** Throws {@code INVALID_ARGUMENT} unless {@code timeMs} may follow {@code previousMs} while the wall clock shows {@code nowMs}. */
-    public static void checkTime(String name, long timeMs, long previousMs, long nowMs) {
-        String problem = timeMs < nowMs - MAX_AGE_MS
-                ? "over 20 days before the present " + nowMs + "; expected milliseconds since the Unix epoch"
-                : timeMs > nowMs + MAX_LEAD_MS
-                        ? (timeMs - nowMs) + " ms in the future; the limit is " + MAX_LEAD_MS
-                        : timeMs < previousMs ? describeRegression(previousMs) : null;
-        if (problem != null) {
-            throw new PostriderException(ErrorCode.INVALID_ARGUMENT, name + " " + timeMs + " is " + problem);
-        }
-    }
 
     public static String describeRegression(long previousMs) {
         return "before the time " + previousMs + " of this channel's previous message or promise";

@@ -1,7 +1,7 @@
 package io.postrider.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.postrider.protocol.model.SuppliedTimes;
+import io.postrider.protocol.client.SuppliedTimeCheck;
 import java.util.Arrays;
 
 /** For each body of an item, its send time, and the time for which the cluster blocked the client before it. */
@@ -43,7 +43,7 @@ record MessageTimes(long[] stampsMs, long[] blockedMs) {
                     : item.getInteger("sentAtMs", 1, Parameters.MAX_INTEGER);
         });
         for (int index = 0; index < bodyCount && !isChecked; index++) {
-            SuppliedTimes.checkTime("sentAtMs", timesMs[index], index == 0 ? 0 : timesMs[index - 1], nowMs);
+            SuppliedTimeCheck.checkTime("sentAtMs", timesMs[index], index == 0 ? 0 : timesMs[index - 1], nowMs);
         }
         return new MessageTimes(timesMs, new long[0]);
     }

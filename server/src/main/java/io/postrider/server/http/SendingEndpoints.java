@@ -6,13 +6,13 @@ import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.client.SuppliedTimeCheck;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
@@ -284,7 +284,7 @@ final class SendingEndpoints {
         ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
         Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
         long untilMs = parameters.getInteger("untilMs", 1, Parameters.MAX_INTEGER);
-        SuppliedTimes.checkTime(
+        SuppliedTimeCheck.checkTime(
                 "untilMs", untilMs, 0, gateway.getRouter().getLoop().getWallClockMs());
         String location = parameters.getText("location", handle.location());
         return gateway.runCall("promiseTime", parameters.getCallOptions(), call -> {

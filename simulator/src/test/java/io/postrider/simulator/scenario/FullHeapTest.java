@@ -90,7 +90,7 @@ class FullHeapTest {
         for (int index = 1; index <= 6; index++) {
             scenario.scheduler.runFor(3000);
             cluster.await(scenario.startMove("rig", scenario.getMachine(index % 3)));
-            scenario.scheduler.runFor(50 * index);
+            scenario.scheduler.runFor(50L * index);
             cluster.await(scenario.operator.attachGroup(
                     Selector.of("rig"), HandlerRuntime.defineGroup("group-" + index, "version 1")));
         }
