@@ -29,7 +29,6 @@ public final class HandlerRuntime {
     boolean vetoed;
     int longestTimeSliceMs;
     long largestBatchParamsBytes;
-    long batchCount;
 
     private final Map<ByteBuffer, Run> producers = new HashMap<>();
     private final List<Run> runs = new ArrayList<>();
@@ -80,10 +79,6 @@ public final class HandlerRuntime {
 
     public long getLargestBatchParamsBytes() {
         return largestBatchParamsBytes;
-    }
-
-    public long getBatchCount() {
-        return batchCount;
     }
 
     public int getLongestTimeSliceMs() {

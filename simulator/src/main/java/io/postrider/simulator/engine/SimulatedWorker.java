@@ -97,7 +97,6 @@ final class SimulatedWorker implements HandlerWorker {
                         .distinct()
                         .mapToLong(params -> params == null ? 0 : params.length)
                         .sum());
-        runtime.batchCount++;
         batchDurationMs = 0;
         timeSliceMs = batch.isProbe ? WorkBatch.PROBE_MS : TIME_SLICE_MS;
         boolean timeSliceUsed = false;
