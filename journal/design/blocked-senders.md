@@ -31,6 +31,7 @@ A promise reports the pending time too, so a timer waits, and the owner learns f
 | Every poll blocks | A script that awaits an alarm would never get it. |
 | A poll is credited with the lateness of the delivered message | The promise is given before the delivery, so the owner must be asked in any case. |
 | `waitUntilHandled` blocks every channel of its thread | A lease of 3 s in another mailbox would be late by a whole backlog. With only the selected mailboxes, a failover fails the thread's other devices. The second message of a channel separates the two. |
+| Every such wait blocks the thread's other devices | A missed alarm: a script that feeds and awaits one rig in rounds hid the silence of another. Once a channel has sent both before and after a blocking wait, those that were idle throughout share no more waits. |
 | The probe of a reply ends 100 ms after the subscription has a message | A false alarm at one of three seeds: after an outage, the subscription's own stream was still in its backoff. |
 | A linear search for a run's block | Under overload most runs have one. It took 97 of 1,318 ns per message on the leader, and is a binary search now. |
 | Python pushes promises without being asked | After one block, each of its idle channels would be listed in every push. |

@@ -26,6 +26,9 @@ final class ChannelClock {
     /** {@link #blockedMs} includes its own waits up to this time. */
     private long confirmedUntilMs = Long.MIN_VALUE;
 
+    /** {@link #lastSendMs} at the start of the latest wait for handlers that has blocked the channel. */
+    private long awaitedSendMs = Long.MIN_VALUE;
+
     private int handlerWaitCount;
     private boolean isUnacknowledged;
 
@@ -40,6 +43,18 @@ final class ChannelClock {
 
     long getLastSendMs() {
         return lastSendMs;
+    }
+
+    /** If the channel has sent again after a wait for handlers, its thread has begun a new round. */
+    void advanceProducerRound() {
+        if (producer != null && lastSendMs > awaitedSendMs) {
+            producer.previousRoundMs = Math.max(producer.previousRoundMs, awaitedSendMs);
+        }
+    }
+
+    /** Returns whether its thread has completed a round without a message on this channel. */
+    boolean isSkipped() {
+        return producer != null && lastSendMs < producer.previousRoundMs;
     }
 
     boolean hasProducer(Producer other) {
@@ -84,6 +99,7 @@ final class ChannelClock {
 
     void addHandlerWait(long startMs) {
         handlerWaitCount++;
+        awaitedSendMs = lastSendMs;
         startWait(startMs);
     }
 

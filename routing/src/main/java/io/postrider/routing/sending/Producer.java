@@ -21,6 +21,9 @@ public final class Producer {
     /** When the number of open waits last rose from 0. */
     long waitStartMs;
 
+    /** Since this time it has sent to one channel, waited for handlers, and sent to that channel again. */
+    long previousRoundMs = Long.MIN_VALUE;
+
     /** Whether the checks of the {@link ClientClock} include it. */
     boolean isListed;
 

@@ -100,13 +100,19 @@ public final class PromiseReporter {
      */
     public List<SendChannel> listBlockedChannels(Producer producer, Set<String> mailboxes, long startMs) {
         clock.messageCollector.run();
+        channels.values().forEach(channel -> channel.clock.advanceProducerRound());
         boolean isBlocked = producer.lastSendMs <= startMs;
+        // A device that has stopped must not share the waits for the devices that still send.
+        boolean awaitsActiveChannel = channels.values().stream()
+                .anyMatch(channel -> mailboxes.contains(channel.getName()) && !channel.clock.isSkipped());
         return channels.values().stream()
-                .filter(channel -> channel.clock.getLastSendMs() <= startMs
-                        && (mailboxes.contains(channel.getName())
-                                || (isBlocked
-                                        && channel.clock.hasProducer(producer)
-                                        && channel.getLastSentSequence() > 1)))
+                .filter(channel -> channel.clock.getLastSendMs() <= startMs)
+                .filter(channel -> mailboxes.contains(channel.getName())
+                        ? !awaitsActiveChannel || !channel.clock.isSkipped()
+                        : isBlocked
+                                && channel.clock.hasProducer(producer)
+                                && !channel.clock.isSkipped()
+                                && channel.getLastSentSequence() > 1)
                 .toList();
     }
 

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two devices of one client, each with a watchdog of 1 s on its own machine. The cluster blocks one of them. */
@@ -115,6 +116,21 @@ class BlockedSenderTest {
         scheduler.runFor(500);
 
         assertThat(alarms).hasSize(hasHeartbeats ? 0 : 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, false", "first, true", "*, false", "*, true"})
+    void repeatedWaitsBlockAnotherDeviceUntilARoundSkipsIt(String pattern, boolean isSkipped) {
+        sendToBoth();
+        scenario.sendMessages(second, 1);
+        runMs = 100;
+        for (int round = 0; round < 3; round++) {
+            scenario.sendMessages(first, 20);
+            scenario.cluster.await(client.client.operations().waitUntilHandled(Selector.of(pattern)));
+            scenario.sendMessages(second, isSkipped ? 0 : 1);
+        }
+
+        assertThat(alarms).isEqualTo(isSkipped ? List.of("second") : List.of());
     }
 
     @ParameterizedTest
