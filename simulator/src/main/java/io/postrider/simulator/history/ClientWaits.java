@@ -27,7 +27,7 @@ public final class ClientWaits {
     ClientWaits(Scheduler scheduler, SimulatedClient client) {
         this.scheduler = scheduler;
         ClockSettings settings = client.router().getSendContext().clock.settings;
-        unreportedMs = settings.minBlockMs() + settings.maxRoundTripMs() + settings.checkIntervalMs();
+        unreportedMs = (long) settings.minBlockMs() + settings.maxRoundTripMs() + settings.checkIntervalMs();
     }
 
     public boolean isFlushing() {
