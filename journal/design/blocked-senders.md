@@ -49,11 +49,16 @@ A thread that is idle for 100 ms while its client polls costs one `AwaitOutputs`
 `BlockedTimeChecker` compares each reported time with the simulator's true flushes, and judges the alarms before such messages. The random workload varies `ClockSettings`.
 `PlantedBugTest` shows that it finds too little and too much blocked time, and an owner that ignores it. Listeners, threads, replies and `waitUntilHandled` have only the scripted `BlockedSenderTest`.
 
+With real processes, in one run each: `moving_acknowledgement_wait.py` measured 9, 10 and 6 ms in its three variants, for a limit of 75 ms. `bench failover` on 9 machines
+at 1,500 messages/s gave exact verdicts for a region's cut, the loss of two machines, a kill and a freeze, with no excused alarm. It has not run at full size.
+
 ## Not decided
 
 These give an alarm without a mark:
 
 - A thread keeps sending for over 15 s beside an overdue acknowledgement, and then waits for it in a listener. Its other channels may get no credit.
+- A thread waits in a call that the manual does not list, such as `getBriefcases`.
+- A thread waits for the handlers of other devices, after it has skipped this one in a whole round.
 - A reply that passes through a further mailbox is delayed there.
 - One thread awaits a reply behind a backlog, without blocking, while it sends for other devices.
 
