@@ -19,7 +19,11 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     /** The timeout of a mailbox that has an {@code onTimer} handler, but has set no timer yet. */
     private static final long UNKNOWN_TIMEOUT_MS = Integer.MAX_VALUE;
 
-    private static final int MIN_TOLERANCE_MS = 100;
+    /** A smaller tolerance makes ordinary latency delay messages, so only short timers get one. */
+    private static final int USUAL_TOLERANCE_MS = 100;
+
+    private static final int SHORT_TOLERANCE_DIVISOR = 10;
+    private static final int MIN_TOLERANCE_MS = 20;
     private static final int MAX_TOLERANCE_MS = 1000;
     private static final int TOLERANCE_DIVISOR = 20;
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
@@ -131,9 +135,11 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     /** Returns by how much the mailbox's events may be ahead of its slowest input. */
     public int getToleranceMs() {
         long timeoutMs = getMinTimeoutMs();
-        return timeoutMs == UNKNOWN_TIMEOUT_MS
-                ? MIN_TOLERANCE_MS
-                : Math.clamp(timeoutMs / TOLERANCE_DIVISOR, MIN_TOLERANCE_MS, MAX_TOLERANCE_MS);
+        if (timeoutMs == UNKNOWN_TIMEOUT_MS || timeoutMs == 0) {
+            return USUAL_TOLERANCE_MS;
+        }
+        int minMs = Math.clamp(timeoutMs / SHORT_TOLERANCE_DIVISOR, MIN_TOLERANCE_MS, USUAL_TOLERANCE_MS);
+        return Math.clamp(timeoutMs / TOLERANCE_DIVISOR, minMs, MAX_TOLERANCE_MS);
     }
 
     /** Returns by how much the event time of a delayed message from another mailbox exceeds its stamp. Only a relay can be in a cycle. */

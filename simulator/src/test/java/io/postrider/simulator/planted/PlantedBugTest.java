@@ -170,6 +170,27 @@ class PlantedBugTest {
     }
 
     @Test
+    void limitBeyondADelayedSenderIsAWrongAlarm() throws Exception {
+        Patch patch = new Patch(
+                "core.shard.timer.StageDriver",
+                "long limitMs = frontier.timeMs +",
+                "long limitMs = 60_000 + frontier.timeMs +");
+        assertThat(Probe.findViolation("delayed heartbeats beside a console", "P3"))
+                .isEmpty();
+        assertThat(findViolation("delayed heartbeats beside a console", "P3", List.of(patch)))
+                .contains("alarm");
+    }
+
+    @Test
+    void relayThatPromisesBeyondItsInputsCausesAFalseAlarm() throws Exception {
+        Patch patch = new Patch("core.shard.timer.OutboxPromises", "Math.min(pendingMs, frontier.timeMs)", "pendingMs");
+        assertThat(Probe.findViolation("delayed heartbeats through a relay", "P3"))
+                .isEmpty();
+        assertThat(findViolation("delayed heartbeats through a relay", "P3", List.of(patch)))
+                .contains("false alarm");
+    }
+
+    @Test
     void localDeliveryAheadOfEarlierSendsViolatesP2() throws Exception {
         Patch patch =
                 new Patch("core.state.AppendApplier", "destination.getSelectedSequence() != sequence - 1", "false");

@@ -42,7 +42,13 @@ public final class Probe {
             switch (script) {
                 case "random seeds" -> runSeeds(properties);
                 case "leader returns" -> returnIsolatedLeader(new Scenario(1, Scenario.createSpec(3), properties));
-                case "delayed heartbeats" -> delayHeartbeats(new Scenario(1, ClusterSpec.ofMachines(3), properties));
+                case "delayed heartbeats",
+                        "delayed heartbeats beside a console",
+                        "delayed heartbeats through a relay" ->
+                    delayHeartbeats(
+                            new Scenario(1, ClusterSpec.ofMachines(3), properties),
+                            script.endsWith("console"),
+                            script.endsWith("relay"));
                 case "blocked device" -> blockDevice(new Scenario(1, ClusterSpec.ofMachines(3), properties));
                 case "history" -> readHistoryAfterMoveAndReboot(new Scenario(1, Scenario.createSpec(3), properties));
                 case "old disk" -> restoreOldDisk(new Scenario(1, Scenario.createSpec(3), properties));
@@ -172,21 +178,30 @@ public final class Probe {
     }
 
     /** The batches of a device with a watchdog are lost for a while, during which it first works and then pauses. */
-    private static void delayHeartbeats(Scenario scenario) {
+    private static void delayHeartbeats(Scenario scenario, boolean hasConsole, boolean hasRelay) {
         scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check");
+        String destination = hasRelay ? scenario.createMailbox("relay", scenario.getMachine(1), "relay").name : MAILBOX;
         scenario.cluster.getHandlers().setBehavior(run -> {
-            if (run.getInvocation().message() != null) {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null && !run.getInvocation().mailbox().equals(MAILBOX)) {
+                scenario.history.emitMessage(run, MAILBOX, 0);
+            } else if (message != null && !message.sender().equals("console")) {
                 run.emitEffect(new Effect.SetTimer("silence", 500, false));
             }
         });
-        SendStream stream = scenario.openSender(null).getStream(MAILBOX);
+        if (hasConsole) {
+            scenario.startTraffic(scenario.openSender("console").getStream(MAILBOX), 50_000);
+        }
+        SendStream stream = scenario.openSender(null).getStream(destination);
         for (int index = 0; index < 20; index++) {
             if (index == 5) {
                 scenario.cluster
                         .getNetwork()
-                        .addFilter((_, _, type, frame, _) -> scenario.scheduler.getNowMs() - stream.openedAtMs > 4000
-                                || type != FrameType.REQUEST
-                                || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append));
+                        .addFilter(
+                                (source, _, type, frame, _) -> scenario.scheduler.getNowMs() - stream.openedAtMs > 4000
+                                        || source != stream.sender.client.endpoint()
+                                        || type != FrameType.REQUEST
+                                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Append));
             }
             stream.sendMessage(20);
             scenario.scheduler.runFor(index == 15 ? 1000 : 100);
