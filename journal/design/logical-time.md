@@ -34,7 +34,7 @@ The leader's side is in `core.shard.timer`, with `TimeSettings`. The replicated 
 | Task | The planner ends it before a message that follows a known due time, and the worker before one that follows a timer which the task has set. A watchdog's resets are equal objects. |
 
 `TimerChecker` and `EventTimeModel` judge every expiration and period of the random workload by the true send times, also through relays.
-`PlantedBugTest` shows that they find a missed and a false alarm. No bug is planted in staging or in a relay's promise.
+`PlantedBugTest` shows that they find a missed and a false alarm, a limit that is too high, and a relay's wrong promise. Behind a relay, they allow about four tolerances.
 
 ## Options and wrong guesses
 
@@ -49,6 +49,7 @@ The leader's side is in `core.shard.timer`, with `TimeSettings`. The replicated 
 | A relay's clock is current once its frontier is | After a restart of all nodes, an old promise passed this test. The mailbox downstream missed the step that followed, and raised false alarms. The promise must be of the current term. |
 | A stage as large as the backlog | The awaited client and the released stage together filled a ring for good. |
 | The backoff of queries ends with a large step of the promise | It grew for healthy relays and outlasted each wait. A tester (a model) saw delays of 0.4 to 1.4 s at a hub. They are now at most 103 ms in the same script. |
+| A tolerance of at least 100 ms | With a watchdog of 200 ms, gaps of up to 140 ms and paused nodes, a tester (a model) got 9 unmarked false alarms in one run. With a tenth of the delay, two runs had none in 218 alarms, and missed one at the start, before the delay was known. |
 | A client under CPU pressure delays its answers by 360 ms | That was harmless while only timers waited. On 120 VMs, rigs with an idle second channel stalled for up to 1.9 s. It is 40 ms now. |
 
 ## Measurements
@@ -80,6 +81,8 @@ applying entries. No timer function in the node has over 2% of it. The option al
 
 ## Weaker tests
 
+The first two keep their strict forms as tests of N161.
+
 - The cancellation in a busy ring of `WatchdogLimitsTest` passes 7 slow relays instead of 299 hops, because tolerances add up.
 - `InterlockingCyclesTest` has a later deadline, and accepts an expiration with `busyCycle`.
 - `WatchdogPathTest` allows 400 ms instead of 300 for the alarm after the loss of a move's source, and no longer requires that no alarm runs during a hold.
@@ -87,8 +90,9 @@ applying entries. No timer function in the node has over 2% of it. The option al
 ## Open problems
 
 - **N160:** a relay stamps only after it has learned of a timer downstream. Stamps in every young mailbox would fix it, at a cost for all that have no timer.
+- **N161:** each relay can add its tolerance to the time of a delayed message. Only a cycle needs that lookahead, but a replica does not know whether its mailbox is in one.
 - A message to a quiet mailbox with an idle second channel costs a round trip to that client, and an entry. In the campaign on 120 VMs, those queries rose from 12 to 43 a second per site within 80 s,
   as rigs relocated. A dormant input could hold the limit only at the next due time. That would hide at most a silence that follows its first message.
-- A hub asks each idle relay singly. With 2,000 of them and W = 100 ms, a tester (a model) measured 130 to 900 ms per message, and 15 ms with 0.6.0.
+- A hub asks each idle relay singly. With 2,000 of them and W = 100 ms, a tester (a model) measured 120 to 150 ms per message, and 15 ms with 0.6.0.
 - `blockedClient` has no start time, so a mailbox that lags also marks expirations that were due before the block.
 - A promise relies on uncommitted runs. If a handler sends only when its run is repeated, that message can be late.

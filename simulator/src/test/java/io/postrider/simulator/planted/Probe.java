@@ -186,7 +186,7 @@ public final class Probe {
             if (message != null && !run.getInvocation().mailbox().equals(MAILBOX)) {
                 scenario.history.emitMessage(run, MAILBOX, 0);
             } else if (message != null && !message.sender().equals("console")) {
-                run.emitEffect(new Effect.SetTimer("silence", 500, false));
+                run.emitEffect(new Effect.SetTimer("silence", hasRelay ? 2000 : 500, false));
             }
         });
         if (hasConsole) {

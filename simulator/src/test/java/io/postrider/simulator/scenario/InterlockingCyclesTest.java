@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slow cancellation makes one turn through 6 to 19 mailboxes, while messages circulate forever in random cycles among them. */
 class InterlockingCyclesTest {
@@ -34,6 +36,20 @@ class InterlockingCyclesTest {
     @ParameterizedTest
     @MethodSource("io.postrider.simulator.scenario.WatchdogTest#listSeeds")
     void cancellationPrecedesTheExpirationUnlessThatIsMarked(long seed) {
+        assertThat(findFirstVerdict(seed, DEADLINE_MS)).isIn(CANCELLED, Uncertainty.BUSY_CYCLE.name());
+    }
+
+    @Test
+    @ExpectedToFail(value = "N161", withExceptions = AssertionError.class)
+    void cancellationPrecedesAShortDeadline() {
+        for (long seed = 1; seed <= 5; seed++) {
+            assertThat(findFirstVerdict(seed, 300)).isEqualTo(CANCELLED);
+        }
+    }
+
+    private String findFirstVerdict(long seed, int deadlineMs) {
+        tokens.clear();
+        verdicts.clear();
         Scenario scenario = new Scenario(seed, ClusterSpec.ofMachines(3));
         Random random = new Random(seed);
         List<String> names = new ArrayList<>(IntStream.range(0, random.nextInt(6, 20))
@@ -42,7 +58,7 @@ class InterlockingCyclesTest {
         for (int index = 0; index < names.size(); index++) {
             scenario.createMailbox(names.get(index), scenario.getMachine(index % 3), "group");
         }
-        scenario.cluster.getHandlers().setBehavior(run -> runHandler(scenario, run));
+        scenario.cluster.getHandlers().setBehavior(run -> runHandler(scenario, run, deadlineMs));
         SenderHistory sender = scenario.openSender(null);
         for (int count = random.nextInt(2, 5); count > 0; count--) {
             Collections.shuffle(names, random);
@@ -59,14 +75,14 @@ class InterlockingCyclesTest {
         for (int elapsedSeconds = 0; elapsedSeconds < 100 && verdicts.isEmpty(); elapsedSeconds++) {
             scenario.scheduler.runFor(1000);
         }
-        assertThat(verdicts).first().isIn(CANCELLED, Uncertainty.BUSY_CYCLE.name());
+        return verdicts.getFirst();
     }
 
     private void sendToken(SenderHistory sender, Token token) {
         tokens.put(sender.getStream(token.cycle.getFirst()).sendMessage(20), token);
     }
 
-    private void runHandler(Scenario scenario, Run run) {
+    private void runHandler(Scenario scenario, Run run, int deadlineMs) {
         if (run.getInvocation().message() == null) {
             if (run.getInvocation().handler() == Handler.TIMER) {
                 verdicts.add(String.valueOf(run.getInvocation().uncertainty()));
@@ -76,7 +92,7 @@ class InterlockingCyclesTest {
         Token token = tokens.get(
                 scenario.history.identifyMessage(run.getInvocation().message().body()));
         if (token == null) {
-            run.emitEffect(new Effect.SetTimer("deadline", DEADLINE_MS, false));
+            run.emitEffect(new Effect.SetTimer("deadline", deadlineMs, false));
             return;
         }
         run.setDurationMs(token.isCancellation ? 400 : 5);

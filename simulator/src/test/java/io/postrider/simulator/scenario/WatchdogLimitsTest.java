@@ -239,15 +239,21 @@ class WatchdogLimitsTest {
 
     @Test
     void cancellationFarUpstreamInABusyRingPrecedesTheExpiration() {
-        checkCancellationInBusyRing(1);
+        checkCancellationInBusyRing(1, RELAY_COUNT, 900);
     }
 
     @Test
     void cancellationInABusyRingWith30TimersPrecedesTheExpiration() {
-        checkCancellationInBusyRing(30);
+        checkCancellationInBusyRing(30, RELAY_COUNT, 900);
     }
 
-    private void checkCancellationInBusyRing(int timerCount) {
+    @Test
+    @ExpectedToFail(value = "N161", withExceptions = AssertionError.class)
+    void cancellationAroundAWholeBusyRingPrecedesTheExpiration() {
+        checkCancellationInBusyRing(1, 299, 1);
+    }
+
+    private void checkCancellationInBusyRing(int timerCount, int relayCount, int runMs) {
         int mailboxCount = 300;
         IntStream.range(0, mailboxCount)
                 .mapToObj(
@@ -268,7 +274,7 @@ class WatchdogLimitsTest {
             int index = Integer.parseInt(run.getInvocation().mailbox());
             boolean isCancellation = cancellations.contains(scenario.history.identifyMessage(
                     run.getInvocation().message().body()));
-            run.setDurationMs(isCancellation && index > 0 ? 900 : 1);
+            run.setDurationMs(isCancellation && index > 0 ? runMs : 1);
             if (run.getInvocation().message().sender().equals("starter")) {
                 run.emitEffect(new Effect.SetTimer("deadline", 1000, false));
             } else if (isCancellation && index == 0) {
@@ -291,7 +297,7 @@ class WatchdogLimitsTest {
             starter.getStream(String.valueOf(index)).sendMessage(20);
         }
         cancellations.add(
-                gateway.getStream(String.valueOf(mailboxCount - RELAY_COUNT)).sendMessage(20));
+                gateway.getStream(String.valueOf(mailboxCount - relayCount)).sendMessage(20));
         for (int elapsedSeconds = 0; elapsedSeconds < 120 && handlers.isEmpty(); elapsedSeconds++) {
             scheduler.runFor(1000);
         }
