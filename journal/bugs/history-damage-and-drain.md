@@ -8,7 +8,9 @@ A tester (a model) found these in the first hour of the feature, before any rele
 | Both followers' files were deleted, and the cluster stayed healthy. | "Verified when read" suffices for logs, which are replaced within minutes. Followers never read history. | `Scrubber` |
 | `drain --site` to disks that had no space for the history succeeded, and 61 to 67% of it was lost. | A replica that had copied all that fits counted as complete, so that a repair could not block. | That holds only for the repair of a lost voter. A planned change waits, and `status` names the disk. |
 | A repaired replica had 408 MB for its peers' 229 MB. | Copying the newest file of any peer first alternated between two sets of boundaries. | It copies from the peer that has the most, and asks the others only for the rest. |
+| A silent rig lost its last ten readings to 400 ticks of its own timer. | `maxBytes` counted all archived events. | It counts only messages, and so does the simulator's model. |
+| On a small disk, a quiet mailbox's history was evicted for the expired bytes of a hot one. | Collections every 10 s would keep up with any disk. | Below three reserves of free space they start at once, and defer evictions. |
 
 A review of the new staging found a wrong answer: acknowledged messages that had no offset yet were missing from a read without a gap. They are now the gap `pending`.
 
-The simulator's checker missed the first two, because it excuses a loss after two corruptions or a full disk. `RetentionTest` now has a case for each.
+The simulator's checker missed the first two, because it excuses a loss after two corruptions or a full disk. `RetentionTest` now has a case for each but the ticks.

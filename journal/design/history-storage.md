@@ -79,6 +79,9 @@ Three pairs at 2,000,000 messages/s on 32 cores say nothing: the host withheld a
 With 200,000 mailboxes at 100,000 messages/s, no timers and 6 minutes of history, on the same four cores, 100 reads of the last 200 messages took 14 ms at the median and at most 129 ms.
 The campaign's own p99 was 125 ms. The rigs had 93 messages on average, so most reads searched all 230 files of their shard. Twenty minutes were not run; a replica keeps at most 512 files until they have 256 MiB each.
 
+Memory stays flat. With 10,000 mailboxes, 100,000 messages/s and a crash, one node's files grew from 94 MB to 1,297 MB. Its heap after a full collection was 60 MB at the start, 67 to 75 MB
+in most later samples and once 92, and its resident size stayed at 700 MB from the third minute. That run was exact.
+
 ## For the replay
 
 `RunMerger` is the bulk read: it yields all runs of a shard by mailbox and offset, at 4.7 million messages/s or more per core. Records keep their event times, marks and ticks, and only

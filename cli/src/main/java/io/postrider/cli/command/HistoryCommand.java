@@ -158,8 +158,12 @@ public final class HistoryCommand implements Callable<Integer> {
         history.messages().forEach(message -> MessageLines.printMessage(out, label, message, printsOnlyBodies));
         out.flush();
         for (HistoryGap gap : history.gaps()) {
-            // A read without a start asks for what is retained.
-            isIncomplete |= gap.reason() != HistoryGap.Reason.NOT_RETAINED || fromOffset != null || fromMs != null;
+            // A read without a start asks for what is retained, unless all of its range has expired.
+            isIncomplete |= gap.reason() != HistoryGap.Reason.NOT_RETAINED
+                    || fromOffset != null
+                    || fromMs != null
+                    || ((beforeOffset != null || toMs != null)
+                            && history.messages().isEmpty());
             connection
                     .getOutput()
                     .err()

@@ -8,6 +8,7 @@ import io.postrider.protocol.history.HistoryDescription;
 import io.postrider.protocol.history.HistoryTrim;
 import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.Handler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +39,7 @@ public final class RetainedHistory {
 
     private byte[] closedSpans = Slice.EMPTY.array();
     private long openBytes;
+    private long openMessageBytes;
     private long openMinMs;
     private long openMaxMs;
     private long openStartClockMs;
@@ -69,7 +71,8 @@ public final class RetainedHistory {
             long openLastClockMs,
             long localBytes,
             long clockOffsetMs,
-            boolean isBetweenShards) {}
+            boolean isBetweenShards,
+            long openMessageBytes) {}
 
     /** The spans that a read finds, from {@code firstOffset} on. */
     public record View(long firstOffset, long discardedMaxMs, List<Span> spans) {}
@@ -89,6 +92,7 @@ public final class RetainedHistory {
         discardedMaxMs = image.discardedMaxMs;
         closedSpans = image.closedSpans;
         openBytes = image.openBytes;
+        openMessageBytes = image.openMessageBytes;
         openMinMs = image.openMinMs;
         openMaxMs = image.openMaxMs;
         openStartClockMs = image.openStartClockMs;
@@ -112,7 +116,8 @@ public final class RetainedHistory {
                 openLastClockMs,
                 localBytes,
                 clockOffsetMs,
-                isBetweenShards);
+                isBetweenShards,
+                openMessageBytes);
     }
 
     /** Returns whether {@code expected} is the current retention, or that of the mailbox's creation. */
@@ -131,7 +136,7 @@ public final class RetainedHistory {
 
     public HistoryDescription describeHistory(HistorySource mailbox, long shardClockMs) {
         View view = createView(mailbox, shardClockMs);
-        return new HistoryDescription(retention, mailbox.toReaderOffset(view.firstOffset), sumBytes(view.spans));
+        return new HistoryDescription(retention, mailbox.toReaderOffset(view.firstOffset), sumMessageBytes(view.spans));
     }
 
     /** Archives the events before {@code endOffset} and releases them from the inbox, so that a large backlog is not held twice. */
@@ -147,12 +152,12 @@ public final class RetainedHistory {
             long runEndOffset = mailbox.copyEvents(
                     offset,
                     Math.min(endOffset, mailbox.findNextJump(offset)),
-                    Math.clamp(spanBytes - openBytes, 1, MAX_RUN_BYTES),
+                    Math.clamp(spanBytes - openMessageBytes, 1, MAX_RUN_BYTES),
                     records);
             extendOpenSpan(records, clockMs);
             serving.appendEvents(mailbox.getId(), mailbox.toReaderOffset(offset), records);
             mailbox.releaseBefore(runEndOffset);
-            if (openBytes >= spanBytes) {
+            if (openMessageBytes > 0 && openMessageBytes >= spanBytes) {
                 expireSpans(mailbox, true);
             }
         }
@@ -213,7 +218,7 @@ public final class RetainedHistory {
     /** Omits the spans that have expired by {@code shardClockMs}, although the next sweep has yet to discard them. */
     public View createView(HistorySource mailbox, long shardClockMs) {
         List<Span> spans = listSpans(mailbox, true);
-        int expiredCount = countExpired(spans, sumBytes(spans), shardClockMs + clockOffsetMs);
+        int expiredCount = countExpired(spans, sumMessageBytes(spans), shardClockMs + clockOffsetMs);
         return new View(
                 expiredCount == 0 ? firstOffset : spans.get(expiredCount - 1).endOffset(),
                 spans.stream().limit(expiredCount).mapToLong(Span::maxMs).reduce(discardedMaxMs, Math::max),
@@ -238,6 +243,10 @@ public final class RetainedHistory {
             long timeMs = LittleEndian.getLong(array, position + EventRecord.ACCEPTED_AT_MS);
             openMinMs = Math.min(openMinMs, timeMs);
             openMaxMs = Math.max(openMaxMs, timeMs);
+            // The ticks of a silent rig's watchdog must not displace its last readings.
+            if (array[position + EventRecord.KIND] == Handler.MESSAGE.ordinal()) {
+                openMessageBytes += LittleEndian.getInt(array, position + EventRecord.LENGTH);
+            }
         }
         openLastClockMs = clockMs;
         openBytes += records.getSize();
@@ -253,7 +262,8 @@ public final class RetainedHistory {
                     openMinMs,
                     openMaxMs,
                     openLastClockMs,
-                    List.of(Objects.requireNonNull(shard).getShardId())));
+                    List.of(Objects.requireNonNull(shard).getShardId()),
+                    openMessageBytes));
         }
         return spans;
     }
@@ -263,13 +273,15 @@ public final class RetainedHistory {
         List<Span> spans = listSpans(mailbox, closesOpenSpan);
         if (closesOpenSpan) {
             openBytes = 0;
+            openMessageBytes = 0;
             openMinMs = 0;
             openMaxMs = 0;
             openStartClockMs = 0;
             openLastClockMs = 0;
         }
         List<Span> expired = spans.subList(
-                0, countExpired(spans, sumBytes(spans) + openBytes, serving.getClockMs() + clockOffsetMs));
+                0,
+                countExpired(spans, sumMessageBytes(spans) + openMessageBytes, serving.getClockMs() + clockOffsetMs));
         if (expired.isEmpty() && !closesOpenSpan) {
             return;
         }
@@ -290,7 +302,7 @@ public final class RetainedHistory {
         int count = 0;
         for (long laterBytes = totalBytes; count < spans.size(); count++) {
             Span span = spans.get(count);
-            laterBytes -= span.byteCount();
+            laterBytes -= span.messageBytes();
             boolean isOld = retention.maxAgeMs() > 0 && clockMs - span.lastClockMs() > retention.maxAgeMs();
             if (!isOld && (retention.maxBytes() <= 0 || laterBytes < retention.maxBytes())) {
                 break;
@@ -315,6 +327,10 @@ public final class RetainedHistory {
             }
         }
         spans.set(bestIndex, spans.get(bestIndex).join(spans.remove(bestIndex + 1)));
+    }
+
+    private static long sumMessageBytes(List<Span> spans) {
+        return spans.stream().mapToLong(Span::messageBytes).sum();
     }
 
     private static long sumBytes(List<Span> spans) {

@@ -13,8 +13,16 @@ import java.util.stream.Stream;
  * @param minMs with {@code maxMs}, the range of their times of acceptance
  * @param lastClockMs when the last one was archived, on the history's clock
  * @param shardIds the shards that have archived them. There are several only after spans were joined.
+ * @param messageBytes the part of {@code byteCount} that counts for the retention, which excludes ticks and other events
  */
-public record Span(long endOffset, long byteCount, long minMs, long maxMs, long lastClockMs, List<Integer> shardIds) {
+public record Span(
+        long endOffset,
+        long byteCount,
+        long minMs,
+        long maxMs,
+        long lastClockMs,
+        List<Integer> shardIds,
+        long messageBytes) {
     private static final Codec<Spans> CODEC = Codec.ofStored(Spans.class);
 
     record Spans(List<Span> spans) {}
@@ -42,6 +50,7 @@ public record Span(long endOffset, long byteCount, long minMs, long maxMs, long 
                 next.lastClockMs,
                 Stream.concat(shardIds.stream(), next.shardIds.stream())
                         .distinct()
-                        .toList());
+                        .toList(),
+                messageBytes + next.messageBytes);
     }
 }

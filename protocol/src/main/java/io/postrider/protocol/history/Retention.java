@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How much history a mailbox keeps. A message is discarded once it is beyond either limit. A limit of 0 is absent.
  *
- * @param maxBytes counts records before compression, with their headers and the senders' names
+ * @param maxBytes counts the records of messages before compression, with their headers and the senders' names
  */
 public record Retention(long maxAgeMs, long maxBytes) {
     public static Retention ofAge(long maxAgeMs) {

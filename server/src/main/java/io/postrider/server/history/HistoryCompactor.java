@@ -37,7 +37,7 @@ final class HistoryCompactor {
     }
 
     void onTick(HistoryArchive.Owner owner) {
-        if (isRunning || volume.loop.getMonotonicMs() - nextCheckMs < 0) {
+        if (isRunning || (volume.loop.getMonotonicMs() - nextCheckMs < 0 && !volume.isSpaceShort())) {
             return;
         }
         long position = owner.getPosition();
@@ -49,6 +49,11 @@ final class HistoryCompactor {
         if (garbageBytes * GARBAGE_DIVISOR > storedBytes || (discardedBytes == position && storedBytes > 0)) {
             Long2LongMap firstOffsets = owner.copyFirstOffsets();
             long neededBytes = discardedBytes == position ? Long.MAX_VALUE : garbageBytes - garbageBytes / 4;
+            Runnable endCollection = volume.beginCollection();
+            Runnable onCollected = () -> {
+                endCollection.run();
+                mergeFiles(position, () -> firstOffsets);
+            };
             replica.flushEvents();
             volume.runAfterQueuedWork(() -> collectGarbage(
                     fileSet.streamAllFiles()
@@ -61,9 +66,9 @@ final class HistoryCompactor {
                     neededBytes,
                     () -> {
                         collectedBytes = discardedBytes;
-                        mergeFiles(position, () -> firstOffsets);
+                        onCollected.run();
                     },
-                    () -> mergeFiles(position, () -> firstOffsets)));
+                    onCollected));
         } else {
             mergeFiles(position, owner::copyFirstOffsets);
         }

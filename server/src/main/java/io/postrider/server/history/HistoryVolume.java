@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,12 @@ public final class HistoryVolume {
     private static final double EVICTION_FACTOR = 1.5;
     private static final double COPY_FACTOR = 1.6;
 
+    /** Below this, garbage is collected without a delay. */
+    private static final double COLLECTION_FACTOR = 3;
+
+    /** Replaces {@link #EVICTION_FACTOR} while a collection is freeing space. */
+    private static final double DEFERRED_EVICTION_FACTOR = 1.25;
+
     final EventLoop loop;
     final DiskQueue queue;
     final PageAllocator pages;
@@ -45,6 +52,8 @@ public final class HistoryVolume {
     private final long reserveBytes;
     private final Map<Integer, FileSet> fileSets = new ConcurrentSkipListMap<>();
     private final Map<Integer, HistoryReplica> replicas = new TreeMap<>();
+    private final AtomicInteger collectionCount = new AtomicInteger();
+    private volatile boolean isSpaceShort;
     private boolean isCheckingSpace;
 
     /** When the newest evicted event was accepted, or 0 if there was no recent eviction. */
@@ -130,6 +139,16 @@ public final class HistoryVolume {
         return problems;
     }
 
+    boolean isSpaceShort() {
+        return isSpaceShort;
+    }
+
+    /** Defers evictions until the returned task runs. */
+    Runnable beginCollection() {
+        collectionCount.incrementAndGet();
+        return collectionCount::decrementAndGet;
+    }
+
     long drawFileId() {
         return loop.getRandom().nextLong();
     }
@@ -162,8 +181,11 @@ public final class HistoryVolume {
     /** Disk thread. Deletes the oldest files while space is short, and returns the time of their newest event, or 0. */
     long evictFiles() throws IOException {
         long maxMs = 0;
+        long freeBytes = disk.getFreeBytes();
+        isSpaceShort = freeBytes < COLLECTION_FACTOR * reserveBytes;
+        double factor = collectionCount.get() > 0 ? DEFERRED_EVICTION_FACTOR : EVICTION_FACTOR;
         // Some file systems report the space of a deleted file only later.
-        for (long neededBytes = (long) (EVICTION_FACTOR * reserveBytes) - disk.getFreeBytes(); neededBytes > 0; ) {
+        for (long neededBytes = (long) (factor * reserveBytes) - freeBytes; neededBytes > 0; ) {
             Map.Entry<FileSet, HistoryFile> oldest = fileSets.values().stream()
                     .flatMap(set -> set
                             .streamAllFiles()

@@ -101,7 +101,12 @@ final class Rewrite implements Closeable {
     private boolean tryBeginOutput(long eventBytes) throws IOException {
         double ratio =
                 (double) inputs.stream().mapToLong(HistoryFile::fileBytes).sum() / Math.max(1, inputBytes);
-        if (eventBytes > 0 && !volume.hasSpaceWithoutEviction((long) (eventBytes * ratio))) {
+        long fileBytes = (long) (eventBytes * ratio);
+        // A collection frees more than it takes, and a merge need not.
+        if (eventBytes > 0
+                && !(inputs.size() == 1
+                        ? volume.hasSpaceAboveReserve(fileBytes)
+                        : volume.hasSpaceWithoutEviction(fileBytes))) {
             return false;
         }
         file = new PendingFile(fileSet.disk, name);

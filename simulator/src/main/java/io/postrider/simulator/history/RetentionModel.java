@@ -14,7 +14,7 @@ public final class RetentionModel {
 
     private final Set<Retention> retentions = new HashSet<>();
 
-    /** For each event, the size of all events up to and including it. */
+    /** For each event, the size of all messages up to and including it. */
     private final List<Long> endPositions = new ArrayList<>();
 
     private long unretainedCount;

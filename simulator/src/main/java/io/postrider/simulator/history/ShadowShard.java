@@ -15,6 +15,7 @@ import io.postrider.core.state.ShardState;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.rpc.Operation;
@@ -181,7 +182,7 @@ public final class ShadowShard implements ShardListener {
         mailbox.maxToleranceMs = Math.max(mailbox.maxToleranceMs, changed.isTimed() ? changed.getToleranceMs() : 0);
         for (long offset = mailbox.events.size(); offset < changed.inbox.getNextOffset(); offset++) {
             byte[] bytes = changed.inbox.readRecord(offset);
-            mailbox.retention.recordEvent(bytes.length);
+            mailbox.retention.recordEvent(bytes[EventRecord.KIND] == Handler.MESSAGE.ordinal() ? bytes.length : 0);
             ReceivedMessage record = ReceivedMessage.readEvent(new ByteReader(bytes), offset);
             if (record == null) {
                 Event event = changed.inbox.readEvent(offset);

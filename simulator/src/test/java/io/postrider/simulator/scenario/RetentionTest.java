@@ -294,6 +294,26 @@ final class RetentionTest {
     }
 
     @Test
+    void discardedHistoryIsFreedBeforeRetainedHistoryIsEvicted() {
+        startCluster(3, UNLIMITED, new HistorySettings(2048, 256, 8, 64 << 10, 1024, 600_000, 60_000, 10_000));
+        sendAndHandle(100);
+        MailboxSpec spec = createSpec(Retention.ofBytes(4000));
+        scenario.cluster.await(scenario.operator.createMailbox(
+                new MailboxSpec("hot", spec.target(), spec.groups(), null, spec.retention())));
+        SendStream hotStream = scenario.openStream("hot");
+        scenario.cluster
+                .getMachines()
+                .forEach(machine ->
+                        machine.getDisks().getFirst().limitFreeBytes(3 * ReplicationSettings.TINY.reserveBytes()));
+        for (int round = 0; round < 300; round++) {
+            scenario.sendMessages(hotStream, 100);
+            scenario.waitUntilHandled("hot");
+            scenario.scheduler.runFor(100);
+        }
+        assertWholeHistory();
+    }
+
+    @Test
     void rangeOfAnUnreachableShardIsNamedAndReturnsWithIt() {
         startCluster(3, UNLIMITED);
         sendAndHandle(50);
@@ -350,8 +370,12 @@ final class RetentionTest {
     }
 
     private void startCluster(int machineCount, Retention retention) {
+        startCluster(machineCount, retention, SETTINGS);
+    }
+
+    private void startCluster(int machineCount, Retention retention, HistorySettings settings) {
         ClusterSpec spec = Scenario.createSpec(machineCount);
-        scenario = new Scenario(1, spec.withHistorySettings(SETTINGS));
+        scenario = new Scenario(1, spec.withHistorySettings(settings));
         scenario.cluster.await(scenario.operator.createMailbox(createSpec(retention)));
         stream = scenario.openStream(NAME);
         sentCount = 1;
