@@ -40,6 +40,12 @@ class BatchGrowthTest {
             sendMessages(stream, 1);
         }
 
+        // Until the destination's first response gives a round trip, batches are not paced.
+        int sentCount = stream.messages.size();
+        while (stream.acceptedCount < sentCount) {
+            sendMessages(stream, 1);
+        }
+
         int earlierCount = batchBytes.size();
         sendMessages(stream, 170);
 
