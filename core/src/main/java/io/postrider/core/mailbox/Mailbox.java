@@ -478,6 +478,11 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
         inbox.trim();
     }
 
+    /** Returns the release limit on which the leader can rely. An upload with supplied times can lower a proposed one again. */
+    public long getExpectedLimitMs() {
+        return hasHadSuppliedTimes ? releaseLimitMs : Math.max(proposedLimitMs, releaseLimitMs);
+    }
+
     /** Reads a field of each cache line after the hot fields. The result has no meaning. */
     long prefetchColdFields() {
         return proposedLimitMs

@@ -182,7 +182,6 @@ public final class RunStamper {
             lastEventTimeMs = Math.min(lastEventTimeMs, timeMs);
             lastNowMs = Math.min(lastNowMs, timeMs + mailbox.wallOffsetMs);
             mailbox.releaseLimitMs = Math.min(mailbox.releaseLimitMs, limitMs);
-            mailbox.proposedLimitMs = 0;
         }
     }
 

@@ -122,10 +122,10 @@ public final class StageDriver {
         long presentMs = nowMs + mailbox.clockOffsetMs;
         Frontier frontier = inputs.computeFrontier(mailbox, presentMs - toleranceMs / 4, toleranceMs / 2);
         // The lead of a mailbox that is about to move must last until its next leader has answers.
-        if (getLimitMs(mailbox) < presentMs + (mailbox.moves.isEmpty() ? LIMIT_MARGIN_MS : toleranceMs / 2)) {
+        if (mailbox.getExpectedLimitMs() < presentMs + (mailbox.moves.isEmpty() ? LIMIT_MARGIN_MS : toleranceMs / 2)) {
             raiseLimit(merge, frontier);
         }
-        long leadMs = getLimitMs(mailbox) - presentMs;
+        long leadMs = mailbox.getExpectedLimitMs() - presentMs;
         merge.nextPreparationMs =
                 nowMs + Math.max(1, leadMs > toleranceMs / 2 ? leadMs - toleranceMs / 2 : leadMs - LIMIT_MARGIN_MS + 1);
     }
@@ -169,7 +169,7 @@ public final class StageDriver {
         merge.check.cancel();
         int toleranceMs = mailbox.getToleranceMs();
         long presentMs = leadership.clock.getNowMs() + mailbox.clockOffsetMs;
-        long waitedMs = presentMs - Math.max(stage.getFirstTimeMs(), getLimitMs(mailbox));
+        long waitedMs = presentMs - Math.max(stage.getFirstTimeMs(), mailbox.getExpectedLimitMs());
         Frontier frontier = inputs.computeFrontier(
                 mailbox,
                 Math.min(presentMs, stage.getMaxTimeMs()) - toleranceMs / 4,
@@ -193,14 +193,10 @@ public final class StageDriver {
         }
     }
 
-    private static long getLimitMs(Mailbox mailbox) {
-        return Math.max(mailbox.proposedLimitMs, mailbox.releaseLimitMs);
-    }
-
     private void raiseLimit(Merge merge, Frontier frontier) {
         Mailbox mailbox = merge.mailbox;
         long limitMs = frontier.timeMs + mailbox.getToleranceMs();
-        if ((frontier.timeMs <= 0 && mailbox.stage == null) || limitMs <= getLimitMs(mailbox)) {
+        if ((frontier.timeMs <= 0 && mailbox.stage == null) || limitMs <= mailbox.getExpectedLimitMs()) {
             return;
         }
         mailbox.proposedLimitMs = limitMs;
