@@ -33,7 +33,7 @@ On one core its delay is 6 ms at 70% load, 34 at 80% and 120 at 100%. It replace
 | A client's streams | The interval is at least the delay, rounded down to a power of two, up to 67 ms. |
 | Batches under 12 KiB | An eighth of the delay apart, up to 6 ms. The largest product of size and age goes first, and none waits over 750 ms. This rule was [removed later](../measurements/stream-costs.md). |
 | Log entries | The interval is at least the delay, up to 50 ms. Below 1 MB/s of messages it applies in proportion. |
-| A client's answers to timers' queries | 24 delays apart, up to 360 ms; [earlier three](../measurements/latency-floor.md). Repeating timers had made such answers about as frequent as batches. |
+| A client's answers to timers' queries | Three delays apart, up to 40 ms, [since messages wait for them](../measurements/slowest-moves.md). It was 24 delays and 360 ms, and [earlier three](../measurements/latency-floor.md). Repeating timers had made such answers about as frequent as batches. |
 | A slow leader | Tolerates four more delays before it resigns. |
 
 ## Measurements

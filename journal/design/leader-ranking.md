@@ -43,3 +43,18 @@ and got it back after the hold, which is 4.5 changes per 100 machines and minute
 that led its site's shard reached 75%, of which at most 30 points were its node's. So the return was predicted at 60% and accepted. The cost is now all of the node's time. This has not run on a cluster.
 
 In `DelegationTest`, a load that alternates every 5 s for 300 s changes the leader at most eight times.
+
+## Revision after traces
+
+[Traces](../measurements/slowest-moves.md) showed saturated leaders that stayed for 20 s. The criterion of load is now:
+
+| Part | Rule | Why |
+|---|---|---|
+| The leader leaves | From 60%, if the voter would be 10 points lower. From 95%, its demand counts as 10 points more. | A leader with devices was about 70% busy, which leaves no room for a hot mailbox. |
+| The load | The mean restarts after two seconds above 85%, and a saturated leader does not wait for a hold. Others see saturation one second earlier. | Nodes that share cores must see each other busy first. |
+| The cost | 1.5 times the node's own time. On one core, at most 35 points plus 1.5 times the work of its messages. | Packets cost time outside the node. A slow machine's cost is not the voter's. |
+| Steal time | It multiplies the cost on the voter by at most 1.5. | A follower with 20 of 30 points stolen led at 80%, not at 160. |
+| The return | Only below 60% with the recorded cost, or once the shard is idle. After a failover, this applies if the node's host slows it. | Returns repeated the overload. |
+| The transfer | Responses to batches name the successor, and senders connect to it and search there first. | About a hundred handshakes met the new leader. |
+
+Dividing a slow leader's cost by its steal time was rejected: a machine's time without steal stayed the same when its steal rose from 5 to 40 points.
