@@ -50,6 +50,7 @@ The leader's side is in `core.shard.timer`, with `TimeSettings`. The replicated 
 | A stage as large as the backlog | The awaited client and the released stage together filled a ring for good. |
 | The backoff of queries ends with a large step of the promise | It grew for healthy relays and outlasted each wait. A tester (a model) saw delays of 0.4 to 1.4 s at a hub. They are now at most 103 ms in the same script. |
 | A tolerance of at least 100 ms | With a watchdog of 200 ms, gaps of up to 140 ms and paused nodes, a tester (a model) got 9 unmarked false alarms in one run. With a tenth of the delay, two runs had none in 218 alarms, and missed one at the start, before the delay was known. |
+| Offsets within their measured bounds suffice in a cycle | With a round trip of 70 ms they cancelled a lookahead of 20 ms, and a timer stood still (3 of 3,000 seeds). A cycle that is stuck for 3 s binds or raises them at their upper bounds. |
 | A client under CPU pressure delays its answers by 360 ms | That was harmless while only timers waited. On 120 VMs, rigs with an idle second channel stalled for up to 1.9 s. It is 40 ms now. |
 
 ## Measurements
@@ -96,3 +97,4 @@ The first two keep their strict forms as tests of N161.
 - A hub asks each idle relay singly. With 2,000 of them and W = 100 ms, a tester (a model) measured 120 to 150 ms per message, and 15 ms with 0.6.0.
 - `blockedClient` has no start time, so a mailbox that lags also marks expirations that were due before the block.
 - A promise relies on uncommitted runs. If a handler sends only when its run is repeated, that message can be late.
+- After a restart of all replicas, a short timer that counts from a run can precede an earlier message of a client, if it is due before the mailbox's clock has stepped (1 of 3,000 seeds; not traced to the end).

@@ -47,6 +47,33 @@ class InterlockingCyclesTest {
         }
     }
 
+    @Test
+    void shortTimerExpiresInAnIdleCycleOnSlowLinks() {
+        Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+        List<String> names = List.of("0", "1", "2");
+        for (int index = 0; index < names.size(); index++) {
+            scenario.createMailbox(names.get(index), scenario.getMachine(index), "group");
+        }
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.ARRIVAL) {
+                run.emitEffect(new Effect.SetTimer("deadline", 50, false));
+            } else if (run.getInvocation().handler() == Handler.TIMER) {
+                verdicts.add(run.getInvocation().mailbox());
+            } else if (run.getInvocation().message() != null
+                    && !names.contains(run.getInvocation().message().sender())) {
+                int index = names.indexOf(run.getInvocation().mailbox());
+                scenario.history.emitMessage(run, names.get((index + 1) % names.size()), 0);
+            }
+        });
+        scenario.cluster.getNetwork().setLatencyNanos(50_000_000);
+        SenderHistory sender = scenario.openSender("starter");
+        names.forEach(name -> sender.getStream(name).sendMessage(20));
+        scenario.scheduler.runFor(5000);
+        scenario.moveMailbox("0", scenario.getMachine(1));
+        scenario.scheduler.runFor(30_000);
+        assertThat(verdicts).containsExactly("0");
+    }
+
     private String findFirstVerdict(long seed, int deadlineMs) {
         tokens.clear();
         verdicts.clear();

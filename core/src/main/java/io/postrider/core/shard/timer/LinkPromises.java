@@ -166,18 +166,21 @@ final class LinkPromises {
         progress.blockedMs = answer.lagMs();
         progress.isPresent = answer.isIdle();
         progress.minOffsetMs = startMs - answer.nowMs();
-        // In a cycle, each mailbox can expect its step from the previous one forever.
+        // In a cycle, each mailbox can expect its step from the previous one forever, and offsets at their lower bounds
+        // can cancel the lookahead. So they take their upper bounds.
         boolean isStuck = mailbox.isInCycle && progress.stalledMs > MAX_STEP_WAIT_MS;
         Reading reading = new Reading(
                 answer.nowMs(),
-                isStuck ? startMs : Math.max(0, startMs - answer.maxStepMs()),
+                isStuck ? leadership.clock.getNowMs() : Math.max(0, startMs - answer.maxStepMs()),
                 leadership.clock.getNowMs());
         if (leadership.state.findMailbox(mailbox.id) != mailbox) {
             return false;
         }
         if (answer.isIdle() && measureNewLagMs(channel, progress) > 0 && InputQueries.mustLogBlocks(mailbox)) {
             queries.proposeAlignment(mailbox, channel, reading, channel.getLastSequence());
-        } else if (channel.isBound() ? InputQueries.isMisaligned(mailbox, channel, reading) : !answer.isIdle()) {
+        } else if (channel.isBound()
+                ? InputQueries.isMisaligned(mailbox, channel, reading)
+                : !answer.isIdle() || isStuck) {
             queries.proposeAlignment(mailbox, channel, reading, InputQueries.NO_BLOCK);
         }
         return hasAdvanced;
