@@ -6,6 +6,7 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.MessageHistory;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.HistoryDescription;
 import io.postrider.protocol.history.HistoryFileName;
@@ -291,6 +292,38 @@ final class RetentionTest {
                 .containsExactly(createGap(0, history.messages().getFirst().offset(), HistoryGap.Reason.LOST));
         assertThat(history.messages().stream().map(Message::sequence))
                 .isEqualTo(listSequences(sentCount - history.messages().size() + 1, sentCount));
+    }
+
+    @Test
+    void deadVoterIsReplacedAtOnceWhileEveryDiskEvicts() {
+        startCluster(4, UNLIMITED, new HistorySettings(2048, 256, 8, 64 << 10, 1024, 1000, 600_000, 10_000));
+        scenario.cluster
+                .getMachines()
+                .forEach(machine ->
+                        machine.getDisks().getFirst().limitFreeBytes(2 * ReplicationSettings.TINY.reserveBytes()));
+        for (int round = 0; round < 150; round++) {
+            sendAndHandle(100);
+            scenario.scheduler.runFor(250);
+        }
+        int shardId = scenario.history.findMailbox(NAME).shardId;
+        SimulatedMachine follower = scenario.cluster.groupReplicasByShard().get(shardId).stream()
+                .map(replica -> replica.getNode().getMachine())
+                .filter(machine -> machine != scenario.getLeaderMachine(shardId))
+                .findFirst()
+                .orElseThrow();
+        NodeInfo dead = follower.getNodes().getFirst().getInfo();
+        follower.destroy();
+        for (int round = 0; round < 80; round++) {
+            sendAndHandle(100);
+            scenario.scheduler.runFor(250);
+        }
+        assertThat(scenario.cluster
+                        .findLeader(shardId)
+                        .getReplica()
+                        .getMembership()
+                        .voters())
+                .hasSize(3)
+                .noneMatch(voter -> voter.id() == dead.id());
     }
 
     @Test

@@ -169,20 +169,13 @@ public final class MembershipReconciler {
         }
     }
 
-    /** A planned change must not reduce the history. A repair waits only if the learner may be needed for a second copy. */
+    /** A planned change must not reduce the history. The repair of a silent voter never waits, because live sends need the quorum. */
     private boolean isHistorySafe(ShardPlan plan, ReplicaStatus status, NodeInfo learner, NodeInfo predecessor) {
         HistoryReplica history = loop.getHistory().findReplica(replica.getShardId());
-        if (history == null) {
-            return true;
-        }
-        HistoryState state = history.checkMember(learner);
-        if (getFitness(plan, status, predecessor) != Fitness.LOST) {
-            return state == HistoryState.COMPLETE;
-        }
-        return state != HistoryState.COPYING
-                || replica.getMembership().voters().stream()
-                        .allMatch(voter ->
-                                voter.id() == predecessor.id() || history.checkMember(voter) != HistoryState.COPYING);
+        return history == null
+                || predecessor.isIn(listSilentNodes(status, config.settings().repairDelayMs()))
+                || getFitness(plan, status, predecessor) == Fitness.LOST
+                || history.checkMember(learner) == HistoryState.COMPLETE;
     }
 
     private void promoteLearner(ShardPlan plan, ReplicaStatus status, NodeInfo node, @Nullable NodeInfo predecessor) {
