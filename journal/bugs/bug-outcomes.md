@@ -154,6 +154,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N152 | Open | [A forced recovery without the catalog can leave two copies of a mailbox](../../docs/known-issues.md) |
 | N160 | Open | [A new relay keeps no send times](../design/logical-time.md#open-problems) |
 | N161 | Open | [Tolerances add up along relays](../design/logical-time.md#open-problems) |
+| N162 | Open | [A timer of a run can precede an earlier message after a full outage](../design/logical-time.md#open-problems) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |

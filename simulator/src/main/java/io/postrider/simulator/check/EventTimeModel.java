@@ -101,6 +101,9 @@ final class EventTimeModel {
         Mailbox state = mailbox.state;
         long errorMs = CLOCK_ERROR_MS + opening.delayMs() + (source == null ? 0 : mailbox.maxToleranceMs);
         long siblingMs = source == null ? 0 : source.mailbox.maxToleranceMs;
+        // A cause that was not awaited may have got the time at which it became known, and later hops add their
+        // tolerances to that.
+        long sortedMs = Math.max(cause.sortedMs(), cause.awaitedSinceMs());
         timesByMessage.put(
                 message,
                 new Times(
@@ -108,7 +111,7 @@ final class EventTimeModel {
                         isClamped || record.isMarked()
                                 ? Math.max(cause.maxMs() + errorMs, nowMs + CLOCK_ERROR_MS)
                                 : cause.maxMs() + errorMs,
-                        cause.sortedMs() + errorMs + siblingMs + (state.feedsTimers() ? mailbox.maxToleranceMs : 0),
+                        sortedMs + errorMs + siblingMs + (state.feedsTimers() ? mailbox.maxToleranceMs : 0),
                         Math.max(cause.awaitedSinceMs(), opening.savedMs())));
     }
 
