@@ -33,7 +33,7 @@ A tester (a model) found these with real processes. The first three were unmarke
 
 - A tick that was proposed just before a first upload can follow it, and expire its timers early.
 - A link's late first messages are not rewound, so a second relay or a mailbox with other senders loses the gaps of a first upload.
-  A relay that a live device shares gives a false alarm after the first reading.
+  A relay that a live device shares gives false alarms.
 - The status calls a timer behind a relay overdue while it awaits an upload.
 - A sender that keeps delivering ever older times is awaited forever.
 - Subscriptions and history do not show `sentAtMs`.
