@@ -103,8 +103,9 @@ class CrossSiteMailboxTest {
     void onlyADeletionChangesTheFailureDomain() {
         startSites(1, 1, 1);
         fixture.await(fixture.getOperator().createMailbox(NAME, Target.ANY));
-        assertThatThrownBy(() -> createMailbox(Target.ANY)).hasMessageContaining("not created with the failureDomain");
+        // Resolving a target adds a cross-site shard if none matches, so both refused calls use the same site.
         Target target = Target.ofSite("site-1").withSurvivesSite(true);
+        assertThatThrownBy(() -> createMailbox(target)).hasMessageContaining("not created with the failureDomain");
         assertThatThrownBy(() -> fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), target)))
                 .hasMessageContaining("cannot change the failureDomain");
 
