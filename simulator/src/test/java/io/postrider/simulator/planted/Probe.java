@@ -1,7 +1,10 @@
 package io.postrider.simulator.planted;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.DataRequest;
@@ -12,7 +15,9 @@ import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Violation;
+import io.postrider.simulator.harness.ClusterObserver;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.ObservedReplica;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
@@ -20,8 +25,12 @@ import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.runner.Simulation;
 import io.postrider.simulator.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Runs one script with one checker, or all. Only strings pass between it and the test, which has another class loader. */
 public final class Probe {
@@ -31,6 +40,7 @@ public final class Probe {
     private static final int TIMER_MESSAGE_COUNT = 30;
     private static final int BURST_MESSAGE_COUNT = 200;
     private static final long BURST_PERIOD_MS = 5;
+    private static final int MAX_ROUND_COUNT = 1000;
 
     private Probe() {}
 
@@ -70,16 +80,43 @@ public final class Probe {
         MailboxHistory mailbox = scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check");
         scenario.cluster.await(scenario.operator.setRetention(Selector.of(MAILBOX), Retention.ofBytes(1 << 30)));
         SendStream stream = scenario.openStream(MAILBOX);
-        for (int round = 0; round < 20; round++) {
-            scenario.sendMessages(stream, 100);
-            scenario.waitUntilHandled(MAILBOX);
-        }
+        sendRound(scenario, stream);
+        sendUntilSnapshotsAreDurable(scenario, stream, mailbox.shardId);
         scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
         scenario.cluster.startMachines();
         scenario.waitUntilSettled();
         scenario.moveMailbox(MAILBOX, scenario.getMachine(1));
         scenario.scheduler.runFor(30_000);
         scenario.checkHistory(mailbox);
+    }
+
+    /** A replica without a newer snapshot would rebuild the history from its log, and supply it to its peers. */
+    private static void sendUntilSnapshotsAreDurable(Scenario scenario, SendStream stream, int shardId) {
+        List<ObservedReplica> replicas = scenario.cluster.groupReplicasByShard().get(shardId);
+        List<ObservedReplica> snapshotStarts = new ArrayList<>();
+        scenario.cluster.addObserver(new ClusterObserver() {
+            @Override
+            public Consumer<List<Slice>> onSnapshotStarted(ObservedReplica replica) {
+                snapshotStarts.add(replica);
+                return null;
+            }
+        });
+        // The start of a replica's second snapshot shows that its first is durable.
+        for (int round = 0;
+                replicas.stream().anyMatch(replica -> Collections.frequency(snapshotStarts, replica) < 2);
+                round++) {
+            assertThat(round)
+                    .as("rounds until each replica of shard %d starts two snapshots", shardId)
+                    .isLessThan(MAX_ROUND_COUNT);
+            sendRound(scenario, stream);
+        }
+    }
+
+    /** Lets the followers apply the round. One that lags installs a snapshot, which makes its peers flush their history. */
+    private static void sendRound(Scenario scenario, SendStream stream) {
+        scenario.sendMessages(stream, 100);
+        scenario.waitUntilHandled(MAILBOX);
+        scenario.scheduler.runFor(1000);
     }
 
     private static void runSeeds(Set<Property> properties) {
