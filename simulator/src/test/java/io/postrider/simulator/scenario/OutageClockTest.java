@@ -1,0 +1,109 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.engine.Invocation;
+import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.Scheduler;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SentMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** After an outage of all replicas, a mailbox's clock is behind while a device's message from that outage is still in flight. */
+class OutageClockTest {
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
+    private final Scheduler scheduler = scenario.scheduler;
+    private final List<Invocation> invocations = new ArrayList<>();
+    private Predicate<Object> dropsDeviceRequest = _ -> false;
+
+    @Test
+    @ExpectedToFail(value = "N162", withExceptions = AssertionError.class)
+    void timerOfOnFailoverFollowsAMessageFromTheOutage() {
+        SendStream device = startDevice(run -> {
+            if (run.getInvocation().handler() == Handler.FAILOVER) {
+                run.emitEffect(new Effect.SetTimer("deadline", 100, false));
+            }
+        });
+        SentMessage message = sendDuringOutage(device, 3000, 1500);
+        scheduler.runFor(2000);
+
+        // The stale batch arrives before any current reading of the device's clock.
+        dropsDeviceRequest = request -> request instanceof DataRequest.PollQueries && message.acceptance == null;
+
+        assertThat(countExpirationsBefore(message)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N163", withExceptions = AssertionError.class)
+    void silenceInAnOutageRaisesAnAlarmIfANewSenderArrivesFirst() {
+        SendStream device = startDevice(run -> {
+            ReceivedMessage received = run.getInvocation().message();
+            if (received != null && received.offset() == 0) {
+                run.emitEffect(new Effect.SetTimer("silence", 7000, false));
+            }
+        });
+        SentMessage message = sendDuringOutage(device, 8000, 7800);
+
+        // The second batch of the new channel has an exact bound for the shard's clock.
+        scenario.sendMessages(scenario.openStream("rig"), 1);
+        dropsDeviceRequest = _ -> false;
+
+        assertThat(countExpirationsBefore(message)).isOne();
+    }
+
+    private SendStream startDevice(Consumer<Run> behavior) {
+        scenario.createMailbox("rig", scenario.getMachine(0), "watchdog");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            invocations.add(run.getInvocation());
+            behavior.accept(run);
+        });
+        SendStream device = scenario.openStream("rig");
+        scheduler.runFor(100);
+        scenario.cluster
+                .getNetwork()
+                .addFilter((source, _, type, frame, _) -> source != device.sender.client.endpoint()
+                        || type != FrameType.REQUEST
+                        || !dropsDeviceRequest.test(
+                                RequestFrame.CODEC.decode(frame).request()));
+        return device;
+    }
+
+    /** Returns when the mailbox has a new leader, which has received no request from {@code device}. */
+    private SentMessage sendDuringOutage(SendStream device, int outageMs, int sendDelayMs) {
+        dropsDeviceRequest = _ -> true;
+        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        scheduler.runFor(sendDelayMs);
+        SentMessage message = device.sendMessage(20);
+        scheduler.runFor(outageMs - sendDelayMs);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::removeFaults);
+        scenario.cluster.waitUntil(
+                "onFailover has run",
+                () -> invocations.stream().anyMatch(invocation -> invocation.handler() == Handler.FAILOVER));
+        return message;
+    }
+
+    private long countExpirationsBefore(SentMessage message) {
+        Predicate<Invocation> handlesMessage =
+                invocation -> invocation.message() != null && message.isAcceptedAs(invocation.message());
+        scenario.cluster.waitUntil(
+                "the message is handled",
+                () -> message.acceptance != null && invocations.stream().anyMatch(handlesMessage));
+        return invocations.stream()
+                .takeWhile(handlesMessage.negate())
+                .filter(invocation -> invocation.handler() == Handler.TIMER)
+                .count();
+    }
+}
