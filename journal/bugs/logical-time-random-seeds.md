@@ -1,16 +1,17 @@
 # Random seeds stalled relays and missed alarms
 
 - **Found by:** the simulator's random workload, before [logical time](../design/logical-time.md) was released. A tester (a model) traced the seeds. Nothing here is fixed.
-- **Sample:** 4 of the 6,000 seeds from 12200000 failed on dbb8f8bf. Replay a seed on its commit with `bin/simulate --seed SEED --trace`.
+- **Sample:** On dbb8f8bf, 4 of the 6,000 seeds from 12200000 failed, and 1 of the 6,000 from 12210000. Replay a seed on its commit with `bin/simulate --seed SEED --trace`.
 - **No message was lost.** The checker waits for 300 s. With `SimulatedCluster.DEFAULT_TIMEOUT_MS` at 1,500 s, the three seeds with "is not delivered" pass: `maxLagMs` releases them after 600 s.
 
 | Id | Seeds | Cause, as far as traced |
 |---|---|---|
 | N164: a cycle stalls near time 0 | 12200734 | A run in a mailbox that had no event time yet sent to itself with the stamp 1 (`MIN_TIME_MS`). That message was staged at 21, which bounds the mailbox's tentative times. Another relay of the cycle then promised -20, which `LinkPromises.findTimeMs` counts as 0. So the frontier stayed at 0, and the limit at 20. |
-| N165: a full stage and a control effect deadlock | 12204720, 12205906 | A relay's send is refused with `BACKLOG_FULL` (`maxBacklogBytes` of 1,080 and 889). A control effect waits for it, and the sends to other mailboxes wait for that effect. Their stamps bound the relay's promises to those mailboxes, which the full one awaits in turn. `OutboxPromises` releases only the refused route after `stallTimeoutMs`. |
+| N165: a full stage and a control effect deadlock | 12204720, 12205906 | A relay's send is refused with `BACKLOG_FULL` (`maxBacklogBytes` of 1,080 and 889). A control effect waits for it, and the sends to other mailboxes wait for that effect. Their stamps bound the relay's promises to those mailboxes, which the full one awaits in turn. `OutboxPromises` releases only the refused route after `stallTimeoutMs`. The dependencies in the outbox were inferred from the order in which it drained. |
 | N163: missed alarm after a full outage | 77150782 on e6c1d727, 12204285 | A new channel gets its offset from a mailbox clock that is behind by the outage, so its messages from that outage get early times (12204285). Its first exact reading then moves `wallOffsetMs`, so `ClockAligner.stepClock` confirms no step. The offsets of the older channels fall by the outage instead, and their delayed messages overtake timers (77150782). |
+| N166: false alarm among retained messages | 12212728 | A mailbox with `retention` and no group stamps its messages, but does not sort them. Its first group then runs them in the order of arrival, with their send times. One that a relay had delayed by 790 ms followed a timer that was due 650 ms after its stamp. The manual promises sorting only with an `onTimer` handler, so either the checker or the product may have to change. |
 
-The checker is right in all five seeds. N163 has the same origin as N162, a clock that is behind at the start of a term, and the opposite effect.
-`OutageClockTest` reproduces both with 24 of 24 values of `seedOffset`. Without the new sender, the case of N163 passes with all 24. N164 and N165 have no scripted test.
+N163 to N165 are faults of the product. N163 has the same origin as N162, a clock that is behind at the start of a term, and the opposite effect.
+`OutageClockTest` reproduces both with 24 of 24 values of `seedOffset`. Without the new sender, the case of N163 passes with all 24. N164 to N166 have no scripted test.
 
 Seeds 77140465 and 77140552 failed with "is not delivered" on an experimental build. They were not replayed, so they may have another cause.
