@@ -67,7 +67,9 @@ class HeapScenario(SmallHeapTestCase):
         self.assert_other_mailboxes_serve()
         self.reboot_cluster()
         self.run_script("moveMailbox('box', { machine: 'machine-1' })")
-        self.run_script("replaceGroup('box', growing, { params: { length: 0 } })")
+        # Each node holds both copies until the source releases its own, and refuses growth meanwhile.
+        replacement = "replaceGroup('box', growing, { params: { length: 0 } })"
+        self.assert_converges(lambda: self.console.try_script(replacement).get("error"), None, timeout_seconds=10)
         self.assert_counted("box", 80)
         keys = self.run_script("Object.keys(getBriefcase('box', growing))")
         self.assertEqual(keys, [f"key-{index}" for index in range(1, 81)])

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,9 +103,13 @@ class SubscriptionTest extends ClientFixture {
         }
 
         var next = subscription.poll(10_000);
-        sendMessages(mailbox, hasPageArrived ? 2 : 1);
+        if (hasPageArrived) {
+            sendMessages(mailbox, 2);
+        } else {
+            sendMessages(mailbox, 1, 2);
+        }
 
-        assertThat(next.join()).map(message -> message.body().decode()).containsExactly(1);
+        assertFirstTwoMessagesArrive(next.join(), subscription);
     }
 
     @ParameterizedTest
@@ -124,7 +129,16 @@ class SubscriptionTest extends ClientFixture {
         var next = subscription.poll(10_000);
         sendMessages(mailbox, 2);
 
-        assertThat(next.join()).map(message -> message.body().decode()).containsExactly(1);
+        assertFirstTwoMessagesArrive(next.join(), subscription);
+    }
+
+    /** A page is pushed after the acknowledgement, so the second message can join the first one's. */
+    private static void assertFirstTwoMessagesArrive(List<Message> firstPage, Subscription subscription) {
+        List<Message> secondPage =
+                firstPage.size() == 1 ? subscription.poll(10_000).join() : List.of();
+        assertThat(Stream.concat(firstPage.stream(), secondPage.stream()))
+                .map(message -> message.body().decode())
+                .containsExactly(1, 2);
     }
 
     @ParameterizedTest
