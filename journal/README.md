@@ -5,8 +5,10 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 
 ## Design decisions
 
+- [Abandoning a site](design/abandoned-sites.md)
 - [The cost of applying the log](design/apply-path.md)
 - [Batch once](design/batch-once.md)
+- [Blocked time is measured per channel](design/blocked-senders.md)
 - [Checkpoints](design/checkpoints.md)
 - [A client's own site judges whether it is alive](design/client-witnesses.md)
 - [Sending handler code once](design/code-references.md)
@@ -15,6 +17,8 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The control script runtime](design/console.md)
 - [Current controllers without the catalog](design/controllers.md)
 - [Batches under CPU pressure](design/cpu-pressure.md)
+- [A site that serves without the others](design/cut-off-sites.md)
+- [Fewer packets for small batches](design/datagrams.md)
 - [Deferred commit](design/deferred-commit.md)
 - [Moving work off a busy machine](design/delegation.md) (superseded)
 - [Destinations by load](design/destinations-by-load.md) (superseded)
@@ -25,6 +29,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Dead letters and replacements that do not wait](design/faulty-groups.md)
 - [Format 2](design/format-2.md)
 - [Cluster formation](design/formation.md)
+- [The path of a frame](design/frame-path.md)
 - [Garbage collection](design/garbage-collection.md)
 - [Isolating faulty handlers](design/handler-isolation.md)
 - [Modules and packages in handlers](design/handler-modules.md)
@@ -33,6 +38,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [One account for the heap](design/heap-account.md)
 - [Heap budget](design/heap-budget.md) (superseded)
 - [Heap expansion near the peak](design/heap-expansion.md)
+- [History: files by mailbox, written when the inbox releases events](design/history-storage.md)
 - [A hot mailbox on a shared core](design/hot-mailbox.md)
 - [Copies of a message on a node with one core](design/hot-message-copies.md)
 - [HTTP and Python](design/http-and-python.md)
@@ -49,6 +55,8 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Timers in logical time](design/logical-time.md)
 - [Lost links](design/lost-links.md)
 - [The mailbox as the unit of scheduling](design/mailbox-scheduling.md)
+- [Starting a large cluster](design/mass-start.md)
+- [The cost of a message in the node](design/message-path.md)
 - [Where retained messages live](design/message-store.md)
 - [Move between batches](design/move-between-batches.md)
 - [The pause of a move](design/move-pause.md)
@@ -64,6 +72,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Packing and placement by cost](design/packing.md)
 - [Exact briefcases whose commits cost what changed](design/paged-briefcases.md)
 - [A hot mailbox with state for each sender](design/partial-pages.md)
+- [Followers that store without applying (rejected)](design/passive-followers.md)
 - [Replica placement and repair](design/placement.md)
 - [Commits by replay work (rejected)](design/postponed-commits.md)
 - [Predicted messages](design/predicted-messages.md)
@@ -82,7 +91,9 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The deterministic simulator](design/simulator.md)
 - [Slow and flapping leaders](design/slow-leaders.md)
 - [Comparing the replicas' states](design/state-digests.md)
+- [Devices can supply their times](design/supplied-times.md)
 - [The phase of sweeps](design/sweep-phase.md)
+- [Quorums of the catalog and the directory](design/system-quorums.md)
 - [Timers that wait for delayed messages, and cost little](design/timers.md)
 - [Transport](design/transport.md)
 - [Unattended operation](design/unattended-operation.md)
@@ -112,12 +123,15 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Bottlenecks of a mass start](measurements/scale-bottlenecks.md)
 - [One-core machines, large clusters and a WAN](measurements/scale-machines.md)
 - [Runs on many machines up to release 0.4.0](measurements/scaling-history.md)
+- [Site faults on real processes](measurements/site-faults-on-processes.md)
+- [What the slowest moves wait for](measurements/slowest-moves.md)
 - [What pages, entries and small batches cost](measurements/stream-costs.md)
 - [Tail latency of the campaign](measurements/tail-latency.md)
 - [Review of changed checks](measurements/test-review.md)
 - [The time of the test suite](measurements/test-time.md) (superseded)
 - [Where the main job's time goes in 0.6.0](measurements/time-budget-0.6.0.md)
 - [The main job after packing, warm nodes, pushed outputs and logical time](measurements/time-budget-by-change.md)
+- [The main job with one timer mechanism and faster relief of saturated machines](measurements/time-budget-one-timer-mechanism.md)
 - [Workload shapes](measurements/workload-shapes.md)
 
 ## Bugs
@@ -142,6 +156,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N143: A field's arrow function has no name in handlers](bugs/field-function-name.md)
 - [A new client counted as dead](bugs/first-poll-after-first-message.md)
 - [`send` refused the `$graph` that `tail --bodies` printed](bugs/graph-input.md)
+- [History was lost by one bad byte, or by a drain to small disks](bugs/history-damage-and-drain.md)
 - [`writeTextFile` ignored `{append: true}` and overwrote the file](bugs/ignored-arguments.md)
 - [A migration inherited the failures of `onDetach`](bugs/inherited-failure-count.md)
 - [Java collections from method references failed the commit](bugs/java-method-references.md)
@@ -197,8 +212,10 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The availability check blamed the cluster for its own clients' start-up](bugs/k77-availability-check.md)
 - [A suspended relay raised a false alarm](bugs/k8-suspended-relay.md)
 - [Timers did not wait for an idle relay](bugs/k9-idle-relay.md)
+- [A dead instance fenced its successor](bugs/late-provisional-open.md)
 - [`safeParse` of zod 4 failed in handlers](bugs/lazy-prototypes.md)
 - [Open limits of deletes, retention and reruns](bugs/lifecycle-limits.md)
+- [Random seeds stalled relays and missed alarms](bugs/logical-time-random-seeds.md)
 - [Logical time raised false alarms for clients that wait](bugs/logical-time-waits.md)
 - [`logs` omitted the first lines of a recreated mailbox](bugs/logs-of-recreated-mailbox.md)
 - [Names after a forced recovery](bugs/lost-names.md)
@@ -336,6 +353,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [`defineGroup` took exponential time for a constant with shared members](bugs/shared-members.md)
 - [N129: A signal handler's `flush` or `close` stranded a Python message](bugs/signal-handler-in-send.md)
 - [Bugs that the simulator found](bugs/simulator-bugs.md)
+- [A site lookup returned a mailbox that had lost its name](bugs/site-lookup-of-unnamed-mailbox.md)
 - [Skipping an expiration of 0.4.0 stopped a repeating timer](bugs/skipped-format-1-expiration.md)
 - [`status` sometimes missed a slow disk](bugs/slow-disk-samples.md)
 - [Copies of a large call competed on a slow link](bugs/slow-link.md)
