@@ -129,6 +129,7 @@ final class MoveDriver {
                     startMs,
                     durationMs,
                     window.getMaxLatencyMicros() / RunClock.MILLISECOND,
+                    window.getSlowMessageCount(),
                     source,
                     arrival.machine()));
         }

@@ -84,7 +84,8 @@ public final class LoadGenerator {
                 ? null
                 : moveWindows.findWindow(channel.getMailboxIndex(), Long.MIN_VALUE, intendedMicros);
         if (move != null) {
-            move.recordLatency(RunClock.getMicros() - intendedMicros);
+            move.recordLatency(
+                    RunClock.getMicros() - intendedMicros, move.isHot() ? recorder.phase.outputInterval() : 1);
         }
     }
 

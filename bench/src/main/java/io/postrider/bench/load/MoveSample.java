@@ -5,6 +5,7 @@ package io.postrider.bench.load;
  *
  * @param startMs in Unix milliseconds
  * @param maxLatencyMs the highest latency of the messages that met the move
+ * @param slowMessageCount how many of them exceeded {@link SlowSecond#MIN_LATENCY_MICROS}
  * @param source the machine that the mailbox left, or empty if another process made its previous move or it had none
  */
 public record MoveSample(
@@ -13,5 +14,6 @@ public record MoveSample(
         long startMs,
         long durationMs,
         long maxLatencyMs,
+        long slowMessageCount,
         String source,
         String destination) {}

@@ -18,6 +18,7 @@ public final class MoveWindows {
         private volatile long endMicros = Long.MAX_VALUE;
         private volatile @Nullable Window previous;
         private final AtomicLong maxLatencyMicros = new AtomicLong();
+        private final AtomicLong slowMessageCount = new AtomicLong();
 
         private Window(long startMicros, boolean hot, @Nullable Window previous) {
             this.hot = hot;
@@ -30,7 +31,15 @@ public final class MoveWindows {
             return maxLatencyMicros.get();
         }
 
-        void recordLatency(long latencyMicros) {
+        public long getSlowMessageCount() {
+            return slowMessageCount.get();
+        }
+
+        /** The sample stands for {@code messageCount} messages. */
+        void recordLatency(long latencyMicros, int messageCount) {
+            if (latencyMicros > SlowSecond.MIN_LATENCY_MICROS) {
+                slowMessageCount.addAndGet(messageCount);
+            }
             maxLatencyMicros.accumulateAndGet(latencyMicros, Math::max);
         }
 

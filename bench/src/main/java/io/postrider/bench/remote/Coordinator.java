@@ -9,6 +9,7 @@ import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.Report;
 import io.postrider.bench.load.RunClock;
+import io.postrider.bench.load.SlowSecond;
 import io.postrider.bench.usage.UsageClient;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.CallOptions;
@@ -195,7 +196,12 @@ public final class Coordinator {
                 lastContactMicros.put(report.sites(), RunClock.getMicros());
                 progress.addReport(report);
             }
-            case FleetMessage.Finished(SiteRange sites, CampaignResult result, List<String> violations) -> {
+            case FleetMessage.Finished(
+                    SiteRange sites,
+                    CampaignResult result,
+                    List<String> violations,
+                    List<SlowSecond> seconds) -> {
+                timeline.recordSlowSeconds(sites, seconds);
                 results.put(sites, result);
                 violations.forEach(violation -> gate.addViolation("sites " + sites + ": " + violation));
             }

@@ -13,12 +13,16 @@ import io.postrider.bench.load.LoadObserver;
 import io.postrider.bench.load.Progress;
 import io.postrider.bench.load.RunClock;
 import io.postrider.bench.load.RunningPhase;
+import io.postrider.bench.load.SlowSecond;
 import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.PostriderException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -39,6 +43,7 @@ final class DeviceRun implements LoadObserver {
     private final FleetMessage.Parameters parameters;
     private final LoadObserver sampleObserver;
     private final Gate gate = new Gate();
+    private final Map<Long, SlowSecond> slowSeconds = new ConcurrentHashMap<>();
     /** Completes exceptionally if a report is refused. */
     private final CompletableFuture<Boolean> windowEnd = new CompletableFuture<>();
 
@@ -59,7 +64,8 @@ final class DeviceRun implements LoadObserver {
 
     void runCampaign() {
         try {
-            sendMessage(new FleetMessage.Finished(sites, generateLoad(), gate.listViolations()))
+            sendMessage(new FleetMessage.Finished(
+                            sites, generateLoad(), gate.listViolations(), List.copyOf(slowSeconds.values())))
                     .join();
             Progress.printLine("finished the run of %s", parameters.coordinatorMailbox());
         } catch (RuntimeException failure) {
@@ -82,6 +88,11 @@ final class DeviceRun implements LoadObserver {
     @Override
     public void onOutput(long intendedMicros, long nowMicros) {
         sampleObserver.onOutput(intendedMicros, nowMicros);
+        if (nowMicros - intendedMicros > SlowSecond.MIN_LATENCY_MICROS) {
+            long latencyMs = (nowMicros - intendedMicros) / RunClock.MILLISECOND;
+            long startMs = (System.currentTimeMillis() - latencyMs) / 1000 * 1000;
+            slowSeconds.merge(startMs, new SlowSecond(startMs, 1, latencyMs), SlowSecond::mergeWith);
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.postrider.bench.campaign.CampaignResult;
 import io.postrider.bench.device.SiteRange;
 import io.postrider.bench.load.LoadInterval;
 import io.postrider.bench.load.LoadPhase;
+import io.postrider.bench.load.SlowSecond;
 import io.postrider.protocol.codec.Tag;
 import java.util.List;
 
@@ -36,7 +37,8 @@ public sealed interface FleetMessage {
 
     /** To the coordinator: the measurements of {@code sites}. */
     @Tag(8)
-    record Finished(SiteRange sites, CampaignResult result, List<String> violations) implements FleetMessage {}
+    record Finished(SiteRange sites, CampaignResult result, List<String> violations, List<SlowSecond> slowSeconds)
+            implements FleetMessage {}
 
     /** To the coordinator: the process of {@code sites} has failed. */
     @Tag(9)

@@ -4,6 +4,7 @@ import io.postrider.bench.campaign.CampaignResult;
 import io.postrider.bench.device.SiteRange;
 import io.postrider.bench.load.LoadPhase;
 import io.postrider.bench.load.Report;
+import io.postrider.bench.load.SlowSecond;
 import io.postrider.bench.usage.Period;
 import io.postrider.bench.usage.RunPhase;
 import io.postrider.bench.usage.TimeBudget;
@@ -18,6 +19,7 @@ import java.util.Set;
 final class RunTimeline {
     private final Map<SiteRange, String> machines = new HashMap<>();
     private final List<RunPhase.Completion> openings = new ArrayList<>();
+    private final Map<String, List<SlowSecond>> secondsByMachine = new HashMap<>();
     private long creationStartMs;
     private long creationEndMs;
     private long loadStartMs;
@@ -40,6 +42,10 @@ final class RunTimeline {
 
     void recordOpenChannels(SiteRange sites, long endMs) {
         openings.add(new RunPhase.Completion(getName(sites), endMs - creationEndMs));
+    }
+
+    void recordSlowSeconds(SiteRange sites, List<SlowSecond> seconds) {
+        secondsByMachine.put(getName(sites), seconds);
     }
 
     void recordLoadStart(long startMs) {
@@ -69,7 +75,10 @@ final class RunTimeline {
                 RunPhase.ofPeriod("load", window.startMs(), window.endMs()),
                 new RunPhase("last verdict", window.endMs(), verdicts)));
         budget.addMachines(window, Set.copyOf(machines.values()));
-        budget.addMoves(moves);
+        secondsByMachine.replaceAll((_, seconds) -> seconds.stream()
+                .filter(second -> window.containsTime(second.startMs()))
+                .toList());
+        budget.addEpisodes(window, moves, secondsByMachine);
         return budget.finishTables(report);
     }
 

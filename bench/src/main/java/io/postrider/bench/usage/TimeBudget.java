@@ -2,7 +2,7 @@ package io.postrider.bench.usage;
 
 import io.postrider.bench.load.MoveSample;
 import io.postrider.bench.load.Report;
-import java.time.Instant;
+import io.postrider.bench.load.SlowSecond;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -19,30 +19,14 @@ import java.util.stream.Stream;
 
 /** The tables that show where the time of a campaign on many machines went. */
 public final class TimeBudget {
-    private static final int SLOW_MOVE_COUNT = 8;
     private static final int BUSY_MACHINE_COUNT = 3;
     private static final double MIN_LISTED_CPU_PERCENT = 0.2;
-    /** A move is shorter than the interval between a machine's samples. */
-    private static final int MOVE_MARGIN_MS = 500;
 
     private final UsageSource source;
     private final List<TextTable> tables = new ArrayList<>();
 
     /** A move, and the machine whose devices made it. */
     public record SenderMove(String sender, MoveSample move) {}
-
-    private record MoveLoad(SenderMove senderMove, double sender, double source, double destination) {
-        double getHighest() {
-            return Stream.of(sender, source, destination)
-                    .filter(percent -> !percent.isNaN())
-                    .max(Double::compare)
-                    .orElse(0.0);
-        }
-
-        long getLatencyMs() {
-            return senderMove.move().maxLatencyMs();
-        }
-    }
 
     public TimeBudget(UsageSource source) {
         this.source = source;
@@ -86,27 +70,22 @@ public final class TimeBudget {
                 .forEach(name -> addMeans(table, name, columns, usage -> usage.getRate(name)));
     }
 
-    /** Adds the slowest moves, and the latency of hot moves by the load of their busiest machine. */
-    public void addMoves(List<SenderMove> moves) {
-        List<SenderMove> sorted = moves.stream()
-                .sorted(Comparator.comparingLong(move -> -move.move().maxLatencyMs()))
-                .toList();
-        List<MoveLoad> loads = Stream.concat(
-                        sorted.stream().limit(SLOW_MOVE_COUNT),
-                        sorted.stream().filter(move -> move.move().isHot()))
-                .distinct()
-                .map(this::fetchMoveLoad)
-                .toList();
-
-        TextTable slowest = addTable("slowestMoves");
-        loads.stream().limit(SLOW_MOVE_COUNT).forEach(load -> addMove(slowest.addRow(), load));
+    /** Adds the changes of leader, the slowest moves and sites, and the latency of hot moves by the load of their busiest machine. */
+    public void addEpisodes(Period window, List<SenderMove> moves, Map<String, List<SlowSecond>> secondsByMachine) {
+        EpisodeTables episodes = new EpisodeTables(source, window);
+        tables.add(episodes.countEvents());
+        tables.add(episodes.listSlowestMoves(moves));
+        tables.add(episodes.listSlowestSeconds(secondsByMachine));
 
         Map<Integer, List<Long>> latenciesByLoad = new TreeMap<>();
-        loads.stream()
-                .filter(load -> load.senderMove().move().isHot())
-                .forEach(load -> latenciesByLoad
-                        .computeIfAbsent((int) Math.round(load.getHighest()) / 10 * 10, _ -> new ArrayList<>())
-                        .add(load.getLatencyMs()));
+        moves.stream()
+                .filter(move -> move.move().isHot())
+                .sorted(Comparator.comparingLong(move -> -move.move().maxLatencyMs()))
+                .forEach(move -> latenciesByLoad
+                        .computeIfAbsent(
+                                fetchHighestPercent(move, episodes.findSource(move.move())) / 10 * 10,
+                                _ -> new ArrayList<>())
+                        .add(move.move().maxLatencyMs()));
         TextTable byLoad = addTable("hotMovesByLoad");
         latenciesByLoad.forEach((percent, descendingMs) -> {
             Map<String, Object> row = byLoad.addRow();
@@ -128,33 +107,15 @@ public final class TimeBudget {
         return tables.getLast();
     }
 
-    private static void addMove(Map<String, Object> row, MoveLoad load) {
-        MoveSample move = load.senderMove().move();
-        row.put("mailbox", move.mailbox());
-        row.put("kind", move.isHot() ? "hot" : "ordinary");
-        row.put("start", Instant.ofEpochMilli(move.startMs()).toString());
-        row.put("durationMs", move.durationMs());
-        row.put("maxLatencyMs", move.maxLatencyMs());
-        row.put("sender", load.senderMove().sender());
-        row.put("senderBusy", load.sender());
-        row.put("source", move.source());
-        row.put("sourceBusy", load.source());
-        row.put("destination", move.destination());
-        row.put("destinationBusy", load.destination());
-    }
-
-    private MoveLoad fetchMoveLoad(SenderMove senderMove) {
-        MoveSample move = senderMove.move();
-        Period period =
-                new Period(move.startMs() - MOVE_MARGIN_MS, move.startMs() + move.durationMs() + MOVE_MARGIN_MS);
-        List<CompletableFuture<Double>> percents = Stream.of(senderMove.sender(), move.source(), move.destination())
-                .map(machine -> source.fetchUsage(machine, period).thenApply(Usage::getBusyPercent))
-                .toList();
-        return new MoveLoad(
-                senderMove,
-                percents.get(0).join(),
-                percents.get(1).join(),
-                percents.get(2).join());
+    private int fetchHighestPercent(SenderMove senderMove, String sourceMachine) {
+        Period period = EpisodeTables.getSampledPeriod(senderMove.move());
+        return Stream.of(senderMove.sender(), sourceMachine, senderMove.move().destination())
+                .map(machine -> source.fetchUsage(machine, period))
+                .toList()
+                .stream()
+                .mapToInt(usage -> (int) Math.round(usage.join().getBusyPercent()))
+                .max()
+                .orElseThrow();
     }
 
     private Map<String, Usage> fetchAllMachines(Period period) {

@@ -2,6 +2,7 @@ package io.postrider.bench.usage;
 
 import io.postrider.bench.load.Progress;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.transport.Addresses;
 import io.postrider.transport.ClusterFile;
@@ -39,20 +40,44 @@ public final class UsageClient implements UsageSource, AutoCloseable {
     }
 
     @Override
+    public List<String> listSiteMachines(String machine) {
+        NodeInfo node = firstNodes.get(machine);
+        return firstNodes.values().stream()
+                .filter(other -> node != null && other.site().equals(node.site()))
+                .map(NodeInfo::machine)
+                .toList();
+    }
+
+    @Override
+    public CompletableFuture<List<LogLine>> fetchLog(String machine, Period period) {
+        return sendQuery(
+                        machine,
+                        path + UsageProtocol.LOG_PATH_SUFFIX,
+                        period,
+                        UsageProtocol.LOG_CODEC,
+                        new UsageProtocol.LogAnswer(List.of()))
+                .thenApply(UsageProtocol.LogAnswer::lines);
+    }
+
+    @Override
     public CompletableFuture<Usage> fetchUsage(String machine, Period period) {
-        Usage unknown = new Usage(List.of());
+        return sendQuery(machine, path, period, UsageProtocol.ANSWER_CODEC, new Usage(List.of()));
+    }
+
+    private <T> CompletableFuture<T> sendQuery(
+            String machine, String queryPath, Period period, Codec<T> codec, T unknown) {
         NodeInfo node = firstNodes.get(machine);
         if (node == null || unreachableMachines.contains(machine)) {
             return CompletableFuture.completedFuture(unknown);
         }
         String address = Addresses.formatAddress(node.host(), UsageProtocol.getPort(node.port()));
         byte[] query = UsageProtocol.QUERY_CODEC.encode(period).copyBytes();
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + path))
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + queryPath))
                 .timeout(TIMEOUT)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(query))
                 .build();
         return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
-                .thenApply(response -> UsageProtocol.ANSWER_CODEC.decode(Slice.of(response.body())))
+                .thenApply(response -> codec.decode(Slice.of(response.body())))
                 .exceptionally(failure -> {
                     if (unreachableMachines.add(machine)) {
                         Progress.printLine("the usage of %s is unknown: %s", machine, failure);

@@ -6,11 +6,16 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 
 /** The HTTP request by which a coordinator reads a machine's usage. A cluster client would add load to each machine. */
 final class UsageProtocol {
     static final Codec<Period> QUERY_CODEC = Codec.of(Period.class);
     static final Codec<Usage> ANSWER_CODEC = Codec.of(Usage.class);
+    static final Codec<LogAnswer> LOG_CODEC = Codec.of(LogAnswer.class);
+    static final String LOG_PATH_SUFFIX = "/log";
+
+    record LogAnswer(List<LogLine> lines) {}
 
     private UsageProtocol() {}
 

@@ -29,6 +29,10 @@ public final class UsageServer implements AutoCloseable {
             Thread.ofPlatform().name("usage").daemon().factory());
     private final HttpServer server;
 
+    private interface Encoder {
+        Slice encodeAnswer(Period period) throws IOException;
+    }
+
     public UsageServer(
             ClusterFile operatorFile, InetSocketAddress firstNodeAddress, String advertisedHost, Path dataDirectory)
             throws IOException {
@@ -40,7 +44,10 @@ public final class UsageServer implements AutoCloseable {
                 new InetSocketAddress(
                         firstNodeAddress.getHostString(), UsageProtocol.getPort(firstNodeAddress.getPort())),
                 0);
-        server.createContext(UsageProtocol.computePath(operatorFile), this::answerQuery);
+        String path = UsageProtocol.computePath(operatorFile);
+        server.createContext(path, exchange -> answerQuery(exchange, this::encodeUsage));
+        server.createContext(
+                path + UsageProtocol.LOG_PATH_SUFFIX, exchange -> answerQuery(exchange, UsageServer::encodeLog));
         server.start();
         var _ = executor.scheduleWithFixedDelay(this::sampleSystem, 0, SYSTEM_PERIOD_MS, TimeUnit.MILLISECONDS);
         var _ = executor.scheduleWithFixedDelay(this::sampleThreads, 0, THREAD_PERIOD_MS, TimeUnit.MILLISECONDS);
@@ -64,19 +71,26 @@ public final class UsageServer implements AutoCloseable {
         threadHistory.addSample(System.currentTimeMillis(), threadCounters.readCounters());
     }
 
-    private void answerQuery(HttpExchange exchange) throws IOException {
+    private static void answerQuery(HttpExchange exchange, Encoder encoder) throws IOException {
         try (exchange) {
             Period period = UsageProtocol.QUERY_CODEC.decode(
                     Slice.of(exchange.getRequestBody().readAllBytes()));
-            if (threadHistory.computeRates(period).isEmpty()) {
-                sampleSystem();
-                sampleThreads();
-            }
-            byte[] answer =
-                    UsageProtocol.ANSWER_CODEC.encode(computeUsage(period)).copyBytes();
+            byte[] answer = encoder.encodeAnswer(period).copyBytes();
             exchange.sendResponseHeaders(200, answer.length);
             exchange.getResponseBody().write(answer);
         }
+    }
+
+    private static Slice encodeLog(Period period) throws IOException {
+        return UsageProtocol.LOG_CODEC.encode(new UsageProtocol.LogAnswer(NodeLog.readLines(NodeLog.OWN_FILE, period)));
+    }
+
+    private Slice encodeUsage(Period period) {
+        if (threadHistory.computeRates(period).isEmpty()) {
+            sampleSystem();
+            sampleThreads();
+        }
+        return UsageProtocol.ANSWER_CODEC.encode(computeUsage(period));
     }
 
     private Usage computeUsage(Period period) {

@@ -22,9 +22,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps one {@link OutgoingMove} running for each move that the source's state shows as unfinished. */
 public final class MoveDriver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MoveDriver.class);
+    private static final int SLOW_MOVE_MS = 100;
+
+    /** Keeps a bulk move from filling the log. */
+    private static final int LOG_INTERVAL_MS = 200;
+
     /** Mailboxes whose senders are refused until the copy has caught up. */
     public final Set<Long> throttledMailboxIds = new HashSet<>();
 
@@ -37,6 +45,7 @@ public final class MoveDriver {
     private final CleanupDriver cleanup;
     private final Long2ObjectLinkedOpenHashMap<OutgoingMove> servedMoves = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<OutgoingMove> departedMoves = new LinkedHashSet<>();
+    private long nextLogMs = Long.MIN_VALUE;
 
     public MoveDriver(Leadership leadership, HandlerScheduler scheduler, OutboxDriver outboxes, CleanupDriver cleanup) {
         this.leadership = leadership;
@@ -124,7 +133,21 @@ public final class MoveDriver {
     void onArrived(OutgoingMove move, Departure departure) {
         departedMoves.remove(move);
         leadership.counters.completedMoves++;
+        logMove(move);
         cleanup.releaseDeparture(departure, () -> onDeparted(departure));
+    }
+
+    private void logMove(OutgoingMove move) {
+        if ((move.isBusy || move.steps.getTotalMs() >= SLOW_MOVE_MS) && leadership.getMonotonicMs() >= nextLogMs) {
+            nextLogMs = leadership.getMonotonicMs() + LOG_INTERVAL_MS;
+            LOGGER.info(
+                    "Shard {}: moved '{}' to shard {} in {} ms: {}",
+                    leadership.state.shardId,
+                    move.mailbox.name,
+                    move.destinationShardId,
+                    move.steps.getTotalMs(),
+                    move.steps.formatDurations());
+        }
     }
 
     /** A negative answer cancels the reservation, so it must come from state that is known to be current. */

@@ -52,6 +52,8 @@ public final class OutgoingMove {
     final long moveId;
     public final int destinationShardId;
 
+    final MoveSteps steps;
+
     private final StreamWait streamWait;
     private final Leadership leadership;
     private final MoveDriver driver;
@@ -76,7 +78,7 @@ public final class OutgoingMove {
     private boolean isHeapReleased;
 
     private boolean wasCopyDiscarded;
-    private boolean isBusy;
+    boolean isBusy;
     private boolean hasAwaitedGap;
     private boolean isEvacuating;
     private boolean areAppendsApplied;
@@ -101,6 +103,7 @@ public final class OutgoingMove {
         lastHandlerWaitMs = startMs;
         handlerWait = new HandlerWait(mailbox);
         streamWait = new StreamWait(leadership);
+        steps = new MoveSteps(leadership);
     }
 
     public String getPhaseName() {
@@ -144,6 +147,7 @@ public final class OutgoingMove {
         if (isBusy && !isSaturated()) {
             // Between batches the inbox has no sample for the warm-up. The batch's response also starts the sender's
             // connection.
+            steps.beginStep("sample");
             streamWait.awaitAcceptance(this::reserveDestination);
         } else {
             reserveDestination();
@@ -152,6 +156,7 @@ public final class OutgoingMove {
     }
 
     private void reserveDestination() {
+        steps.beginStep("reserve");
         List<GroupSpec> groups = Arrays.stream(mailbox.groups)
                 .map(group -> group.getLatestDefinition().toSpec())
                 .toList();
@@ -209,11 +214,13 @@ public final class OutgoingMove {
             }
             roundBytes = remainingBytes;
             roundStartMs = leadership.getMonotonicMs();
+            steps.beginStep("copy");
             transfer.copyRound(this::advance, this::abortMove);
         } else if (awaitsTimer()) {
             recordHandlerWait(transfer);
         } else if (isBusy && !hasAwaitedGap && !driver.throttledMailboxIds.contains(mailbox.id)) {
             hasAwaitedGap = true;
+            steps.beginStep("senders");
             streamWait.awaitGap(this::advance);
         } else if (!handlerWait.tryStopGroups(getElapsedMs())) {
             recordHandlerWait(transfer);
@@ -250,6 +257,7 @@ public final class OutgoingMove {
     }
 
     private void recordHandlerWait(MailboxTransfer copy) {
+        steps.beginStep(awaitsTimer() ? "timers" : "handlers");
         lastHandlerWaitMs = leadership.getMonotonicMs();
         firstHandlerWaitMs = Math.min(firstHandlerWaitMs, lastHandlerWaitMs);
         if (heapReservation != Cancellable.NONE
@@ -315,6 +323,7 @@ public final class OutgoingMove {
     }
 
     private void startDraining() {
+        steps.beginStep("drain");
         drainTimer = leadership.schedule(MAX_DRAIN_MS, this::proposeDeparture);
         // The empty batch applies after all batches that are already proposed.
         leadership.propose(new Command.AppendRuns(Slice.EMPTY), 0, _ -> {
@@ -343,6 +352,7 @@ public final class OutgoingMove {
     }
 
     private void proposeDeparture() {
+        steps.beginStep(isEvacuating ? "evacuate" : "depart");
         phase = Phase.DEPARTING;
         // The destination would repeat unconfirmed sends before it could deliver a new one.
         driver.outboxes.proposeConfirmations();
@@ -359,6 +369,7 @@ public final class OutgoingMove {
     }
 
     void deliver(Departure departure) {
+        steps.beginStep("arrive");
         phase = Phase.DEPARTING;
         stallCheck.cancel();
         if (isBusy) {

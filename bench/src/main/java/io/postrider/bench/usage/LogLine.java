@@ -1,0 +1,4 @@
+package io.postrider.bench.usage;
+
+/** What a node has logged about a shard, at {@code epochMs}. */
+public record LogLine(long epochMs, String message) {}
