@@ -16,31 +16,35 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a node's lookups and location updates to the directory. In a large cluster they go through the {@link
- * DirectoryRelay} at the leader of a data shard, so that most nodes never connect to the directory. See
- * journal/design/directory-relays.md.
+ * Calls the directory. In a large cluster, lookups and location updates go through the {@link DirectoryRelay} at the leader
+ * of a data shard, so that most nodes and clients never connect to the directory. See journal/design/directory-relays.md.
  */
 public final class DirectoryCaller {
     private static final int MAX_DIRECT_NODE_COUNT = 64;
     private static final int SHARDS_PER_RELAY = 32;
     private static final int NO_RELAY = -1;
     /** With jitter, it spreads the direct calls of all nodes over 20 s if the directory itself is unavailable. */
-    private static final long RELAY_TIMEOUT_MS = 20_000;
+    private static final long NODE_RELAY_TIMEOUT_MS = 20_000;
+
+    /** The loss of a relay's site must not delay a client's lookups by much more than a failover. */
+    private static final long CLIENT_RELAY_TIMEOUT_MS = 1000;
 
     private static final long BYPASS_DURATION_NS = TimeUnit.MINUTES.toNanos(1);
 
     private final EventLoop loop;
     private final ShardCaller shards;
     private final TopologySource topology;
-    private final NodeInfo self;
+    private final @Nullable NodeInfo self;
     private final Set<RelayedCall> relayedCalls = new LinkedHashSet<>();
     private long topologyVersion;
     private int relayShardId = NO_RELAY;
     private long bypassEndNs;
 
-    public DirectoryCaller(EventLoop loop, ShardCaller shards, TopologySource topology, NodeInfo self) {
+    /** {@code self} is null in a client. */
+    public DirectoryCaller(EventLoop loop, ShardCaller shards, TopologySource topology, @Nullable NodeInfo self) {
         this.loop = loop;
         this.shards = shards;
         this.topology = topology;
@@ -58,12 +62,14 @@ public final class DirectoryCaller {
             topologyVersion = snapshot.getVersion();
             relayShardId = chooseRelay(snapshot);
         }
-        return relayShardId == NO_RELAY || loop.getNanoTime() - bypassEndNs < 0
+        return relayShardId == NO_RELAY
+                        || loop.getNanoTime() - bypassEndNs < 0
+                        || DirectoryRelay.listNames(request).isEmpty()
                 ? shards.callUntilAvailable(directoryShardId, request, callback)
                 : new RelayedCall(relayShardId, directoryShardId, request, callback);
     }
 
-    /** In each range of shard ids, the first shard of a primary node is a relay. Prefers those of this node's region. */
+    /** In each range of shard ids, the first shard of a primary node is a relay. Prefers those of the caller's region. */
     private int chooseRelay(TopologySnapshot snapshot) {
         if (snapshot.getNodes().stream()
                         .filter(node -> node.state() == Topology.NodeState.ACTIVE)
@@ -71,6 +77,7 @@ public final class DirectoryCaller {
                 <= MAX_DIRECT_NODE_COUNT) {
             return NO_RELAY;
         }
+        String region = self == null ? findClientRegion(snapshot) : self.region();
         IntArrayList localIds = new IntArrayList();
         IntArrayList remoteIds = new IntArrayList();
         int maxShardId = snapshot.getShards().stream()
@@ -86,11 +93,22 @@ public final class DirectoryCaller {
                     && owner.state() == Topology.NodeState.ACTIVE
                     && !owner.info().isSecondary()) {
                 relayRange = shardId / SHARDS_PER_RELAY;
-                (owner.info().region().equals(self.region()) ? localIds : remoteIds).add(shardId);
+                (owner.info().region().equals(region) ? localIds : remoteIds).add(shardId);
             }
         }
         IntArrayList candidates = localIds.isEmpty() ? remoteIds : localIds;
-        return candidates.isEmpty() ? NO_RELAY : candidates.getInt(Math.floorMod(self.id(), candidates.size()));
+        long key = self == null ? loop.getRandom().nextLong() : self.id();
+        return candidates.isEmpty() ? NO_RELAY : candidates.getInt(Math.floorMod(key, candidates.size()));
+    }
+
+    private String findClientRegion(TopologySnapshot snapshot) {
+        String site = topology.listLocalSites().stream().findFirst().orElse("");
+        return snapshot.getNodes().stream()
+                .map(Topology.NodeEntry::info)
+                .filter(node -> node.site().equals(site))
+                .map(NodeInfo::region)
+                .findFirst()
+                .orElse("");
     }
 
     private final class RelayedCall implements Cancellable {
@@ -107,7 +125,8 @@ public final class DirectoryCaller {
             this.request = request;
             this.callback = callback;
             relayedCalls.add(this);
-            timer = Backoff.scheduleWithJitter(loop, RELAY_TIMEOUT_MS, this::bypassRelay);
+            timer = Backoff.scheduleWithJitter(
+                    loop, self == null ? CLIENT_RELAY_TIMEOUT_MS : NODE_RELAY_TIMEOUT_MS, this::bypassRelay);
             step = shards.callUntilAvailable(relayShardId, request, this::onResponse);
         }
 

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Merges the requests of other nodes' {@link DirectoryCaller}s and passes them to the directory. It caches nothing. */
+/** Merges the requests of {@link DirectoryCaller}s and passes them to the directory. It caches nothing. */
 public final class DirectoryRelay {
     /** Below the directory's limit for one request. */
     private static final int MAX_PENDING_NAMES = 50_000;
@@ -49,19 +49,13 @@ public final class DirectoryRelay {
     }
 
     /**
-     * Returns false unless {@code request} is a lookup or a location update with at least one name. Retransmissions of
+     * Returns false unless {@code request} is a lookup or a location update whose names are of one directory shard. Retransmissions of
      * one call must have equal responders.
      */
     public boolean relayRequest(Request request, Consumer<Response> responder) {
-        List<String> names = switch (request) {
-            case LookUp lookUp -> lookUp.names();
-            case UpdateLocations update ->
-                Stream.concat(update.moved().stream(), update.deleted().stream())
-                        .map(NamedLocation::name)
-                        .toList();
-            default -> List.of();
-        };
-        if (names.isEmpty()) {
+        List<String> names = listNames(request);
+        // The directory would refuse the whole merged request.
+        if (names.stream().mapToInt(ShardIds::getDirectoryShard).distinct().count() != 1) {
             return false;
         }
         if (pendingResponders.contains(responder)) {
@@ -80,6 +74,18 @@ public final class DirectoryRelay {
                     new RelayedRequest(request, names.size(), responder));
         }
         return true;
+    }
+
+    /** Returns the names of a lookup or a location update, and none for another request. */
+    static List<String> listNames(Request request) {
+        return switch (request) {
+            case LookUp lookUp -> lookUp.names();
+            case UpdateLocations update ->
+                Stream.concat(update.moved().stream(), update.deleted().stream())
+                        .map(NamedLocation::name)
+                        .toList();
+            default -> List.of();
+        };
     }
 
     private final class RequestBatcher extends Batcher<LaneKey, RelayedRequest> {

@@ -85,9 +85,7 @@ public final class Router implements ClusterAccess {
         this.caller = caller;
         this.topology = topology;
         shards = new ShardCaller(loop, network, caller, topology);
-        directory = self == null
-                ? shards::callUntilAvailable
-                : new DirectoryCaller(loop, shards, topology, self)::callDirectory;
+        directory = new DirectoryCaller(loop, shards, topology, self)::callDirectory;
         relay = new DirectoryRelay(loop, shards);
         locator = new Locator(
                 loop,

@@ -8,6 +8,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.HistoryRequest;
 import io.postrider.protocol.rpc.Refusals;
@@ -218,7 +219,7 @@ final class RequestDispatcher implements Network.Receiver {
         }
         if (request instanceof DataRequest) {
             agent.getTopology().schedulePrefetch();
-        } else if (principal.role() == Role.NODE
+        } else if ((principal.role() == Role.NODE || request instanceof DirectoryRequest.LookUp)
                 && ShardIds.isDataShard(shardId)
                 && supervisor.getShard().isLeader()
                 && router.getRelay().relayRequest(request, responder)) {

@@ -2,6 +2,7 @@ package io.postrider.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxSpec;
@@ -9,11 +10,15 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.TopologySnapshot;
+import io.postrider.routing.access.Router;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedCluster;
 import java.util.HashMap;
@@ -58,6 +63,37 @@ class FanInTest {
                 () -> assertThat(deleteMailboxesAndListCallers()).hasSizeBetween(10, CLUSTER_SIZE / 2));
         cluster.getNetwork().removeFilter(outage);
         assertThat(durationMs).isLessThan(5000);
+    }
+
+    @Test
+    void clientsLookUpThroughRelaysAndSurviveTheirLoss() {
+        createMailboxes();
+        assertThat(lookUpAndCountDirectCallers(60)).isZero();
+
+        SimulatedNetwork.FrameFilter outage = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest)
+                || RequestFrame.CODEC.decode(frame).shardId() != FIRST_RELAY_SHARD;
+        cluster.getNetwork().addFilter(outage);
+        long durationMs = fixture.measureSimulatedMs(
+                () -> assertThat(lookUpAndCountDirectCallers(60)).isBetween(1, 40));
+        cluster.getNetwork().removeFilter(outage);
+        assertThat(durationMs).isLessThan(2000);
+        deleteMailboxesAndListCallers();
+    }
+
+    @Test
+    void relayDoesNotMergeALookupThatTheDirectoryWouldRefuse() {
+        List<String> names =
+                IntStream.range(0, 20).mapToObj(index -> "rig/" + index).toList();
+        Router router = cluster.addClient(Role.DEVICE).router();
+        CompletableFuture<Response> mixed = new CompletableFuture<>();
+        CompletableFuture<Response> valid = new CompletableFuture<>();
+        router.getLoop().execute(() -> {
+            router.callShard(FIRST_RELAY_SHARD, new DirectoryRequest.LookUp(names), mixed::complete);
+            router.callShard(FIRST_RELAY_SHARD, new DirectoryRequest.LookUp(names.subList(0, 1)), valid::complete);
+        });
+        assertThat(fixture.await(mixed)).isInstanceOf(Failure.class);
+        assertThat(fixture.await(valid)).isInstanceOf(DirectoryResponse.Locations.class);
     }
 
     @Test
@@ -143,6 +179,32 @@ class FanInTest {
         fixture.await(startCreation());
         // Nodes fetch the topology within 5 s of their first mailbox.
         fixture.runFor(6000);
+    }
+
+    /** Lets new clients find one mailbox each, and returns how many of them called the directory. */
+    private int lookUpAndCountDirectCallers(int clientCount) {
+        Set<Object> callers = new HashSet<>();
+        SimulatedNetwork.FrameFilter recorder = (source, _, type, bytes, _) -> {
+            RequestFrame frame = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(bytes) : null;
+            if (frame != null
+                    && source.getNodeId() == 0
+                    && frame.request() instanceof DirectoryRequest.LookUp lookUp
+                    && !lookUp.names().isEmpty()
+                    && !ShardIds.isDataShard(frame.shardId())) {
+                callers.add(source);
+            }
+            return true;
+        };
+        cluster.getNetwork().addFilter(recorder);
+        IntStream.range(0, clientCount)
+                .mapToObj(index -> {
+                    ClusterClient client = cluster.addClient(Role.OPERATOR).operations();
+                    return client.getTopology().thenCompose(_ -> client.describeMailbox("rig/" + (index * index)));
+                })
+                .toList()
+                .forEach(description -> assertThat(fixture.await(description)).isPresent());
+        cluster.getNetwork().removeFilter(recorder);
+        return callers.size();
     }
 
     /** Returns the ids of the nodes that called the directory. */
