@@ -56,6 +56,13 @@ class HeapScenario(SmallHeapTestCase):
         suspended = self.run_script(f"waitUntilHandled('{mailbox}', {{ onSuspended: 'report' }})")
         self.assertEqual(["heap" in group["error"]["message"] for group in suspended], [True], suspended)
 
+    def is_refused_for_space(self, script):
+        """Runs `script`, and fails the test on any error but LIMIT_EXCEEDED."""
+        response = self.console.try_script(script)
+        if "error" in response:
+            self.assert_refused(response, "LIMIT_EXCEEDED")
+        return "error" in response
+
     def test_a_briefcase_stops_at_an_eighth_of_the_heap(self):
         self.run_script(
             """createMailbox('box', { ...target, groups: [growing, counter], params: { length: 1 << 20 } });
@@ -69,7 +76,7 @@ class HeapScenario(SmallHeapTestCase):
         self.run_script("moveMailbox('box', { machine: 'machine-1' })")
         # Each node holds both copies until the source releases its own, and refuses growth meanwhile.
         replacement = "replaceGroup('box', growing, { params: { length: 0 } })"
-        self.assert_converges(lambda: self.console.try_script(replacement).get("error"), None, timeout_seconds=10)
+        self.assert_converges(lambda: self.is_refused_for_space(replacement), False, timeout_seconds=10)
         self.assert_counted("box", 80)
         keys = self.run_script("Object.keys(getBriefcase('box', growing))")
         self.assertEqual(keys, [f"key-{index}" for index in range(1, 81)])
