@@ -21,7 +21,7 @@ public final class RunStamper {
     /** The bits that {@link Mode} takes in a prediction. */
     public static final int MODE_BITS = 2;
 
-    static final long MIN_TIME_MS = EventRecord.UNSTAMPED + 1;
+    public static final long MIN_TIME_MS = EventRecord.UNSTAMPED + 1;
 
     /** A message whose causes were late in this many successive mailboxes is circulating, and takes the present as its time. */
     private static final int MAX_LATE_HOP_COUNT = 16;

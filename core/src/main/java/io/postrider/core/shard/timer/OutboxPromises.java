@@ -7,6 +7,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Route;
 import io.postrider.core.shard.outbox.RouteSender;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.RunStamper;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
@@ -69,9 +70,11 @@ public final class OutboxPromises {
                 }
             }
         }
-        long promiseMs = relay.feedsTimers() ? Math.min(pendingMs, frontier.timeMs) : 0;
-        if (route.sender instanceof RouteSender sender && sender.isRefusedFor(stallTimeoutMs)) {
-            // The caller's other groups must not wait for the one that has filled its backlog.
+        // An offset can make an early time negative. A promise of 0 means none, and would never advance along a cycle.
+        long promiseMs =
+                relay.feedsTimers() ? Math.max(RunStamper.MIN_TIME_MS, Math.min(pendingMs, frontier.timeMs)) : 0;
+        if (isRefused(route) || (awaitsControl(relay, route) && hasRefusedRoute(relay))) {
+            // A full backlog may drain only after this promise, and must not stop the caller's other inputs.
             promiseMs = presentMs;
             mark = Math.max(mark, STALLED_MARK);
         }
@@ -94,10 +97,26 @@ public final class OutboxPromises {
                 relay.lagMs);
     }
 
-    /** A faulty handler must not stop the timers of other mailboxes. One whose runs time out advances too, by making dead letters. */
+    private boolean isRefused(Route route) {
+        return route.sender instanceof RouteSender sender && sender.isRefusedFor(stallTimeoutMs);
+    }
+
+    private boolean hasRefusedRoute(Mailbox relay) {
+        return relay.getRoutes().stream().anyMatch(this::isRefused);
+    }
+
+    private static boolean awaitsControl(Mailbox relay, Route route) {
+        return !route.entries.isEmpty() && !relay.getOrCreateOutbox().isReleased(route.entries.getFirst());
+    }
+
+    /**
+     * A faulty handler must not stop the timers of other mailboxes, nor one that a full backlog has paused. One whose runs time out
+     * advances too, by making dead letters.
+     */
     private boolean isStalled(Group group) {
         Mailbox relay = group.mailbox;
         return group.error != null
+                || (leadership.growth.isPaused(group) && hasRefusedRoute(relay))
                 || (relay.getDeadLetterBytes() > 0
                         && group.executedOffset < relay.inbox.getNextOffset()
                         && !group.isAtReleasedEvent()
