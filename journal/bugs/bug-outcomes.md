@@ -156,9 +156,9 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N161 | Open | [Tolerances add up along relays](../design/logical-time.md#open-problems) |
 | N162 | Open | [A timer of a run can precede an earlier message after a full outage](../design/logical-time.md#open-problems) |
 | N163 | Open | [A new sender hides a silence in a full outage](logical-time-random-seeds.md) |
-| N164 | Open | [A cycle stalls near time 0](logical-time-random-seeds.md) |
-| N165 | Open | [A full stage and a control effect deadlock](logical-time-random-seeds.md) |
-| N166 | Open | [A first group runs retained messages unsorted](logical-time-random-seeds.md) |
+| N164 | Fixed | [A cycle stalls near time 0](logical-time-random-seeds.md) |
+| N165 | Fixed | [A full stage and a control effect deadlock](logical-time-random-seeds.md) |
+| N166 | Fixed | [A first group runs retained messages unsorted](logical-time-random-seeds.md) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |

@@ -1,6 +1,6 @@
 # Random seeds stalled relays and missed alarms
 
-- **Found by:** the simulator's random workload, before [logical time](../design/logical-time.md) was released. A tester (a model) traced the seeds. Nothing here is fixed.
+- **Found by:** the simulator's random workload, before [logical time](../design/logical-time.md) was released. A tester (a model) traced the seeds.
 - **Sample:** On dbb8f8bf, 4 of the 6,000 seeds from 12200000 failed, and 1 of the 6,000 from 12210000. Replay a seed on its commit with `bin/simulate --seed SEED --trace`.
 - **No message was lost.** The checker waits for 300 s. With `SimulatedCluster.DEFAULT_TIMEOUT_MS` at 1,500 s, the three seeds with "is not delivered" pass: `maxLagMs` releases them after 600 s.
 
@@ -12,6 +12,16 @@
 | N166: false alarm among retained messages | 12212728 | A mailbox with `retention` and no group stamps its messages, but does not sort them. Its first group then runs them in the order of arrival, with their send times. One that a relay had delayed by 790 ms followed a timer that was due 650 ms after its stamp. The manual promises sorting only with an `onTimer` handler, so either the checker or the product may have to change. |
 
 N163 to N165 are faults of the product. N163 has the same origin as N162, a clock that is behind at the start of a term, and the opposite effect.
-`OutageClockTest` reproduces both with 24 of 24 values of `seedOffset`. Without the new sender, the case of N163 passes with all 24. N164 to N166 have no scripted test.
+`OutageClockTest` reproduces both with 24 of 24 values of `seedOffset`. Without the new sender, the case of N163 passes with all 24.
+
+## Fixes
+
+| Id | Rule | Test | Rejected |
+|---|---|---|---|
+| N164 | A relay promises at least `MIN_TIME_MS`, which no stamp is below. | `RelayStallTest` | A first event time near the present would stage that message, and misplace a buffered upload. |
+| N165 | If any route has been refused for `stallTimeoutMs`, the sends behind a control effect and the groups with a full outbox no longer bound a promise, which is then marked. | `RelayStallTest` | Releasing every send that has waited that long would turn a partition into marked alarms after 30 s. |
+| N166 | Retention counts as a timer, so the mailbox and its relays sort. | `StagedMessageTest` | Without send times, a later group or a replay would miss alarms. |
+
+The three stalled seeds pass with the first two rules together, after 10 to 18 simulated seconds. Each test fails without its rule.
 
 Seeds 77140465 and 77140552 failed with "is not delivered" on an experimental build. They were not replayed, so they may have another cause.

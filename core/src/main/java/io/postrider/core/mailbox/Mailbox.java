@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one mailbox. All but its {@link MailboxExecution} and {@link MailboxLeaderFields} is replicated and travels with a move. */
 public final class Mailbox extends MailboxLeaderFields implements HistorySource {
-    /** The timeout of a mailbox that has an {@code onTimer} handler, but has set no timer yet. */
+    /** The timeout of a mailbox that may run timers, but has set none yet. */
     private static final long UNKNOWN_TIMEOUT_MS = Integer.MAX_VALUE;
 
     /** A smaller tolerance makes ordinary latency delay messages, so only short timers get one. */
@@ -123,7 +123,7 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
 
     /** Returns the shortest timeout here or downstream, or 0 if there are no timers. */
     public long getMinTimeoutMs() {
-        long ownMs = shortestTimeoutMs == 0 && hasTimerHandler ? UNKNOWN_TIMEOUT_MS : shortestTimeoutMs;
+        long ownMs = shortestTimeoutMs == 0 && mayRunTimers() ? UNKNOWN_TIMEOUT_MS : shortestTimeoutMs;
         return isShorterDownstreamTimeout(ownMs) ? ownMs : downstreamTimeoutMs;
     }
 

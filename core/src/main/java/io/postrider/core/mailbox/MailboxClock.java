@@ -1,5 +1,6 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.history.RetainedHistory;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated times of a mailbox. They are on its own clock, which travels with it. See journal/design/logical-time.md. */
@@ -26,6 +27,9 @@ public abstract class MailboxClock extends MailboxExecution {
     /** Null unless events wait for the promises of other inputs. */
     public @Nullable Stage stage;
 
+    /** Null without retention. */
+    public @Nullable RetainedHistory history;
+
     boolean hasTimerHandler;
     int openChannelCount;
 
@@ -35,7 +39,12 @@ public abstract class MailboxClock extends MailboxExecution {
 
     /** Returns whether timers depend on the order of its messages, here or downstream. */
     public final boolean affectsTimers() {
-        return hasTimerHandler || feedsTimers();
+        return mayRunTimers() || feedsTimers();
+    }
+
+    /** A group that is attached later can run timers among retained messages. */
+    final boolean mayRunTimers() {
+        return hasTimerHandler || history != null;
     }
 
     /** Reads the fields of {@link #isMerging}. The result has no meaning. */

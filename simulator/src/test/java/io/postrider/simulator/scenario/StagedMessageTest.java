@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.WaitOptions;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
@@ -168,6 +171,25 @@ class StagedMessageTest {
             scheduler.runFor(index == 1 ? 700 : 50);
         }
         assertThat(hub.getGroup("watchdog").countRuns(Handler.TIMER)).isOne();
+    }
+
+    @Test
+    void mailboxWithRetentionSortsTheMessagesOfItsFirstGroup() {
+        Target target = Target.ofMachine(scenario.getMachine(0).getName());
+        scenario.cluster.await(scenario.operator.createMailbox(
+                new MailboxSpec("archive", target, List.of(), null).withRetention(Retention.ofBytes(1 << 20))));
+        SendStream delayedStream = delayed.sender.getStream("archive");
+        SendStream deviceStream = device.sender.getStream("archive");
+        List.of(delayedStream, deviceStream).forEach(stream -> scenario.sendMessages(stream, 1));
+        isDelaying = true;
+        SentMessage earlier = delayedStream.sendMessage(20);
+        scheduler.runFor(1000);
+        SentMessage later = deviceStream.sendMessage(20);
+        scheduler.runFor(1000);
+        isDelaying = false;
+        scenario.cluster.waitUntil("both have offsets", () -> earlier.acceptance != null && later.acceptance != null);
+
+        assertThat(earlier.acceptance.readerOffset()).isLessThan(later.acceptance.readerOffset());
     }
 
     @Test
