@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Batcher<K, T> {
     private static final int MAX_BATCH_ITEMS = 1000;
-    private static final int MAX_ITEMS_IN_FLIGHT = 4 * MAX_BATCH_ITEMS;
+    private static final int FULL_BATCHES_IN_FLIGHT = 4;
     private static final int DEFAULT_MAX_REQUESTS_IN_FLIGHT = 16;
 
     private final EventLoop loop;
@@ -46,6 +46,10 @@ public abstract class Batcher<K, T> {
     }
 
     abstract int getShardId(K key);
+
+    int getMaxBatchItems(K key) {
+        return MAX_BATCH_ITEMS;
+    }
 
     /** Returns the test of whether a further item may join the request that starts with {@code first}. It is called until it fails. */
     Predicate<T> createJoinCondition(T first) {
@@ -133,7 +137,8 @@ public abstract class Batcher<K, T> {
         }
 
         private void flushQueue() {
-            while (batches.size() < maxRequestsInFlight && itemsInFlight < MAX_ITEMS_IN_FLIGHT) {
+            while (batches.size() < maxRequestsInFlight
+                    && itemsInFlight < FULL_BATCHES_IN_FLIGHT * getMaxBatchItems(key)) {
                 List<Entry> entries = pollEntries();
                 if (entries.isEmpty()) {
                     break;
@@ -151,7 +156,7 @@ public abstract class Batcher<K, T> {
         private List<Entry> pollEntries() {
             List<Entry> entries = new ArrayList<>();
             Predicate<T> canJoin = null;
-            while (!queue.isEmpty() && entries.size() < MAX_BATCH_ITEMS) {
+            while (!queue.isEmpty() && entries.size() < getMaxBatchItems(key)) {
                 Entry entry = queue.getFirst();
                 if (!entry.finished) {
                     if (canJoin == null) {

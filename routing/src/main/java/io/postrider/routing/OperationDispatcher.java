@@ -23,6 +23,9 @@ public final class OperationDispatcher {
     private static final int MAX_BATCHED_ID_COUNT = 256;
     private static final int MAX_BATCHED_PARAMS_BYTES = 2048;
 
+    /** Keeps the leader's queue of moves filled. Larger batches would only delay its messages. */
+    private static final int MAX_BATCHED_MOVE_COUNT = 250;
+
     private final Locator locator;
     private final OperationBatcher batcher;
     private final ShardCaller shards;
@@ -99,6 +102,11 @@ public final class OperationDispatcher {
         @Override
         int getShardId(LaneKey key) {
             return key.shardId();
+        }
+
+        @Override
+        int getMaxBatchItems(LaneKey key) {
+            return key.kind() == Operation.Move.class ? MAX_BATCHED_MOVE_COUNT : super.getMaxBatchItems(key);
         }
 
         /** A request carries at most one operation that contains code, which bounds its size. */

@@ -49,6 +49,8 @@ public final class Interner {
             long constantsTimeMs,
             int maxLagMs) {}
 
+    private record CodeKey(GroupCode.Language language, String className, int handlerMask, ByteBuffer content) {}
+
     private record ParamsKey(int byteCount, ByteBuffer contentOrDigest) {}
 
     private record ComparisonKey(DefinitionKey first, DefinitionKey second, boolean comparesOrder) {}
@@ -66,7 +68,7 @@ public final class Interner {
 
     /** Resolves the omitted options of {@code spec} from {@code replaced}, or else from the defaults. */
     public GroupDefinition define(GroupSpec spec, @Nullable GroupDefinition replaced, Limits limits) {
-        String codeHash = spec.code().computeHash();
+        String codeHash = computeCodeHash(spec.code());
         int defaultTimeoutMs = replaced == null ? limits.handlerTimeoutMs() : replaced.timeoutMs();
         return internDefinition(new GroupDefinition(
                 spec.name(),
@@ -153,6 +155,16 @@ public final class Interner {
     public void evictUnused() {
         previous = current;
         current = new HashMap<>();
+    }
+
+    /** Each move brings its own copy of small code, and a lookup costs less than the digest. */
+    private String computeCodeHash(GroupCode code) {
+        return code.isLarge()
+                ? code.computeHash()
+                : internValue(
+                        new CodeKey(
+                                code.language(), code.className(), code.handlerMask(), ByteBuffer.wrap(code.content())),
+                        code::computeHash);
     }
 
     private byte @Nullable [] internParams(byte @Nullable [] params) {

@@ -52,7 +52,7 @@ public final class ArrivalServer {
         if (leadership.log.isDiskFull()) {
             leadership.schedule(SPACE_CHECK_DELAY_MS, () -> checkReservation(request, responder));
         } else {
-            checkReservation(request, responder);
+            moves.background.submitStep(() -> checkReservation(request, responder));
         }
     }
 

@@ -23,8 +23,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a mailbox to its reservation: all of it at first, and in each later round what has changed. */
-final class MailboxTransfer {
-    private static final int MAX_CHUNKS_IN_FLIGHT = 6;
+final class MailboxTransfer implements MoveLink.Flow {
+    /** Bounds the chunks that do not wait for the window of the link. */
+    private static final int MAX_URGENT_CHUNKS = 6;
+
     private static final long RETRY_DELAY_MS = 100;
     private static final long MAX_PRE_COPIED_OUTBOX_BYTES = 2 << 20;
 
@@ -32,6 +34,7 @@ final class MailboxTransfer {
     private static final long MAX_RESERVE_BYTES = 256 << 20;
 
     private final Leadership leadership;
+    private final MoveLink link;
     private final Mailbox mailbox;
     private final int destinationShardId;
     private final long reservationId;
@@ -49,6 +52,7 @@ final class MailboxTransfer {
     private long copiedOutboxBytes;
     private long roundEndOffset;
     private long roundBytes;
+    private long creditBytes;
     private boolean hasUnsentData;
     private long lastProgressMs;
 
@@ -63,8 +67,9 @@ final class MailboxTransfer {
         }
     }
 
-    MailboxTransfer(Leadership leadership, Mailbox mailbox, int destinationShardId, long reservationId) {
+    MailboxTransfer(Leadership leadership, MoveLink link, Mailbox mailbox, int destinationShardId, long reservationId) {
         this.leadership = leadership;
+        this.link = link;
         this.mailbox = mailbox;
         this.destinationShardId = destinationShardId;
         this.reservationId = reservationId;
@@ -78,7 +83,12 @@ final class MailboxTransfer {
     }
 
     long getLastProgressMs() {
-        return lastProgressMs;
+        return hasUnsentData && unconfirmed.isEmpty() ? link.getLastProgressMs() : lastProgressMs;
+    }
+
+    /** Exempts {@code byteCount} bytes from the window, because the copy of a busy mailbox must outrun its new messages. */
+    void addCredit(long byteCount) {
+        creditBytes = Math.min(creditBytes + byteCount, (long) MAX_URGENT_CHUNKS * chunkBytes);
     }
 
     long estimateRemainingBytes() {
@@ -150,7 +160,9 @@ final class MailboxTransfer {
         List<GroupCode> codes = new ArrayList<>();
         headerCodes.add(codes);
         MailboxWriter writer = new MailboxWriter(
-                chunkBytes, parts::add, definition -> definition.code().isLarge() && codes.add(definition.code()));
+                link.getChunkBytes(),
+                parts::add,
+                definition -> definition.code().isLarge() && codes.add(definition.code()));
         if (mailbox.changeTracker == null) {
             writer.writeBulk(mailbox);
             mailbox.changeTracker = new ChangeTracker();
@@ -168,42 +180,66 @@ final class MailboxTransfer {
         sendChunks();
     }
 
+    /** Senders wait for a departed mailbox, so its remainder is not background work. */
     private void sendChunks() {
-        while (hasUnsentData && unconfirmed.size() < MAX_CHUNKS_IN_FLIGHT) {
-            List<GroupCode> codes = new ArrayList<>();
-            Slice content = encodeChunk(codes);
-            roundBytes += content.length();
-            hasUnsentData = !parts.isEmpty() || copiedOffset < roundEndOffset;
-            SentChunk chunk = new SentChunk(new DataRequest.CopyChunk(
-                    mailbox.id,
-                    reservationId,
-                    streamId,
-                    nextChunkIndex++,
-                    onRefused == null && !hasUnsentData,
-                    content,
-                    codes,
-                    onRefused == null && roundBytes <= MAX_RESERVE_BYTES,
-                    onRefused == null,
-                    onRefused == null && !hasUnsentData
-                            ? leadership.context.getNodeLimits().getRevision()
-                            : null));
-            unconfirmed.add(chunk);
-            send(chunk);
+        while (hasUnsentData
+                && unconfirmed.size() < MAX_URGENT_CHUNKS
+                && (onRefused == null || creditBytes >= link.getChunkBytes())) {
+            int byteCount = sendChunk(onRefused == null ? chunkBytes : (int) Math.min(creditBytes, chunkBytes));
+            creditBytes = Math.max(0, creditBytes - byteCount);
+        }
+        if (hasUnsentData && onRefused != null) {
+            link.addFlow(this);
         }
     }
 
+    @Override
+    public boolean sendNext() {
+        if (hasUnsentData && onRefused != null) {
+            sendChunk(link.getChunkBytes());
+        }
+        return hasUnsentData && onRefused != null;
+    }
+
+    /** Returns the size of the chunk. */
+    private int sendChunk(int targetBytes) {
+        if (unconfirmed.isEmpty()) {
+            lastProgressMs = leadership.getMonotonicMs();
+        }
+        List<GroupCode> codes = new ArrayList<>();
+        Slice content = encodeChunk(targetBytes, codes);
+        roundBytes += content.length();
+        hasUnsentData = !parts.isEmpty() || copiedOffset < roundEndOffset;
+        SentChunk chunk = new SentChunk(new DataRequest.CopyChunk(
+                mailbox.id,
+                reservationId,
+                streamId,
+                nextChunkIndex++,
+                onRefused == null && !hasUnsentData,
+                content,
+                codes,
+                onRefused == null && roundBytes <= MAX_RESERVE_BYTES,
+                onRefused == null,
+                onRefused == null && !hasUnsentData
+                        ? leadership.context.getNodeLimits().getRevision()
+                        : null));
+        unconfirmed.add(chunk);
+        send(chunk);
+        return content.length();
+    }
+
     /** Adds the code that the chunk needs to {@code codes}. */
-    private Slice encodeChunk(List<GroupCode> codes) {
+    private Slice encodeChunk(int targetBytes, List<GroupCode> codes) {
         ByteWriter chunk = new ByteWriter(1024);
-        while (!parts.isEmpty() && chunk.getSize() < chunkBytes) {
+        while (!parts.isEmpty() && chunk.getSize() < targetBytes) {
             if (parts.getFirst() instanceof MailboxPart.Header) {
                 codes.addAll(headerCodes.removeFirst());
             }
             MailboxPart.CODEC.write(chunk, parts.removeFirst());
         }
         copiedOffset = Math.max(copiedOffset, mailbox.inbox.getFirstOffset());
-        if (chunk.getSize() < chunkBytes && copiedOffset < roundEndOffset) {
-            MailboxPart.Events events = mailbox.inbox.readEvents(copiedOffset, chunkBytes - chunk.getSize());
+        if (chunk.getSize() < targetBytes && copiedOffset < roundEndOffset) {
+            MailboxPart.Events events = mailbox.inbox.readEvents(copiedOffset, targetBytes - chunk.getSize());
             MailboxPart.CODEC.write(chunk, events);
             copiedOffset = events.nextOffset();
         }
@@ -211,7 +247,8 @@ final class MailboxTransfer {
     }
 
     private void send(SentChunk chunk) {
-        chunk.call = leadership.callShard(destinationShardId, chunk.request, response -> onResponse(chunk, response));
+        chunk.call =
+                link.sendChunk(chunk.request, chunk.request.parts().length(), response -> onResponse(chunk, response));
     }
 
     private void onResponse(SentChunk chunk, Response response) {

@@ -14,6 +14,7 @@ import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Response;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,13 +39,15 @@ public final class MoveDriver {
 
     final HandlerScheduler scheduler;
     final OutboxDriver outboxes;
-    final MovePacer pacer;
+    final MoveAdmission admission;
+    final BackgroundQueue background;
     public final HeldAppendQueue heldAppends;
 
     private final Leadership leadership;
     private final CleanupDriver cleanup;
     private final Long2ObjectLinkedOpenHashMap<OutgoingMove> servedMoves = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<OutgoingMove> departedMoves = new LinkedHashSet<>();
+    private final Map<Integer, MoveLink> linksByShardId = new HashMap<>();
     private long nextLogMs = Long.MIN_VALUE;
 
     public MoveDriver(Leadership leadership, HandlerScheduler scheduler, OutboxDriver outboxes, CleanupDriver cleanup) {
@@ -52,7 +55,8 @@ public final class MoveDriver {
         this.scheduler = scheduler;
         this.outboxes = outboxes;
         this.cleanup = cleanup;
-        pacer = new MovePacer(leadership);
+        admission = new MoveAdmission(leadership);
+        background = new BackgroundQueue(leadership);
         heldAppends = new HeldAppendQueue(leadership);
     }
 
@@ -64,6 +68,10 @@ public final class MoveDriver {
                 : !leadership.state.reservations.isEmpty() && leadership.state.reservations.containsKey(mailboxId);
     }
 
+    MoveLink getLink(int destinationShardId) {
+        return linksByShardId.computeIfAbsent(destinationShardId, id -> new MoveLink(leadership, background, id));
+    }
+
     public boolean hasMoves() {
         return !servedMoves.isEmpty() || !leadership.state.reservations.isEmpty();
     }
@@ -72,7 +80,7 @@ public final class MoveDriver {
         return servedMoves.get(mailbox.id);
     }
 
-    /** Returns the moves of the mailboxes that have a run in {@code runs}, with the size of those runs. */
+    /** Returns the started moves of the mailboxes that have a run in {@code runs}, with the size of those runs. */
     public Map<OutgoingMove, Integer> findMoves(Slice runs) {
         if (servedMoves.isEmpty()) {
             return Map.of();
@@ -82,7 +90,7 @@ public final class MoveDriver {
         for (int position = runs.offset(); position < end; ) {
             int runEnd = MessageRun.findEnd(runs.array(), position);
             OutgoingMove move = servedMoves.get(LittleEndian.getLong(runs.array(), position + MessageRun.MAILBOX_ID));
-            if (move != null) {
+            if (move != null && !move.isQueued()) {
                 bytesByMove.merge(move, runEnd - position, Integer::sum);
             }
             position = runEnd;
@@ -105,7 +113,7 @@ public final class MoveDriver {
             if (!mailbox.moves.isEmpty()) {
                 OutgoingMove next = new OutgoingMove(leadership, this, mailbox);
                 servedMoves.put(mailbox.id, next);
-                pacer.enqueueMove(next);
+                admission.enqueueMove(next);
             }
         }
     }

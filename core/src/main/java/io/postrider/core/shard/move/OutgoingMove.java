@@ -14,6 +14,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.rpc.RunSample;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.TcpSlowStart;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>None of this progress is replicated. A new leader reserves again, or copies a departed mailbox from the start.
  */
 public final class OutgoingMove {
-    private static final long STALL_TIMEOUT_MS = 15_000;
+    static final long STALL_TIMEOUT_MS = 15_000;
     private static final long PROGRESS_CHECK_INTERVAL_MS = 2000;
     private static final int ROUNDS_BEFORE_THROTTLING = 6;
     private static final int MAX_ROUNDS = 10;
@@ -57,6 +58,7 @@ public final class OutgoingMove {
     private final StreamWait streamWait;
     private final Leadership leadership;
     private final MoveDriver driver;
+    private final MoveLink link;
     private final HandlerWait handlerWait;
 
     private Phase phase = Phase.QUEUED;
@@ -99,6 +101,7 @@ public final class OutgoingMove {
         this.mailbox = mailbox;
         moveId = mailbox.moveId;
         destinationShardId = mailbox.moves.getFirst().move().destinationShardId();
+        link = driver.getLink(destinationShardId);
         startMs = leadership.getMonotonicMs();
         lastHandlerWaitMs = startMs;
         handlerWait = new HandlerWait(mailbox);
@@ -120,14 +123,20 @@ public final class OutgoingMove {
 
     public long getLastProgressMs() {
         if (isQueued()) {
-            // The queue advances with time alone, because a move that waits releases its part of the heap quota.
-            return leadership.getMonotonicMs();
+            // The heap quota cannot stall the queue, because a move that waits releases its part.
+            return link.getLastProgressMs();
         }
         return transfer == null ? startMs : Math.max(lastHandlerWaitMs, transfer.getLastProgressMs());
     }
 
     public long getIdleMs() {
         return leadership.getMonotonicMs() - getLastProgressMs();
+    }
+
+    void awaitTurn() {
+        if (isQueued()) {
+            link.enqueueMove(this, mailbox.moves.getFirst().requestId().sessionId());
+        }
     }
 
     void start() {
@@ -160,8 +169,11 @@ public final class OutgoingMove {
         List<GroupSpec> groups = Arrays.stream(mailbox.groups)
                 .map(group -> group.getLatestDefinition().toSpec())
                 .toList();
-        reservation = leadership.callShard(
-                destinationShardId,
+        List<RunSample> samples =
+                mailbox.countRecentMessages() < leadership.context.settings().busyMessageCount()
+                        ? List.of()
+                        : RunSampler.copySamples(mailbox);
+        reservation = link.sendReservation(
                 new DataRequest.Reserve(
                         mailbox.id,
                         moveId,
@@ -170,15 +182,13 @@ public final class OutgoingMove {
                         leadership.context.node(),
                         groups,
                         mailbox.controller,
-                        mailbox.countRecentMessages()
-                                        < leadership.context.settings().busyMessageCount()
-                                ? List.of()
-                                : RunSampler.copySamples(mailbox),
+                        samples,
                         mailbox.getRoutes().stream()
                                 .limit(ArrivalServer.MAX_DESTINATIONS)
                                 .map(route -> route.destination)
                                 .toList(),
                         (int) leadership.rates.estimateCostPercent(mailbox)),
+                !samples.isEmpty(),
                 this::onReserved);
     }
 
@@ -284,12 +294,15 @@ public final class OutgoingMove {
         } else {
             isHeapReleased = false;
             phase = Phase.QUEUED;
-            driver.pacer.requeueMove(this);
+            driver.admission.requeueMove(this);
         }
     }
 
     public void onBatchProposed(int byteCount, boolean isSenderConnecting) {
         proposedBytes += byteCount;
+        if (transfer != null) {
+            transfer.addCredit(2L * byteCount);
+        }
         streamWait.onBatchProposed(isSenderConnecting);
     }
 
@@ -376,7 +389,7 @@ public final class OutgoingMove {
             leadership.entries.onStreamRemoved();
         }
         if (transfer == null) {
-            transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, departure.reservationId());
+            transfer = new MailboxTransfer(leadership, link, mailbox, destinationShardId, departure.reservationId());
         }
         // An unavailable destination must not block the moves to other shards.
         stallCheck = leadership.schedule(STALL_TIMEOUT_MS, heapReservation::cancel);
@@ -404,7 +417,8 @@ public final class OutgoingMove {
         if (response instanceof DataResponse.Reserved reserved) {
             phase = Phase.COPYING;
             reservationId = reserved.reservationId();
-            transfer = new MailboxTransfer(leadership, mailbox, destinationShardId, reservationId);
+            transfer = new MailboxTransfer(leadership, link, mailbox, destinationShardId, reservationId);
+            transfer.addCredit(isBusy ? leadership.context.settings().chunkBytes() : 0);
             advance();
         } else {
             abortMove((Failure) response);
@@ -423,11 +437,15 @@ public final class OutgoingMove {
         if (getIdleMs() < STALL_TIMEOUT_MS) {
             stallCheck = leadership.schedule(PROGRESS_CHECK_INTERVAL_MS, this::checkProgress);
         } else {
-            abortMove(new Failure(
-                    ErrorCode.MOVE_ABORTED,
-                    "destination shard " + destinationShardId + " of '" + mailbox.name + "' did not answer for "
-                            + STALL_TIMEOUT_MS + " ms"));
+            abortStalledMove();
         }
+    }
+
+    void abortStalledMove() {
+        abortMove(new Failure(
+                ErrorCode.MOVE_ABORTED,
+                "destination shard " + destinationShardId + " of '" + mailbox.name + "' did not answer for "
+                        + STALL_TIMEOUT_MS + " ms"));
     }
 
     private void abortMove(Failure failure) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class HeldRequest {
     private static final long MAX_HOLD_MS = 250;
     private static final long MAX_HOLD_AFTER_RESULT_MS = 20;
+    private static final int MAX_REPEATED_MOVE_COUNT = 64;
     private static final long MAX_RESPONSE_BYTES = 4 << 20;
 
     final List<Item> items = new ArrayList<>();
@@ -103,6 +104,10 @@ final class HeldRequest {
 
         /** Messages wait for these results, so they are not held for the sake of other items. */
         private long getHoldAfterResultMs() {
+            if (operation instanceof Operation.Move && items.size() - finishedCount > MAX_REPEATED_MOVE_COUNT) {
+                // The caller would repeat the unfinished moves, most of which are queued.
+                return MAX_HOLD_MS;
+            }
             return operation instanceof Operation.Locate
                             || operation instanceof Operation.GetPromise
                             || operation instanceof Operation.OpenChannel
