@@ -17,6 +17,7 @@ import java.util.Arrays;
 public class Inbox {
     private static final long[] EMPTY = new long[1];
     private static final int MIN_CAPACITY = 8;
+    private static final int MAX_SAMPLED_EVENTS = 256;
 
     final MessageStore store;
     private long[] ring = EMPTY;
@@ -219,6 +220,13 @@ public class Inbox {
             count += isMessageFor(offset, groupId) ? 1 : 0;
         }
         return count;
+    }
+
+    /** Extrapolates from the newest events, whose size may differ from that of an older backlog. */
+    public long estimateBytesFrom(long offset) {
+        long eventCount = nextOffset - Math.clamp(offset, firstOffset, nextOffset);
+        long sampleCount = Math.min(eventCount, MAX_SAMPLED_EVENTS);
+        return measureEvents(nextOffset - sampleCount, nextOffset) * eventCount / Math.max(1, sampleCount);
     }
 
     long measureEvents(long fromOffset, long endOffset) {

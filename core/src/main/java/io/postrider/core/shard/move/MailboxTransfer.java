@@ -1,7 +1,6 @@
 package io.postrider.core.shard.move;
 
 import io.postrider.core.mailbox.ChangeTracker;
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.core.mailbox.MailboxWriter;
@@ -95,10 +94,7 @@ final class MailboxTransfer implements MoveLink.Flow {
         if (mailbox.changeTracker == null) {
             return MailboxWriter.estimateBulkBytes(mailbox) + mailbox.getUndeliveredBytes();
         }
-        Inbox inbox = mailbox.inbox;
-        long eventCount = inbox.getNextOffset() - Math.max(copiedOffset, inbox.getFirstOffset());
-        return mailbox.changeTracker.estimateBytes()
-                + inbox.getByteCount() * eventCount / Math.max(1, inbox.getNextOffset() - inbox.getFirstOffset());
+        return mailbox.changeTracker.estimateBytes() + mailbox.inbox.estimateBytesFrom(copiedOffset);
     }
 
     /** Returns whether the outbox has outgrown the TCP window that the rounds so far have opened for it. */
