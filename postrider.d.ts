@@ -54,15 +54,30 @@ declare function defineGroup(name: string, definition: (GroupDefinition & ThisTy
  * different code or params under an attached name throw GROUP_CONFLICT.
  * If retained messages were discarded after a subscriber acknowledged them, it throws MISSED_MESSAGES.
  * With `force` it attaches the group without them, and returns their numbers by mailbox name.
+ * With `from`, they first replay the history. The call returns at once, and waitUntilHandled and getBriefcase await the replay.
+ * If a part of that range is not retained, it throws MISSED_MESSAGES too, and `force` skips that part.
  * @example attachGroup('rig/*', limits, { params: { maxCelsius: 85 } })
  */
-declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions & { force?: boolean }): Record<string, number> | void;
+declare function attachGroup(selector: Selector, groups: Groups, options?: AttachOptions & ReplayOptions & { shadow?: boolean }): Record<string, number> | void;
 
 /**
  * Replaces a group's code without missing a message. The old code first handles its backlog, unless it fails or `immediate` is set.
  * The briefcase, the timers and omitted options are kept. A suspended group retries with the new code.
+ * With `from`, the new code builds a new briefcase from the history beside the old group, and takes over once it has caught up.
+ * @example replaceGroup('rig/*', limits, { params: { maxCelsius: 95 }, from: 'start' })
  */
-declare function replaceGroup(selector: Selector, group: Group, options?: AttachOptions & { immediate?: boolean }): void;
+declare function replaceGroup(
+  selector: Selector,
+  group: Group,
+  options?: AttachOptions & Pick<ReplayOptions, 'from' | 'force'> & { immediate?: boolean },
+): Record<string, number> | void;
+
+/**
+ * Returns by mailbox name the effects that a replay or a shadow group has not delivered.
+ * It awaits the replay. A group keeps only its latest effects, and counts the others in `droppedCount`.
+ * @example listRecordedEffects('rig/*', 'trial')['rig/17'].effects
+ */
+declare function listRecordedEffects(selector: Selector, group: string | Group, options?: CallOptions): Record<string, RecordedEffects>;
 
 /**
  * Replaces a group's params, and keeps its code and briefcase.
@@ -360,6 +375,21 @@ interface AttachOptions extends GroupOptions {
   allowEmpty?: boolean;
 }
 
+/** Where a group starts in the history of a mailbox with retention. */
+interface ReplayOptions {
+  /** `timeMs` is the least `acceptedAtMs`. */
+  from?: 'start' | { offset: number } | { timeMs: number };
+  /** What happens to the effects of replayed runs. Default: 'record'. */
+  replayEffects?: 'record' | 'deliver';
+  force?: boolean;
+}
+
+/** The effects of one group, oldest first. A send also has the `offset` and the `nowMs` of its run. */
+interface RecordedEffects {
+  effects: (TestEffect & { offset?: number; nowMs?: number })[];
+  droppedCount: number;
+}
+
 /** A new mailbox. `params` and `onError` are the defaults of its `groups`. */
 interface MailboxOptions extends Target, Pick<GroupOptions, 'params' | 'onError'> {
   /** With 'site', the mailbox survives the loss of any site, and each acknowledgement waits for a second one. */
@@ -638,7 +668,7 @@ interface GroupDetails extends GroupDescription {
 /** The state of an attached group. */
 interface GroupDescription {
   name: string;
-  state: 'active' | 'suspended' | 'detaching';
+  state: 'active' | 'replaying' | 'suspended' | 'detaching';
   backlog: number;
   oldestUnhandledAgeMs: number;
   /** The runs since the last move or failover. */
@@ -647,9 +677,23 @@ interface GroupDescription {
   handlerTimeMs: number;
   /** The code that is running. */
   codeHash: string;
-  /** The code of a replacement that waits behind the backlog. */
+  /** The code of a replacement that waits behind the backlog, or is replaying. */
   pendingCodeHash: string | null;
   briefcaseBytes: number;
+  error: HandlerError | null;
+  shadow: boolean;
+  /** Null unless the group, or its pending replacement, was given `from`. */
+  replay: ReplayDescription | null;
+}
+
+/** The progress of a replay, which runs the events from `fromOffset` to just before `liveOffset`. */
+interface ReplayDescription {
+  fromOffset: number;
+  nextOffset: number;
+  liveOffset: number;
+  finished: boolean;
+  /** The ranges that it has skipped, and the one at which it waits or is suspended. */
+  gaps: MessageHistory['gaps'];
   error: HandlerError | null;
 }
 

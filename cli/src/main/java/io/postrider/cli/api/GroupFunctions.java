@@ -10,6 +10,7 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.DetachedGroup;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.WaitOptions;
+import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.server.view.Views;
 import java.util.LinkedHashMap;
@@ -30,15 +31,7 @@ final class GroupFunctions {
             return call.getBridge().createGroupValue(name, call.getBridge().defineGroup(name, call.getValue(1)));
         });
         globals.defineFunction("attachGroup", 3, GroupFunctions::attachGroup);
-        globals.defineProcedure("replaceGroup", 3, call -> {
-            Options options = call.getOptions(2, "params", "onError", "maxLagMs", "callTimeoutMs", "immediate");
-            installGroups(call, options, (client, groups) -> {
-                if (groups.size() != 1) {
-                    throw new IllegalArgumentException("expected one group, got " + groups.size());
-                }
-                return client.replaceGroup(call.getSelector(), groups.getFirst(), options.getFlag("immediate"));
-            });
-        });
+        globals.defineFunction("replaceGroup", 3, GroupFunctions::replaceGroup);
         globals.defineFunction("detachGroup", 3, GroupFunctions::detachGroup);
         globals.defineProcedure("resumeGroup", 3, call -> {
             Options options = call.getOptions(2, "skip");
@@ -59,10 +52,20 @@ final class GroupFunctions {
             return call.getRuntime().getValues().convertBriefcases(briefcases);
         });
         RepairFunctions.defineFunctions(globals);
+        ReplayFunctions.defineFunctions(globals);
     }
 
     private static Object attachGroup(Call call) {
-        Options options = call.getOptions(2, "params", "onError", "maxLagMs", "callTimeoutMs", "force");
+        Options options = call.getOptions(
+                2, "params", "onError", "maxLagMs", "callTimeoutMs", "force", "from", "replayEffects", "shadow");
+        ReplayOptions replay = ReplayFunctions.readOptions(options, false);
+        if (replay != null) {
+            return ReplayFunctions.reportSkippedEvents(
+                    call,
+                    "attachGroup",
+                    installGroups(
+                            call, options, (client, groups) -> client.attachGroup(call.getSelector(), groups, replay)));
+        }
         Map<String, Long> missedCounts = installGroups(
                 call,
                 options,
@@ -77,6 +80,22 @@ final class GroupFunctions {
                 + (missedCounts.size() > 1 ? " and " + (missedCounts.size() - 1) + " more mailboxes" : "");
         call.getRuntime().getOutput().err().println(Output.escapeControlCharacters(warning));
         return missedCounts;
+    }
+
+    private static Object replaceGroup(Call call) {
+        Options options = call.getOptions(
+                2, "params", "onError", "maxLagMs", "callTimeoutMs", "immediate", "force", "from", "replayEffects");
+        ReplayOptions replay = ReplayFunctions.readOptions(options, true);
+        return ReplayFunctions.reportSkippedEvents(
+                call, "replaceGroup", installGroups(call, options, (client, groups) -> {
+                    if (groups.size() != 1) {
+                        throw new IllegalArgumentException("expected one group, got " + groups.size());
+                    }
+                    return replay != null
+                            ? client.replaceGroup(call.getSelector(), groups.getFirst(), replay)
+                            : client.replaceGroup(call.getSelector(), groups.getFirst(), options.getFlag("immediate"))
+                                    .thenApply(_ -> Map.<String, Long>of());
+                }));
     }
 
     private static <T> T installGroups(

@@ -1,5 +1,7 @@
 package io.postrider.cli.harness;
 
+import static io.postrider.server.view.Trees.createObject;
+
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
@@ -20,6 +22,7 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.value.Values;
+import io.postrider.server.view.ReplayViews;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -159,7 +162,7 @@ final class TestMailbox {
                 when handler.consumesEvent()
                         && failure.completedCount() == 0
                         && group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER ->
-                    recordEffect("deadLetter", "group", groupName, "error", failure.message());
+                    effects.add(createObject("type", "deadLetter", "group", groupName, "error", failure.message()));
                 case TaskResult.Failed failure ->
                     failures.add(("group '" + groupName + "' failed: " + failure.message() + "\n" + failure.stack())
                             .strip());
@@ -180,32 +183,7 @@ final class TestMailbox {
             switch (effect) {
                 case Effect.SetTimer timer -> setTimer(group, timer);
                 case Effect.CancelTimer timer -> cancelTimer(group, timer.name());
-                case Effect.Send send ->
-                    recordEffect("send", "mailbox", send.mailbox(), "body", new EncodedValue(Slice.of(send.body())));
-                case Effect.Log log -> recordEffect("log", "text", log.text());
-                case Effect.MoveMailbox move ->
-                    recordEffect(
-                            "moveMailbox",
-                            "mailbox",
-                            move.mailbox(),
-                            "site",
-                            move.target().site(),
-                            "machine",
-                            move.target().machine(),
-                            "node",
-                            move.target().node());
-                case Effect.CreateMailbox create ->
-                    recordEffect(
-                            "createMailbox",
-                            "mailbox",
-                            create.spec().name(),
-                            "groups",
-                            listNames(create.spec().groups()));
-                case Effect.DeleteMailbox delete -> recordEffect("deleteMailbox", "mailbox", delete.mailbox());
-                case Effect.AttachGroups attach ->
-                    recordEffect("attachGroup", "mailbox", attach.mailbox(), "groups", listNames(attach.groups()));
-                case Effect.DetachGroup detach ->
-                    recordEffect("detachGroup", "mailbox", detach.mailbox(), "group", detach.group());
+                default -> effects.add(ReplayViews.describeEffect(Effect.describeEffect(effect, 0, 0)));
             }
         }
     }
@@ -226,16 +204,6 @@ final class TestMailbox {
         }
     }
 
-    private void recordEffect(String type, @Nullable Object... keysAndValues) {
-        Map<Object, Object> effect = new LinkedHashMap<>(Map.of("type", type));
-        for (int index = 0; index < keysAndValues.length; index += 2) {
-            if (keysAndValues[index + 1] != null) {
-                effect.put(keysAndValues[index], keysAndValues[index + 1]);
-            }
-        }
-        effects.add(effect);
-    }
-
     private GroupDefinition defineGroup(GroupSpec spec, @Nullable GroupDefinition replaced) {
         Failure refusal = new RequestValidator(engine.limits, true).validateGroups(List.of(spec));
         if (refusal != null) {
@@ -253,10 +221,6 @@ final class TestMailbox {
                     ErrorCode.GROUP_NOT_FOUND, "test mailbox '" + name + "' has no group '" + groupName + "'");
         }
         return group;
-    }
-
-    private static List<String> listNames(List<GroupSpec> specs) {
-        return specs.stream().map(GroupSpec::name).toList();
     }
 
     private static NodeInfo createNode(Target location) {

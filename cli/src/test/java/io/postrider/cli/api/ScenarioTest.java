@@ -28,6 +28,7 @@ class ScenarioTest {
                 "controllers",
                 "suspension",
                 "repair",
+                "replay",
                 "diagnostics",
                 "runaway-handlers",
                 "looping-groups",

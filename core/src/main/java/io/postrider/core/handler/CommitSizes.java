@@ -45,6 +45,7 @@ public final class CommitSizes {
     public static long measureContent(Effect effect) {
         return switch (effect) {
             case Effect.Log log -> log.text().length();
+            case Effect.Recorded recorded -> recorded.effects().getByteCount();
             case Effect.AttachGroups attach -> measureSpec(attach.groups(), null);
             case Effect.CreateMailbox create ->
                 measureSpec(create.spec().groups(), create.spec().controller());

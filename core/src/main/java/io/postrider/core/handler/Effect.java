@@ -4,6 +4,8 @@ import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.RecordedEffect;
+import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.model.TimerOrigin;
 import java.util.List;
@@ -77,4 +79,38 @@ public sealed interface Effect {
 
     @Tag(9)
     record DetachGroup(String mailbox, String group, boolean force) implements Effect {}
+
+    /** The leader replaces the effects of a replayed task or of a shadow group with this one. */
+    @Tag(220)
+    record Recorded(RecordedEffects effects) implements Effect {}
+
+    /** Returns the form in which clients see {@code effect}, which must not concern a timer. */
+    static RecordedEffect describeEffect(Effect effect, long offset, long nowMs) {
+        return switch (effect) {
+            case Send send ->
+                new RecordedEffect(
+                        RecordedEffect.Type.SEND, send.mailbox, send.body, "", List.of(), null, offset, nowMs);
+            case Log log -> new RecordedEffect(RecordedEffect.Type.LOG, "", null, log.text, List.of(), null, 0, 0);
+            case MoveMailbox move ->
+                new RecordedEffect(
+                        RecordedEffect.Type.MOVE_MAILBOX, move.mailbox, null, "", List.of(), move.target, 0, 0);
+            case CreateMailbox(MailboxSpec spec) ->
+                describeControl(RecordedEffect.Type.CREATE_MAILBOX, spec.name(), listNames(spec.groups()));
+            case DeleteMailbox delete -> describeControl(RecordedEffect.Type.DELETE_MAILBOX, delete.mailbox, List.of());
+            case AttachGroups attach ->
+                describeControl(RecordedEffect.Type.ATTACH_GROUP, attach.mailbox, listNames(attach.groups));
+            case DetachGroup detach ->
+                describeControl(RecordedEffect.Type.DETACH_GROUP, detach.mailbox, List.of(detach.group));
+            case SetTimer _, CancelTimer _, Recorded _ ->
+                throw new IllegalArgumentException(effect + " is never recorded");
+        };
+    }
+
+    private static RecordedEffect describeControl(RecordedEffect.Type type, String mailbox, List<String> groups) {
+        return new RecordedEffect(type, mailbox, null, "", groups, null, 0, 0);
+    }
+
+    private static List<String> listNames(List<GroupSpec> groups) {
+        return groups.stream().map(GroupSpec::name).toList();
+    }
 }

@@ -97,6 +97,9 @@ public final class WorkBatch {
         /** For the scheduler: whether the messages have {@code TimeFlags.FROM_RUN}. */
         public boolean countsFromRun;
 
+        /** For the scheduler: 0 unless the runs are replayed, and then the time from which the timers of a run without an event time count. */
+        public long replayedTimeMs;
+
         /** For the scheduler: the position of the last message, or -1. */
         public int lastRecordPosition;
         /** {@code NONE} unless the handler is {@code TIMER}. */

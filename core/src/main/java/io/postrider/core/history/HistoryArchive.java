@@ -1,9 +1,11 @@
 package io.postrider.core.history;
 
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.Excerpt;
 import io.postrider.protocol.history.HistoryScan;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,11 @@ public interface HistoryArchive {
         @Override
         public void scanEvents(HistoryScan scan, Consumer<Excerpt> callback) {
             callback.accept(Excerpt.createEmpty(scan.query(), false));
+        }
+
+        @Override
+        public void scanInBulk(BulkScan scan, Consumer<BulkScan.Result> callback) {
+            callback.accept(new BulkScan.Result(List.of(), false));
         }
     };
 
@@ -49,4 +56,7 @@ public interface HistoryArchive {
 
     /** Reads this replica, and if that may lack events also its peers. */
     void scanEvents(HistoryScan scan, Consumer<Excerpt> callback);
+
+    /** Like {@link #scanEvents}, for all kinds of events of many mailboxes. */
+    void scanInBulk(BulkScan scan, Consumer<BulkScan.Result> callback);
 }

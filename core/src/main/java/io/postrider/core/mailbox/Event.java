@@ -16,7 +16,7 @@ public record Event(Handler kind, long acceptedAtMs, long sequence, String name)
         return kind == Handler.TIMER && sequence == 0 && name.isEmpty();
     }
 
-    static Event parse(byte[] record) {
+    public static Event parse(byte[] record) {
         int kindAndNameLength = LittleEndian.getInt(record, EventRecord.KIND);
         return new Event(
                 Handler.values()[kindAndNameLength & (EventRecord.REPLAY_FLAG - 1)],

@@ -28,6 +28,7 @@ public final class Expirations {
     private final Kind kind;
     private final List<Expiration> items = new ArrayList<>(1);
     private final long minStepMs;
+    private final boolean isReplayed;
 
     public enum Kind {
         MESSAGE,
@@ -36,8 +37,12 @@ public final class Expirations {
         FORMAT_1_EVENT
     }
 
-    /** The event before which timers expire. */
-    public record Trigger(long timeMs, Kind kind, int mark, int lagMs) {}
+    /** The event before which timers expire. A replay is not late, and lacks the ticks of a live group, so it skips no period. */
+    public record Trigger(long timeMs, Kind kind, int mark, int lagMs, boolean isReplayed) {
+        public Trigger(long timeMs, Kind kind, int mark, int lagMs) {
+            this(timeMs, kind, mark, lagMs, false);
+        }
+    }
 
     record Expiration(String name, long dueMs, long repeatMs, int senderHash) {}
 
@@ -45,12 +50,15 @@ public final class Expirations {
     Expirations(List<Expiration> dueTimers, Trigger trigger, long endMs, long nowMs, long runMs, int maxCount) {
         limitMs = trigger.timeMs();
         kind = trigger.kind();
+        isReplayed = trigger.isReplayed();
         mark = trigger.mark();
         lagMs = trigger.lagMs();
         PriorityQueue<Expiration> queue = new PriorityQueue<>(
                 dueTimers.size(), Comparator.comparingLong(Expiration::dueMs).thenComparing(Expiration::name));
         queue.addAll(dueTimers);
-        minStepMs = nowMs - queue.element().dueMs() > MAX_LATENESS_MS ? Math.max(MIN_LATE_STEP_MS, 2 * runMs) : 1;
+        minStepMs = !isReplayed && nowMs - queue.element().dueMs() > MAX_LATENESS_MS
+                ? Math.max(MIN_LATE_STEP_MS, 2 * runMs)
+                : 1;
         while (!queue.isEmpty() && items.size() < Math.min(maxCount, MAX_COUNT)) {
             Expiration next = queue.remove();
             items.add(next);
@@ -78,7 +86,7 @@ public final class Expirations {
     /** Returns when a timer is due that an expiration at {@code startMs} sets or repeats. Time advances, so messages cannot starve. */
     public long computeDueMs(long startMs, long delayMs) {
         long stepMs = Math.max(delayMs, minStepMs);
-        return Math.max(startMs + stepMs, limitMs - MAX_STEP_COUNT * stepMs);
+        return isReplayed ? startMs + stepMs : Math.max(startMs + stepMs, limitMs - MAX_STEP_COUNT * stepMs);
     }
 
     /** Returns whether the trigger is an event without a run of its own, and has no further expiration in {@code group}. */

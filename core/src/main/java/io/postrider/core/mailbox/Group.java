@@ -104,9 +104,54 @@ public final class Group extends GroupExecution {
         return (isReplacing ? replacements.getFirst().definition() : definition).codeHash();
     }
 
-    /** Only state of format 2 has such a cursor, until its migration. Its event must not be read. */
+    /** Only a replay has such a cursor, and state of format 2 until its migration. The inbox lacks its event. */
     public boolean isAtReleasedEvent() {
         return cursor < mailbox.inbox.getFirstOffset();
+    }
+
+    /** Returns whether the briefcase lacks a part of the history that the group was asked to replay. */
+    public boolean isReplaying() {
+        return replay != null && (!replay.hasCaughtUp || isAtReleasedEvent());
+    }
+
+    /** Must follow each change of the size of {@link #replay}. */
+    public void markResized() {
+        mailbox.isResized = true;
+    }
+
+    public boolean isShadow() {
+        return replay != null && replay.options.isShadow();
+    }
+
+    /** Returns whether it is being built to replace the group of the same name. */
+    public boolean isSuccessor() {
+        return replay != null && replay.predecessorId != 0;
+    }
+
+    /** Returns whether the other groups, and the timers downstream, must wait for its sends. */
+    public boolean sendsInOrder() {
+        return replay == null || !(replay.isTrial() || isAtReleasedEvent());
+    }
+
+    /** Returns whether the inbox must keep its events from the cursor on. A replay can read them from the history instead. */
+    public boolean holdsEvents() {
+        if (replay == null || mailbox.history == null) {
+            return true;
+        }
+        return isAtReleasedEvent() ? replay.holdsInbox && error == null : error == null || !replay.isTrial();
+    }
+
+    /** Returns the events that the leader runs next, or null while they are being read from the history. */
+    public @Nullable Inbox findEvents() {
+        return replay == null || !isAtReleasedEvent() ? mailbox.inbox : replay.window;
+    }
+
+    /** Returns the record at the cursor, or null if the inbox has released it and no run has failed there. */
+    public byte @Nullable [] readDueRecord() {
+        if (!isAtReleasedEvent()) {
+            return mailbox.inbox.readRecord(cursor);
+        }
+        return replay != null && replay.dueOffset == cursor ? replay.dueRecord : null;
     }
 
     public boolean isDetaching() {

@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of a group that each task with messages uses. Only {@link #error} and {@link #stopOffset} are replicated.
+ * The fields of a group that each task with messages uses. Only {@link #error}, {@link #replay} and {@link #stopOffset} are replicated.
  *
  * <p>The JVM lays out a superclass's fields together and first, so these take three or four cache lines. A task that reads any
  * other field waits for memory. See journal/design/message-path.md.
@@ -19,6 +19,9 @@ public abstract class GroupHotFields {
 
     /** Non-null while the group is suspended. */
     public @Nullable HandlerError error;
+
+    /** Null unless the group has started in the history, or is a shadow. */
+    public @Nullable Replay replay;
 
     long stopOffset;
 

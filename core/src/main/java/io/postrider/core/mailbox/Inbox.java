@@ -181,8 +181,12 @@ public class Inbox {
 
     /** Returns the record of a message, also if it is a replay. */
     public byte[] readMessage(long offset) {
-        byte[] record = readRecord(offset);
-        return store.isMessage(getReference(offset))
+        return unwrapMessage(readRecord(offset));
+    }
+
+    /** Like {@link #readMessage}, for the {@code record} of an event. */
+    public static byte[] unwrapMessage(byte[] record) {
+        return record[EventRecord.KIND] == Handler.MESSAGE.ordinal()
                 ? record
                 : Arrays.copyOfRange(record, EventRecord.HEADER_BYTES, record.length);
     }

@@ -195,6 +195,16 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
         return null;
     }
 
+    /** Returns the group that is being built to replace {@code predecessor}. */
+    public @Nullable Group findSuccessor(Group predecessor) {
+        for (Group group : groups) {
+            if (group.replay != null && group.replay.predecessorId == predecessor.id) {
+                return group;
+            }
+        }
+        return null;
+    }
+
     public @Nullable Group findSuspendedGroup() {
         for (Group group : groups) {
             if (group.error != null) {
@@ -297,7 +307,7 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     /** Returns whether messages are retained for a first group. */
     public boolean isRetaining() {
         for (Group group : groups) {
-            if (!group.isDetaching()) {
+            if (!group.isDetaching() && !group.isShadow()) {
                 return false;
             }
         }
@@ -379,7 +389,7 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     public void releaseConsumedEvents() {
         long offset = getGroupStartOffset();
         for (Group group : groups) {
-            offset = Math.min(offset, group.cursor);
+            offset = group.holdsEvents() ? Math.min(offset, group.cursor) : offset;
         }
         for (int index = 0; index < subscriptions.size(); index++) {
             offset = Math.min(offset, subscriptions.get(index).cursor());

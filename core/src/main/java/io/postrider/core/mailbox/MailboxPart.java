@@ -126,6 +126,9 @@ public sealed interface MailboxPart {
     @Tag(220)
     record History(RetainedHistory.Image image) implements MailboxPart {}
 
+    @Tag(221)
+    record GroupReplay(int groupId, Replay.Image image) implements MailboxPart {}
+
     record GroupImage(
             int id,
             DefinitionReference definition,

@@ -34,6 +34,7 @@ public final class MailboxSizes {
             byteCount += GROUP_BYTES
                     + (group.briefcase == null ? 0 : group.briefcase.getHeapBytes())
                     + group.measureTimers()
+                    + (group.replay == null ? 0 : group.replay.getHeapBytes())
                     + (group.error == null
                             ? 0
                             : group.error.message().length()

@@ -56,7 +56,7 @@ public final class MailboxWriter {
         long byteCount =
                 mailbox.getUndeliveredBytes() + mailbox.getStagedBytes() + mailbox.requests.measureBriefcases();
         for (Group group : mailbox.groups) {
-            byteCount += group.getTimerBytes();
+            byteCount += group.getTimerBytes() + (group.replay == null ? 0 : group.replay.getHeapBytes());
         }
         return byteCount;
     }
@@ -119,6 +119,11 @@ public final class MailboxWriter {
         }
         if (mailbox.history != null) {
             output.accept(new MailboxPart.History(mailbox.history.toImage()));
+        }
+        for (Group group : mailbox.groups) {
+            if (group.replay != null) {
+                output.accept(new MailboxPart.GroupReplay(group.id, group.replay.toImage()));
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import io.postrider.core.shard.operation.OperationEvaluator;
 import io.postrider.core.shard.operation.OperationServer;
 import io.postrider.core.shard.outbox.OutboxDriver;
 import io.postrider.core.shard.placement.LoadBalancer;
+import io.postrider.core.shard.replay.ReplayDriver;
 import io.postrider.core.shard.report.GainScan;
 import io.postrider.core.shard.report.ShardReporter;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
@@ -59,6 +60,7 @@ final class ShardLeader implements ShardListener {
     private final SubscriptionServer subscriptions;
     private final ShardReporter reporter;
     private final HistoryServer history;
+    private final ReplayDriver replays;
 
     /** Null once {@code TakeOwnership} has applied. */
     private @Nullable List<Runnable> earlyOperations = new ArrayList<>();
@@ -89,6 +91,7 @@ final class ShardLeader implements ShardListener {
         reporter = new ShardReporter(leadership, moves, scheduler, subscriptions.readers);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         history = new HistoryServer(leadership, this::wakeOperations);
+        replays = new ReplayDriver(leadership, scheduler, history);
         operations = new OperationServer(
                 leadership, timers.stages, new OperationEvaluator(leadership, scheduler, moves, history));
 
@@ -115,6 +118,7 @@ final class ShardLeader implements ShardListener {
         }
         scheduler.close();
         history.close();
+        replays.close();
     }
 
     private void wakeOperations(long mailboxId) {
@@ -186,6 +190,7 @@ final class ShardLeader implements ShardListener {
                 arrivals.onChunk(chunk, responder);
             }
             case DataRequest.ScanHistory scan -> history.onScan(scan, responder);
+            case DataRequest.ScanHistoryInBulk scan -> history.onBulkScan(scan, responder);
             case DataRequest.TrimHistory trim ->
                 leadership.propose(new Command.TrimHistory(trim.trims()), 0, responder);
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
@@ -244,6 +249,9 @@ final class ShardLeader implements ShardListener {
                 scheduler.requestCommit(group, Long.MAX_VALUE);
             }
         }
+        if (mailbox.history != null) {
+            replays.onMailboxChanged(mailbox);
+        }
         scheduler.schedule(mailbox);
         outboxes.onMailboxChanged(mailbox);
         leadership.growth.onMailboxChanged(mailbox);
@@ -300,6 +308,7 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onGroupRemoved(Group group) {
         scheduler.removeGroup(group);
+        replays.removeGroup(group);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.HistoryTrim;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
@@ -48,6 +49,13 @@ public sealed interface Command {
 
     /** A step of a move. */
     sealed interface MoveCommand extends Command {}
+
+    /** The progress of a replay. It applies only while the group is at that position. */
+    sealed interface ReplayCommand extends Command {
+        ReplayPosition position();
+    }
+
+    record ReplayPosition(long mailboxId, int groupId, long cursor) {}
 
     /** The progress of an outbox. It applies only in the epoch in which it was observed. */
     sealed interface OutboxCommand extends Command {
@@ -398,6 +406,22 @@ public sealed interface Command {
 
     @Tag(221)
     record ForgetTrims(ShardHistory.TrimBatch batch) implements Command {}
+
+    /** Decides whether the inbox keeps its events until the group has reached them. */
+    @Tag(222)
+    record HoldInbox(ReplayPosition position, boolean holdsInbox) implements ReplayCommand {}
+
+    /** Skips the events that precede the time at which a replay starts. With {@code isFound}, {@code nextOffset} is that start. */
+    @Tag(223)
+    record SeekReplay(ReplayPosition position, long nextOffset, boolean isFound) implements ReplayCommand {}
+
+    /** Suspends the group at {@code gap}, or with {@code force} skips it. */
+    @Tag(224)
+    record RecordGap(ReplayPosition position, HistoryGap gap) implements ReplayCommand {}
+
+    /** Precedes the failure of a run at an event that only the leader has. */
+    @Tag(225)
+    record RecordDueEvent(ReplayPosition position, byte[] record) implements ReplayCommand {}
 
     /** Frees the acknowledged messages that a mailbox keeps for its first group. */
     @Tag(90)

@@ -92,6 +92,7 @@ public final class CommandApplier {
                 return moves.apply(move);
             }
             case Command.OutboxCommand outbox -> outboxes.apply(outbox);
+            case Command.ReplayCommand replay -> state.replays.apply(replay);
             case Command.ExpireTimer timer -> TimerApplier.expireFormat1Timer(state, timer);
             case Command.Tick tick -> TimerApplier.applyTick(state, tick);
             case Command.AdvanceClock _ -> {}

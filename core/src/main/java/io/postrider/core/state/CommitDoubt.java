@@ -23,7 +23,7 @@ record CommitDoubt(String source, long durationMs) {
     static @Nullable CommitDoubt findDoubt(Group group, Command.Commit commit, long causeOffset) {
         Mailbox mailbox = group.mailbox;
         Outbox outbox = mailbox.readerOffsets.recoveryOffsets().isEmpty() ? null : mailbox.outbox;
-        if (outbox == null) {
+        if (outbox == null || !group.sendsInOrder()) {
             return null;
         }
         List<Timer> timers = TimerApplier.listDoubtedExpirations(group, commit);

@@ -3,10 +3,13 @@ package io.postrider.core.state;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.DetachFailure;
 import io.postrider.core.mailbox.EffectDetach;
+import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ImmutableLists;
+import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.ReleasedMessages;
+import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
@@ -17,6 +20,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The transitions of a group other than handling an event: attach, replace, suspend, resume, skip and detach. */
@@ -38,12 +42,13 @@ final class GroupLifecycle {
         if (group.getStopOffset() <= group.cursor) {
             return group.getStopHandler();
         }
-        if (group.isAtReleasedEvent()) {
+        byte[] record = group.readDueRecord();
+        if (record == null) {
             return Handler.MESSAGE;
         }
-        return TimerApplier.hasEarlierTimer(group)
+        return TimerApplier.hasEarlierTimer(group, record)
                 ? Handler.TIMER
-                : group.mailbox.inbox.readEvent(group.cursor).kind();
+                : Event.parse(record).kind();
     }
 
     static boolean isAtDetach(Group group) {
@@ -51,10 +56,12 @@ final class GroupLifecycle {
     }
 
     OperationResult attach(Mailbox mailbox, List<GroupSpec> specs) {
-        return attach(mailbox, specs, false);
+        return attach(mailbox, new Operation.AttachGroups(specs));
     }
 
-    OperationResult attach(Mailbox mailbox, List<GroupSpec> specs, boolean force) {
+    OperationResult attach(Mailbox mailbox, Operation.AttachGroups operation) {
+        List<GroupSpec> specs = operation.groups();
+        ReplayOptions replay = operation.replay();
         List<GroupDefinition> additions = new ArrayList<>();
         List<GroupDefinition> definitions = state.interner.defineAll(specs, state.limits);
         for (int index = 0; index < specs.size(); index++) {
@@ -65,7 +72,11 @@ final class GroupLifecycle {
             } else if (existing.isDetaching()) {
                 return Failures.describeSuspension(existing);
             } else if (!state.interner.areEquivalent(
-                    existing.getLatestDefinition(), definition, specs.get(index).hasOrderedParams())) {
+                            Objects.requireNonNullElse(mailbox.findSuccessor(existing), existing)
+                                    .getLatestDefinition(),
+                            definition,
+                            specs.get(index).hasOrderedParams())
+                    || !ReplayApplier.satisfiesOptions(existing, replay)) {
                 return new Failure(
                         ErrorCode.GROUP_CONFLICT,
                         "group '" + definition.name() + "' is attached to '" + mailbox.name
@@ -75,9 +86,12 @@ final class GroupLifecycle {
         if (additions.isEmpty()) {
             return OperationResult.COMPLETED;
         }
+        if (replay != null) {
+            return state.replays.attachGroups(mailbox, additions, replay);
+        }
         long startOffset = mailbox.getGroupStartOffset();
         long missedCount = mailbox.released.discardedCount();
-        if (missedCount > 0 && !force && state.getFormatVersion() >= 3) {
+        if (missedCount > 0 && !operation.force() && state.getFormatVersion() >= 3) {
             return new Failure(
                     ErrorCode.MISSED_MESSAGES,
                     "the first group of mailbox '" + mailbox.name + "' would miss " + missedCount
@@ -96,6 +110,7 @@ final class GroupLifecycle {
     }
 
     OperationResult replace(Group group, GroupSpec spec, boolean immediate) {
+        state.replays.cancelSuccessor(group);
         return replace(group, spec, immediate, false);
     }
 
@@ -146,6 +161,12 @@ final class GroupLifecycle {
     }
 
     OperationResult setParams(Group group, Operation.SetParams operation) {
+        if (group.mailbox.findSuccessor(group) != null) {
+            return new Failure(
+                    ErrorCode.GROUP_CONFLICT,
+                    "group '" + group.getName() + "' of '" + group.mailbox.name
+                            + "' has a replacement that is still replaying; wait for it, or pass the params to replaceGroup");
+        }
         GroupSpec spec =
                 new GroupSpec(group.getName(), group.getLatestDefinition().code(), operation.params(), null, 0);
         return replace(group, spec, operation.immediate(), true);
@@ -198,8 +219,14 @@ final class GroupLifecycle {
     }
 
     OperationResult resume(Group group, boolean skip) {
+        Group successor = group.mailbox.findSuccessor(group);
+        if (successor != null) {
+            resume(successor, skip);
+        }
         HandlerError error = group.error;
-        if (skip && group.detachFailure == DetachFailure.SUSPENDED) {
+        if (error != null && skip && ReplayApplier.trySkipBlockingGap(group)) {
+            restartGroup(group);
+        } else if (skip && group.detachFailure == DetachFailure.SUSPENDED) {
             group.detachFailure = DetachFailure.SKIPPED;
             restartGroup(group);
         } else if (error != null && skip && getDueHandler(group) != Handler.ATTACH) {
@@ -248,7 +275,9 @@ final class GroupLifecycle {
     static void beginDetach(Group group) {
         if (!group.isDetaching()) {
             group.setDetachOffset(group.mailbox.inbox.getNextOffset());
-            group.mailbox.retainedOffset = group.getDetachOffset();
+            if (!group.isShadow()) {
+                group.mailbox.retainedOffset = group.getDetachOffset();
+            }
         }
     }
 
@@ -284,7 +313,8 @@ final class GroupLifecycle {
     }
 
     static byte @Nullable [] readDueMessage(Group group) {
-        return group.isAtReleasedEvent() ? null : group.mailbox.inbox.readMessage(group.cursor);
+        byte[] record = group.readDueRecord();
+        return record == null ? null : Inbox.unwrapMessage(record);
     }
 
     /** Keeps the message at the cursor as a dead letter. */

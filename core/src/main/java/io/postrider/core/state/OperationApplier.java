@@ -12,6 +12,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -86,12 +87,14 @@ final class OperationApplier {
             case Operation.ClaimSequences claim -> ChannelApplier.claimSequences(state, mailbox, claim);
             case Operation.PromiseTime promise -> ChannelApplier.promiseTime(state, mailbox, promise);
             case Operation.CloseChannel close -> ChannelApplier.closeChannel(mailbox, close);
-            case Operation.AttachGroups attach -> groups.attach(mailbox, attach.groups(), attach.force());
+            case Operation.AttachGroups attach -> groups.attach(mailbox, attach);
             case Operation.ReplaceGroup replace ->
                 updateGroup(
                         mailbox,
                         replace.group().name(),
-                        group -> groups.replace(group, replace.group(), replace.immediate()));
+                        group -> replace.replay() == null
+                                ? groups.replace(group, replace.group(), replace.immediate())
+                                : state.replays.addSuccessor(group, replace.group(), replace.replay()));
             case Operation.ResumeGroup resume ->
                 updateGroup(mailbox, resume.group(), group -> groups.resume(group, resume.skip()));
             case Operation.DetachGroup detach ->
@@ -106,6 +109,12 @@ final class OperationApplier {
                 mailbox.controller = state.interner.internController(controller.source());
                 yield OperationResult.COMPLETED;
             }
+            case Operation.SetRetention set
+            when set.retention() == null && Arrays.stream(mailbox.groups).anyMatch(Group::isReplaying) ->
+                new Failure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "a group of mailbox '" + mailbox.name
+                                + "' is replaying its history; wait for it, or detach it with force");
             case Operation.SetRetention set -> {
                 state.history.setRetention(
                         mailbox, set.retention(), false, Math.max(state.timeMs, mailbox.lastMessageAtMs));

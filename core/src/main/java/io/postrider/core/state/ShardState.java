@@ -51,6 +51,7 @@ public final class ShardState {
     public final Set<ChannelClosure> closures = new LinkedHashSet<>();
     public final RecoveryState recovery = new RecoveryState();
     public final ShardHistory history;
+    final ReplayApplier replays = new ReplayApplier(this);
     public ShardListener listener = ShardListener.NONE;
 
     public final long[] lastInstalledIds = new long[ShardIds.FIRST_DATA_SHARD];
@@ -254,6 +255,9 @@ public final class ShardState {
 
     /** Ends a command's changes to a mailbox: releases consumed events and completes a deletion that has become due. */
     void finishUpdate(Mailbox mailbox) {
+        if (mailbox.history != null) {
+            replays.advanceReplays(mailbox);
+        }
         DeletionDrain.detachGroupsIfDrained(mailbox);
         if (mailbox.deleting
                 && mailbox.groups.length == 0

@@ -1,5 +1,6 @@
 package io.postrider.core.state;
 
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ImmutableLists;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Subscription;
@@ -124,7 +125,7 @@ public final class SubscriptionApplier {
             return;
         }
         long neededOffset = LongStream.concat(
-                        Arrays.stream(mailbox.groups).mapToLong(group -> group.cursor),
+                        Arrays.stream(mailbox.groups).filter(Group::holdsEvents).mapToLong(group -> group.cursor),
                         mailbox.subscriptions.stream()
                                 .filter(subscription -> !subscription.temporary())
                                 .mapToLong(Subscription::cursor))

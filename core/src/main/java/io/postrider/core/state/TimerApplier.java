@@ -122,15 +122,15 @@ final class TimerApplier {
     }
 
     /** Returns whether a committed timer expires before the event at the cursor, by that event's time. */
-    static boolean hasEarlierTimer(Group group) {
-        long eventTimeMs = group.mailbox.inbox.readEventTimeMs(group.cursor);
+    static boolean hasEarlierTimer(Group group, byte[] dueRecord) {
+        long eventTimeMs = EventRecord.getEventTimeMs(dueRecord, 0);
         return eventTimeMs != EventRecord.UNSTAMPED
                 && group.getTimers().stream().anyMatch(timer -> timer.dueMs() < eventTimeMs);
     }
 
     /** Completes the first expiration of the event at the cursor without a run, and returns the timer's name. */
     static String skipExpiration(ShardState state, Group group) {
-        Event tick = group.mailbox.inbox.readEvent(group.cursor);
+        Event tick = Event.parse(Objects.requireNonNull(group.readDueRecord()));
         boolean isFormat1Event = tick.kind() == Handler.TIMER && !tick.name().isEmpty();
         if (isFormat1Event) {
             group.cursor++;
@@ -142,11 +142,22 @@ final class TimerApplier {
         Timer timer = isFormat1Event
                 ? Objects.requireNonNull(group.findTimer(tick.name()))
                 : Collections.min(group.getTimers(), DUE_ORDER);
-        long dueMs = state.clockMs + group.mailbox.clockOffsetMs - group.mailbox.clockJumpMs + timer.repeatMs();
+        // A replay has no present from which the next period could count.
+        boolean isEventBased = group.isReplaying();
+        long dueMs = timer.repeatMs()
+                + (isEventBased
+                        ? timer.dueMs()
+                        : state.clockMs + group.mailbox.clockOffsetMs - group.mailbox.clockJumpMs);
         applyChange(
                 group,
                 new TimerChange(
-                        timer.name(), timer.repeatMs() > 0, dueMs, timer.repeatMs(), timer.senderMask(), false, 0));
+                        timer.name(),
+                        timer.repeatMs() > 0,
+                        dueMs,
+                        timer.repeatMs(),
+                        timer.senderMask(),
+                        isEventBased,
+                        0));
         return timer.name();
     }
 

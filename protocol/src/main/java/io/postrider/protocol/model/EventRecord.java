@@ -1,6 +1,7 @@
 package io.postrider.protocol.model;
 
 import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
 
 /**
  * The layout of a stored event, shared by inboxes, handler workers, moves, snapshots and subscriptions.
@@ -56,6 +57,24 @@ public final class EventRecord {
 
     public static int getSenderPosition(byte[] array, int position) {
         return position + HEADER_BYTES + array[position + EXTENSION_LENGTH];
+    }
+
+    /** Returns up to {@code maxCount} of the concatenated {@code records}, after the first {@code skipCount}. */
+    public static Slice sliceRecords(Slice records, long skipCount, long maxCount) {
+        int end = records.offset() + records.length();
+        int start = skipRecords(records.array(), records.offset(), end, skipCount);
+        return new Slice(
+                records.array(),
+                start,
+                (maxCount == Long.MAX_VALUE ? end : skipRecords(records.array(), start, end, maxCount)) - start);
+    }
+
+    private static int skipRecords(byte[] array, int start, int end, long count) {
+        int position = start;
+        for (long index = 0; index < count && position < end; index++) {
+            position += LittleEndian.getInt(array, position + LENGTH);
+        }
+        return position;
     }
 
     public static int getSenderLength(byte[] array, int position) {

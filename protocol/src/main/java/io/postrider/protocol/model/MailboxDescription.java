@@ -47,10 +47,11 @@ public record MailboxDescription(
     }
 
     /**
-     * An attached group. Its state is {@code active}, {@code suspended} or {@code detaching}.
+     * An attached group. Its state is {@code active}, {@code replaying}, {@code suspended} or {@code detaching}.
      *
      * @param runCount the runs since the last move or failover
      * @param handlerTimeMs the time of those runs, estimated from samples
+     * @param replay null unless it was attached or replaced with a start in the history
      */
     public record Group(
             String name,
@@ -63,7 +64,9 @@ public record MailboxDescription(
             long oldestUnhandledAgeMs,
             long runCount,
             long handlerTimeMs,
-            int paramsBytes) {}
+            int paramsBytes,
+            @Field(11) boolean isShadow,
+            @Field(12) @Nullable ReplayDescription replay) {}
 
     /** The 100 busiest senders, and an item for each group in the same order. */
     public record Details(List<Sender> senders, List<GroupDetails> groups) {}

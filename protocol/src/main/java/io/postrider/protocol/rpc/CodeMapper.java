@@ -74,9 +74,9 @@ public interface CodeMapper {
     default DataRequest.OperationGroup mapOperation(DataRequest.OperationGroup group) {
         Operation operation = switch (group.operation()) {
             case Operation.AttachGroups attach ->
-                new Operation.AttachGroups(mapGroups(attach.groups()), attach.force());
+                new Operation.AttachGroups(mapGroups(attach.groups()), attach.force(), attach.replay());
             case Operation.ReplaceGroup replace ->
-                new Operation.ReplaceGroup(mapGroup(replace.group()), replace.immediate());
+                new Operation.ReplaceGroup(mapGroup(replace.group()), replace.immediate(), replace.replay());
             case Operation.VerifyCreation verify ->
                 new Operation.VerifyCreation(mapGroups(verify.groups()), verify.controller(), verify.retention());
             default -> group.operation();

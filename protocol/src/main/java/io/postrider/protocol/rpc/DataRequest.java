@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.HistoryScan;
 import io.postrider.protocol.history.HistoryTrim;
 import io.postrider.protocol.history.Retention;
@@ -242,6 +243,10 @@ public sealed interface DataRequest extends Request {
     /** Nodes only. Answered with {@code Done} once the trims have applied. */
     @Tag(221)
     record TrimHistory(List<HistoryTrim> trims) implements DataRequest {}
+
+    /** Nodes only. Like {@link ScanHistory} for replays. Answered with {@code BulkScanned}. */
+    @Tag(226)
+    record ScanHistoryInBulk(BulkScan scan) implements DataRequest {}
 
     /** Items that share an operation, which is then encoded once. */
     record OperationGroup(Operation operation, List<Item> items) {}

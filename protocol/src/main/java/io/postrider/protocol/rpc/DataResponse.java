@@ -3,6 +3,7 @@ package io.postrider.protocol.rpc;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.Excerpt;
 import io.postrider.protocol.history.HistoryFileName;
 import io.postrider.protocol.history.HistoryState;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface DataResponse extends Response {
     @Tag(220)
     record Scanned(Excerpt excerpt) implements DataResponse {}
+
+    @Tag(226)
+    record BulkScanned(BulkScan.Result result) implements DataResponse {}
 
     @Tag(221)
     record HistoryFiles(List<ListedFile> files) implements DataResponse {}

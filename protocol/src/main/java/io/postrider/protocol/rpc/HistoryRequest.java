@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.HistoryFileName;
 import io.postrider.protocol.history.HistoryScan;
 
@@ -21,4 +22,8 @@ public sealed interface HistoryRequest extends Request {
     /** Answered with {@code HistoryChecked}, which is about the history up to at least {@code position}. */
     @Tag(225)
     record CheckHistory(long position) implements HistoryRequest {}
+
+    /** Answered with {@code BulkScanned}, from this replica alone. */
+    @Tag(227)
+    record ScanReplicaInBulk(BulkScan scan) implements HistoryRequest {}
 }

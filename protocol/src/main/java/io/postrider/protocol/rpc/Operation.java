@@ -4,6 +4,7 @@ import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.history.HistoryQuery;
+import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
@@ -147,14 +148,29 @@ public sealed interface Operation {
 
     /** If the groups would miss retained messages that were discarded, it fails, or with {@code force} returns {@code Counted}. */
     @Tag(6)
-    record AttachGroups(List<GroupSpec> groups, boolean force) implements Deduplicated {
+    record AttachGroups(
+            List<GroupSpec> groups,
+            boolean force,
+            @Field(2) @Nullable ReplayOptions replay) implements Deduplicated {
+        public AttachGroups(List<GroupSpec> groups, boolean force) {
+            this(groups, force, null);
+        }
+
         public AttachGroups(List<GroupSpec> groups) {
             this(groups, false);
         }
     }
 
+    /** A {@code replay} that skips offsets which are not retained returns {@code Counted}, here and in {@link AttachGroups}. */
     @Tag(7)
-    record ReplaceGroup(GroupSpec group, boolean immediate) implements Deduplicated {}
+    record ReplaceGroup(
+            GroupSpec group,
+            boolean immediate,
+            @Field(2) @Nullable ReplayOptions replay) implements Deduplicated {
+        public ReplaceGroup(GroupSpec group, boolean immediate) {
+            this(group, immediate, null);
+        }
+    }
 
     /** Returns {@code Detached}, or without {@code awaitResult} possibly {@code Completed} once it is accepted. */
     @Tag(8)
@@ -323,4 +339,8 @@ public sealed interface Operation {
     /** Returns a {@code HistoryPage}. It does not wait again for {@code silentShardIds}, which earlier pages have reported. */
     @Tag(221)
     record ReadMessages(HistoryQuery query, List<Integer> silentShardIds) implements Read {}
+
+    /** Returns {@code Recorded} once the group's replay is finished or suspended. */
+    @Tag(222)
+    record ListRecordedEffects(String group) implements Read {}
 }

@@ -12,6 +12,7 @@ import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public sealed interface OperationResult
                 OperationResult.Forwarded,
                 OperationResult.Promised,
                 OperationResult.HistoryPage,
+                OperationResult.Recorded,
                 OperationResult.LogLines {
     Completed COMPLETED = new Completed();
 
@@ -180,6 +182,9 @@ public sealed interface OperationResult
             @Nullable OffsetRange remainder,
             List<Integer> silentShardIds)
             implements OperationResult {}
+
+    @Tag(221)
+    record Recorded(RecordedEffects effects) implements OperationResult {}
 
     @Tag(13)
     record LogLines(List<LogLine> lines) implements OperationResult {}

@@ -19,6 +19,7 @@ import io.postrider.protocol.cluster.ClusterStatus;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.history.HistoryQuery;
+import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
@@ -26,6 +27,7 @@ import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
+import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -177,9 +179,22 @@ public class ClusterClient {
     /** With {@code force}, it also attaches a first group that misses messages, and returns their number by mailbox. */
     public final CompletableFuture<Map<String, Long>> attachGroup(
             Selector selector, List<GroupSpec> groups, boolean force) {
-        Operation operation = new Operation.AttachGroups(List.copyOf(groups), force);
+        return installGroups("attachGroup", selector, new Operation.AttachGroups(List.copyOf(groups), force));
+    }
+
+    /**
+     * Attaches groups that first replay the history, or that are shadows. It returns once the replay has begun, and
+     * {@code waitUntilHandled} awaits its end. With {@code force}, the result has the number of skipped events by mailbox.
+     */
+    public final CompletableFuture<Map<String, Long>> attachGroup(
+            Selector selector, List<GroupSpec> groups, ReplayOptions replay) {
+        return installGroups("attachGroup", selector, new Operation.AttachGroups(List.copyOf(groups), false, replay));
+    }
+
+    private CompletableFuture<Map<String, Long>> installGroups(
+            String callName, Selector selector, Operation operation) {
         return runner.runCall(
-                "attachGroup",
+                callName,
                 options,
                 call -> selections.executeOperation(
                         call,
@@ -200,6 +215,25 @@ public class ClusterClient {
     /** With {@code immediate}, the new code also handles the backlog, and a slow run of the old code is discarded. */
     public final CompletableFuture<Void> replaceGroup(Selector selector, GroupSpec group, boolean immediate) {
         return applyOperation("replaceGroup", selector, new Operation.ReplaceGroup(group, immediate));
+    }
+
+    /** Builds a new briefcase from the history beside the old group, and takes over once that has caught up. The result is that of {@code attachGroup}. */
+    public final CompletableFuture<Map<String, Long>> replaceGroup(
+            Selector selector, GroupSpec group, ReplayOptions replay) {
+        return installGroups("replaceGroup", selector, new Operation.ReplaceGroup(group, false, replay));
+    }
+
+    /** Returns by mailbox the latest effects of replayed runs or of a shadow group, once the replay is finished. */
+    public final CompletableFuture<Map<String, RecordedEffects>> listRecordedEffects(Selector selector, String group) {
+        return runner.runCall(
+                "listRecordedEffects",
+                options,
+                call -> selections.executeOperation(
+                        call,
+                        selector,
+                        new Operation.ListRecordedEffects(group),
+                        result -> ((OperationResult.Recorded) result).effects(),
+                        call::complete));
     }
 
     /**

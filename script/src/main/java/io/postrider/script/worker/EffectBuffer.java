@@ -146,6 +146,7 @@ public final class EffectBuffer {
             }
             case Effect.DeleteMailbox delete -> checkMailboxName(delete.mailbox());
             case Effect.AttachGroups attach -> checkMailboxName(attach.mailbox()) + checkGroups(attach.groups());
+            case Effect.Recorded _ -> throw new IllegalArgumentException("only a leader creates " + effect);
             case Effect.DetachGroup detach -> checkMailboxName(detach.mailbox()) + checkName("group", detach.group());
         };
     }

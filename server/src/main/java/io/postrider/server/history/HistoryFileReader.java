@@ -103,7 +103,7 @@ final class HistoryFileReader implements RunSource, Closeable {
     }
 
     /** Returns the last block that does not start after {@code offset} of {@code mailboxId}, or -1. */
-    private int findLastBlock(long mailboxId, long offset) {
+    int findLastBlock(long mailboxId, long offset) {
         int low = -1;
         for (int high = info.blockCount(); high - low > 1; ) {
             int middle = (low + high) >>> 1;

@@ -3,6 +3,7 @@ package io.postrider.server.history;
 import io.postrider.core.history.HistoryArchive;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.Excerpt;
 import io.postrider.protocol.history.HistoryFileName;
 import io.postrider.protocol.history.HistoryQuery;
@@ -17,7 +18,9 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.replication.disk.DiskFile;
 import io.postrider.replication.disk.DiskFullException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ public final class HistoryReplica implements HistoryArchive {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryReplica.class);
     private static final int MAX_PENDING_BUFFER_COUNT = 4;
     private static final int PEER_SCAN_TIMEOUT_MS = 3000;
+
+    /** Decompressing a block takes this much less time than rewriting it. */
+    private static final int SCAN_STEP_FACTOR = 8;
 
     private final HistoryVolume volume;
     private final FileSet fileSet;
@@ -138,11 +144,47 @@ public final class HistoryReplica implements HistoryArchive {
         });
     }
 
+    @Override
+    public void scanInBulk(BulkScan scan, Consumer<BulkScan.Result> callback) {
+        continueScan(new BulkReplicaScan(fileSet, scan), local -> {
+            if (!local.isUncertain() && listHoles().isEmpty()) {
+                callback.accept(local);
+                return;
+            }
+            List<Integer> indexes = scan.listIncompleteRanges(local.runs());
+            if (indexes.isEmpty()) {
+                callback.accept(local);
+                return;
+            }
+            BulkScan rest = new BulkScan(
+                            indexes.stream().map(scan.ranges()::get).toList())
+                    .limitBytes(volume.settings.stepBytes());
+            peers.callAll(new HistoryRequest.ScanReplicaInBulk(rest), PEER_SCAN_TIMEOUT_MS, responses -> {
+                List<BulkScan.Run> runs = new ArrayList<>(local.runs());
+                boolean isUncertain = local.isUncertain();
+                for (Response response : responses.values()) {
+                    if (response instanceof DataResponse.BulkScanned(BulkScan.Result result)) {
+                        result.runs()
+                                .forEach(run -> runs.add(
+                                        new BulkScan.Run(indexes.get(run.rangeIndex()), run.offsets(), run.records())));
+                        isUncertain |= result.isUncertain();
+                    }
+                    isUncertain |= response instanceof Failure;
+                }
+                callback.accept(new BulkScan.Result(runs, isUncertain));
+            });
+        });
+    }
+
     /** Serves another replica. */
     public void onRequest(HistoryRequest request, Consumer<Response> responder) {
         switch (request) {
             case HistoryRequest.ScanReplica(HistoryScan scan) ->
                 scanLocally(scan, excerpt -> responder.accept(new DataResponse.Scanned(excerpt)));
+            case HistoryRequest.ScanReplicaInBulk(BulkScan scan) ->
+                continueScan(
+                        new BulkReplicaScan(fileSet, scan),
+                        result -> responder.accept(new DataResponse.BulkScanned(result)));
             case HistoryRequest.ListHistoryFiles(long endPosition) -> {
                 if (bufferPosition < endPosition) {
                     flushEvents();
@@ -263,6 +305,25 @@ public final class HistoryReplica implements HistoryArchive {
                 exception -> {
                     LOGGER.warn("Cannot read history in {}: {}", fileSet.disk, exception.getMessage());
                     callback.accept(Excerpt.createEmpty(scan.query(), true));
+                });
+    }
+
+    /** Like {@link #scanLocally}. A buffer that is flushed between two steps is a file in the next one. */
+    private void continueScan(BulkReplicaScan scan, Consumer<BulkScan.Result> callback) {
+        if (isClosed || owner == null) {
+            callback.accept(BulkScan.Result.UNREACHABLE);
+            return;
+        }
+        EventBuffer.View view = buffer.createView();
+        int maxBlockCount = SCAN_STEP_FACTOR * volume.settings.stepBytes() / volume.settings.blockBytes();
+        volume.queue.submitQuery(
+                () -> Optional.ofNullable(scan.runStep(view, maxBlockCount)),
+                runs -> runs.ifPresentOrElse(
+                        found -> callback.accept(new BulkScan.Result(found, false)),
+                        () -> continueScan(scan, callback)),
+                exception -> {
+                    LOGGER.warn("Cannot read history in {}: {}", fileSet.disk, exception.getMessage());
+                    callback.accept(BulkScan.Result.UNREACHABLE);
                 });
     }
 

@@ -225,16 +225,30 @@ public final class Views {
 
     private static Map<String, @Nullable Object> describeGroup(MailboxDescription.Group group) {
         return createObject(
-                "name", group.name(),
-                "state", group.state(),
-                "backlog", group.backlog(),
-                "oldestUnhandledAgeMs", group.oldestUnhandledAgeMs(),
-                "runCount", group.runCount(),
-                "handlerTimeMs", group.handlerTimeMs(),
-                "codeHash", group.codeHash(),
-                "pendingCodeHash", group.pendingCodeHash(),
-                "briefcaseBytes", group.briefcaseBytes(),
-                "error", describeError(group.error()));
+                "name",
+                group.name(),
+                "state",
+                group.state(),
+                "backlog",
+                group.backlog(),
+                "oldestUnhandledAgeMs",
+                group.oldestUnhandledAgeMs(),
+                "runCount",
+                group.runCount(),
+                "handlerTimeMs",
+                group.handlerTimeMs(),
+                "codeHash",
+                group.codeHash(),
+                "pendingCodeHash",
+                group.pendingCodeHash(),
+                "briefcaseBytes",
+                group.briefcaseBytes(),
+                "error",
+                describeError(group.error()),
+                "shadow",
+                group.isShadow(),
+                "replay",
+                ReplayViews.describeReplay(group.replay()));
     }
 
     private static Object describeSubscription(MailboxDescription.Subscription subscription) {
@@ -251,7 +265,7 @@ public final class Views {
         return createObject("site", traffic.site(), "messageCount", traffic.messageCount());
     }
 
-    private static @Nullable Object describeError(@Nullable HandlerError error) {
+    static @Nullable Object describeError(@Nullable HandlerError error) {
         return error == null
                 ? null
                 : createObject("offset", error.offset(), "message", error.message(), "stack", error.stack());

@@ -1,6 +1,7 @@
 package io.postrider.simulator.workload;
 
 import io.postrider.core.context.PlacementSettings;
+import io.postrider.core.context.ReplaySettings;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.core.context.SubscriptionSettings;
 import io.postrider.core.context.TimeSettings;
@@ -79,7 +80,12 @@ public final class RandomSpecs {
                         : new SubscriptionSettings(
                                 (int) scheduler.drawLogUniform(1, 1 << 20), (int) scheduler.drawLogUniform(1, 8000)),
                 drawPlacementSettings(scheduler),
-                drawTimeSettings(scheduler));
+                drawTimeSettings(scheduler),
+                new ReplaySettings(
+                        (int) scheduler.drawLogUniform(1, 64 << 10),
+                        (int) scheduler.drawLogUniform(1, 1 << 20),
+                        (int) scheduler.drawLogUniform(1, 1 << 20),
+                        (int) scheduler.drawLogUniform(50, 2000)));
     }
 
     /** The workload has few messages, so only a high cost for each makes a leader shed mailboxes. */

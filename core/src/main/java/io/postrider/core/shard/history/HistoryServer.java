@@ -3,6 +3,7 @@ package io.postrider.core.shard.history;
 import io.postrider.core.history.RetainedHistory;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.Excerpt;
 import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.history.HistoryScan;
@@ -111,6 +112,33 @@ public final class HistoryServer {
                 leadership.state.shardId,
                 request.scan(),
                 excerpt -> responder.accept(new DataResponse.Scanned(excerpt))));
+    }
+
+    public void onBulkScan(DataRequest.ScanHistoryInBulk request, Consumer<Response> responder) {
+        leadership.log.confirmLeadership(() -> scanInBulk(
+                leadership.state.shardId,
+                request.scan(),
+                result -> responder.accept(new DataResponse.BulkScanned(result))));
+    }
+
+    public void scanInBulk(int shardId, BulkScan scan, Consumer<BulkScan.Result> callback) {
+        if (shardId == leadership.state.shardId) {
+            leadership
+                    .state
+                    .history
+                    .getArchive()
+                    .scanInBulk(scan, result -> leadership.execute(() -> callback.accept(result)));
+            return;
+        }
+        callShard(
+                leadership,
+                shardId,
+                new DataRequest.ScanHistoryInBulk(scan),
+                SHARD_TIMEOUT_MS,
+                response -> callback.accept(
+                        response instanceof DataResponse.BulkScanned scanned
+                                ? scanned.result()
+                                : BulkScan.Result.UNREACHABLE));
     }
 
     static void callShard(

@@ -22,7 +22,9 @@ final class HandlerWait {
     }
 
     void addGroup(Group group) {
-        runsByGroupId.put(group.id, new StartedRuns(group.getStartedOffset(), group.failureCount));
+        if (group.laneIndex != LanePolicy.REPLAY_LANE) {
+            runsByGroupId.put(group.id, new StartedRuns(group.getStartedOffset(), group.failureCount));
+        }
     }
 
     /** Keeps the groups from starting further slow runs, and returns whether the awaited ones have ended. */
@@ -35,9 +37,11 @@ final class HandlerWait {
                     && group.failureCount <= runs.failureCount()
                     && elapsedMs < group.definition.timeoutMs() + QUEUE_TIMEOUT_MS;
             group.departureOffset = isAwaited ? runs.endOffset() : 0;
-            // The shared lane preempts long runs, so a departure discards only milliseconds there.
+            // These two lanes preempt long runs, so a departure discards only milliseconds there.
             haveEnded &= !isAwaited
-                    && (group.runningLaneIndex == Group.NONE || group.runningLaneIndex == LanePolicy.SHARED_LANE);
+                    && (group.runningLaneIndex == Group.NONE
+                            || group.runningLaneIndex == LanePolicy.SHARED_LANE
+                            || group.runningLaneIndex == LanePolicy.REPLAY_LANE);
         }
         return haveEnded;
     }

@@ -177,6 +177,7 @@ final class HeldRequest {
 
     private static long measureResult(OperationResult result) {
         return switch (result) {
+            case OperationResult.Recorded recorded -> recorded.effects().getByteCount();
             case OperationResult.BriefcaseValue value -> Briefcase.measureChange(value.briefcase());
             case OperationResult.Detached detached ->
                 detached.briefcase() == null ? 0 : Briefcase.measureChange(detached.briefcase());

@@ -21,6 +21,7 @@ import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -28,6 +29,7 @@ import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the results of reads, and of changes that finish later, from the applied state. */
@@ -106,14 +108,21 @@ public final class OperationEvaluator {
         String groupName = switch (item.operation) {
             case Operation.DetachGroup detach -> detach.group();
             case Operation.GetBriefcase get -> get.group();
+            case Operation.ListRecordedEffects list -> list.group();
             default -> null;
         };
         long endOffset = item.resumeToken <= 0 ? Long.MAX_VALUE : item.resumeToken - 1;
         long progress = mailbox.outbox == null || groupName != null ? 0 : mailbox.outbox.getCompletedCount();
         for (Group group : mailbox.groups) {
-            progress += groupName == null || groupName.equals(group.getName()) ? Math.min(group.cursor, endOffset) : 0;
+            progress += groupName == null || groupName.equals(group.getName()) ? measureProgress(group, endOffset) : 0;
         }
         return progress;
+    }
+
+    /** A replay that waits for its turn advances with those before it. */
+    private long measureProgress(Group group, long endOffset) {
+        boolean awaitsTurn = group.replay != null && group.isAtReleasedEvent() && group.replay.unreachableGap == null;
+        return Math.min(group.cursor, endOffset) + (awaitsTurn ? leadership.counters.replayedWindows : 0);
     }
 
     private @Nullable OperationResult evaluateAbsent(Item item) {
@@ -181,6 +190,7 @@ public final class OperationEvaluator {
                                 .toList(),
                         list.afterId());
             case Operation.ReadMessages read -> startRead(item, mailbox, read);
+            case Operation.ListRecordedEffects list -> listRecordedEffects(mailbox, list.group());
             case Operation.ReadLog read -> readLog(mailbox, read.afterId());
             // The mailbox arrived after the request, so the change has not been logged.
             default -> requestRetry(item, 0);
@@ -193,6 +203,10 @@ public final class OperationEvaluator {
         if (group == null) {
             return Failures.describeMissingGroup(mailbox, groupName);
         }
+        if (group.isReplaying()) {
+            // The briefcase of a partial replay must not pass for a verdict.
+            return group.error == null ? null : Failures.describeSuspension(group);
+        }
         long targetOffset = fixTargetOffset(item, mailbox, group.getStartedOffset());
         if (!awaitCommit(group, targetOffset)
                 && !(group.briefcase != null
@@ -202,6 +216,18 @@ public final class OperationEvaluator {
         return group.briefcase == null
                 ? Failures.describeSuspension(group)
                 : new OperationResult.BriefcaseValue(group.briefcase.read());
+    }
+
+    private static @Nullable OperationResult listRecordedEffects(Mailbox mailbox, String groupName) {
+        Group current = mailbox.findGroup(groupName);
+        if (current == null) {
+            return Failures.describeMissingGroup(mailbox, groupName);
+        }
+        Group group = Objects.requireNonNullElse(mailbox.findSuccessor(current), current);
+        if (group.isReplaying()) {
+            return group.error == null ? null : Failures.describeSuspension(group);
+        }
+        return new OperationResult.Recorded(group.replay == null ? RecordedEffects.NONE : group.replay.listEffects());
     }
 
     private boolean isPaused(Group group) {
@@ -226,7 +252,9 @@ public final class OperationEvaluator {
         long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());
         boolean isHandled = true;
         for (Group group : mailbox.groups) {
-            if (!awaitCommit(group, targetOffset)) {
+            // A reply does not come from a replay.
+            boolean isAwaited = group.sendsInOrder() || !(item.operation instanceof Operation.AwaitOutputs);
+            if (isAwaited && !(awaitCommit(group, targetOffset) && !awaitsReplay(group))) {
                 if (!isPaused(group) || group.getOutboxBytes() != 0) {
                     isHandled = false;
                 } else if (!reportsPausedGroups) {
@@ -263,12 +291,23 @@ public final class OperationEvaluator {
                         .toList());
     }
 
+    /** A replacement that starts after the cursor of its suspended predecessor cannot take over. */
+    private static boolean awaitsReplay(Group group) {
+        if (group.error != null || !group.isReplaying()) {
+            return false;
+        }
+        Group predecessor = group.mailbox.findGroup(Objects.requireNonNull(group.replay).predecessorId);
+        return predecessor == null || predecessor.error == null || predecessor.cursor >= group.cursor;
+    }
+
     /** Returns null until all previews are complete. */
     private @Nullable List<DetachPreview> previewDetaches(Mailbox mailbox, long offset) {
         List<DetachPreview> previews = new ArrayList<>();
         boolean isComplete = true;
         for (Group group : mailbox.groups) {
-            if (group.briefcase != null && group.definition.code().hasHandler(Handler.DETACH)) {
+            if (group.briefcase != null
+                    && !group.isShadow()
+                    && group.definition.code().hasHandler(Handler.DETACH)) {
                 DetachPreview preview = scheduler.requestDetachPreview(group, offset);
                 if (preview == null) {
                     isComplete = false;
@@ -301,7 +340,7 @@ public final class OperationEvaluator {
 
     /** Returns true if the group is suspended or has committed up to {@code offset}, and otherwise asks it to commit. */
     private boolean awaitCommit(Group group, long offset) {
-        if (group.error != null || group.hasCommitted(offset)) {
+        if (group.error != null || group.hasCommitted(offset) || group.isSuccessor()) {
             return true;
         }
         scheduler.requestCommit(group, offset);

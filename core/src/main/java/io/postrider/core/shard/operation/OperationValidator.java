@@ -5,6 +5,7 @@ import io.postrider.core.policy.PolicyService;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.SenderIdentity;
@@ -35,8 +36,9 @@ final class OperationValidator {
         }
         return switch (operation) {
             case Operation.OpenChannel open -> validateSender(open.sender(), validator);
-            case Operation.AttachGroups attach -> validator.validateGroups(attach.groups());
-            case Operation.ReplaceGroup replace -> validator.validateGroups(List.of(replace.group()));
+            case Operation.AttachGroups attach -> validateGroups(attach.groups(), attach.replay(), false, validator);
+            case Operation.ReplaceGroup replace ->
+                validateGroups(List.of(replace.group()), replace.replay(), true, validator);
             case Operation.SetParams set -> validator.validateParams(set.params());
             case Operation.SetController controller -> validator.validateController(controller.source());
             case Operation.SetRetention set -> Refusals.checkRetention(set.retention());
@@ -89,6 +91,12 @@ final class OperationValidator {
     private static List<PolicyService.Check> createCheck(
             String hook, Mailbox mailbox, NodeInfo node, Map<String, Object> members) {
         return List.of(PolicyService.Check.createAtNode(hook, mailbox.name, mailbox.controller, node, members));
+    }
+
+    private static @Nullable Failure validateGroups(
+            List<GroupSpec> groups, @Nullable ReplayOptions replay, boolean isReplacement, RequestValidator validator) {
+        String error = replay == null ? null : replay.findError(isReplacement);
+        return error == null ? validator.validateGroups(groups) : new Failure(ErrorCode.INVALID_ARGUMENT, error);
     }
 
     private static @Nullable Failure validateSender(SenderIdentity sender, RequestValidator validator) {

@@ -3,11 +3,14 @@ package io.postrider.core.shard.report;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Replay;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.SubscriptionApplier;
+import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.model.ReplayDescription;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.SiteTraffic;
 import io.postrider.protocol.rpc.OperationResult;
@@ -16,8 +19,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts mailboxes and groups to what clients see of them. */
@@ -30,9 +36,8 @@ public final class Descriptions {
             Leadership leadership, Mailbox mailbox, @Nullable OutgoingMove move, boolean isDetailed) {
         long nowMs = leadership.context.loop().getWallClockMs();
         long nextOffset = mailbox.inbox.getNextOffset();
-        List<MailboxDescription.Group> groups = Arrays.stream(mailbox.groups)
-                .map(group -> describeGroup(group, nowMs))
-                .toList();
+        List<MailboxDescription.Group> groups =
+                streamGroups(mailbox).map(group -> describeGroup(group, nowMs)).toList();
         List<MailboxDescription.Subscription> subscriptions = mailbox.subscriptions.stream()
                 .filter(subscription ->
                         !subscription.temporary() || SubscriptionApplier.isLaggingTail(mailbox, subscription, nowMs))
@@ -85,7 +90,9 @@ public final class Descriptions {
     private static long findOldestOffset(Mailbox mailbox) {
         long offset = mailbox.getStartOffset();
         for (Group group : mailbox.groups) {
-            offset = countBacklog(group) == 0 ? offset : Math.min(offset, group.executedOffset);
+            offset = countBacklog(group) == 0 || group.isAtReleasedEvent()
+                    ? offset
+                    : Math.min(offset, group.executedOffset);
         }
         return mailbox.subscriptions.stream()
                 .filter(subscription -> !subscription.temporary())
@@ -114,7 +121,7 @@ public final class Descriptions {
                                 channel.getRecentMessageCount(),
                                 channel.getIdleMinutes()))
                         .toList(),
-                Arrays.stream(mailbox.groups)
+                streamGroups(mailbox)
                         .map(group -> new MailboxDescription.GroupDetails(
                                 group.definition.params(),
                                 group.getLiveTimerCount(),
@@ -133,7 +140,10 @@ public final class Descriptions {
     }
 
     public static MailboxDescription.Group describeGroup(Group group, long nowMs) {
-        String state = group.error != null ? "suspended" : group.isDetaching() ? "detaching" : "active";
+        String state = group.error != null
+                ? "suspended"
+                : group.isDetaching() ? "detaching" : group.isReplaying() ? "replaying" : "active";
+        Group latest = Objects.requireNonNullElse(group.mailbox.findSuccessor(group), group);
         byte[] params = group.definition.params();
         return new MailboxDescription.Group(
                 group.getName(),
@@ -142,13 +152,40 @@ public final class Descriptions {
                 group.definition.codeHash(),
                 group.briefcase == null ? 0 : group.briefcase.getByteCount(),
                 group.error,
-                group.getReplacements().isEmpty()
+                latest == group && group.getReplacements().isEmpty()
                         ? null
-                        : group.getLatestDefinition().codeHash(),
+                        : latest.getLatestDefinition().codeHash(),
                 measureLagMs(group, nowMs),
                 group.completedRunCount,
                 group.handlerTimeMs,
-                params == null ? 0 : params.length);
+                params == null ? 0 : params.length,
+                group.isShadow(),
+                describeReplay(latest));
+    }
+
+    /** A replacement that is being built shows as a part of its predecessor. */
+    private static Stream<Group> streamGroups(Mailbox mailbox) {
+        return Arrays.stream(mailbox.groups).filter(group -> !group.isSuccessor());
+    }
+
+    private static @Nullable ReplayDescription describeReplay(Group group) {
+        Replay replay = group.replay;
+        if (replay == null || replay.options.start() == ReplayOptions.Start.LIVE) {
+            return null;
+        }
+        Mailbox mailbox = group.mailbox;
+        return new ReplayDescription(
+                mailbox.toReaderOffset(replay.firstOffset),
+                mailbox.toReaderOffset(Math.min(group.cursor, replay.liveOffset)),
+                mailbox.toReaderOffset(replay.liveOffset),
+                !group.isReplaying(),
+                Stream.of(
+                                replay.skippedGaps.stream(),
+                                Stream.ofNullable(replay.blockingGap),
+                                Stream.ofNullable(replay.unreachableGap))
+                        .flatMap(Function.identity())
+                        .toList(),
+                group.isReplaying() ? group.error : null);
     }
 
     public static List<OperationResult.DeadLetterSummary> summarizeDeadLetters(Mailbox mailbox, long nowMs) {
@@ -163,7 +200,8 @@ public final class Descriptions {
                             .orElse(letters.getFirst());
                     summaries.add(new OperationResult.DeadLetterSummary(
                             group == null
-                                    ? new MailboxDescription.Group(name, "detached", 0, "", 0, null, null, 0, 0, 0, 0)
+                                    ? new MailboxDescription.Group(
+                                            name, "detached", 0, "", 0, null, null, 0, 0, 0, 0, false, null)
                                     : describeGroup(group, nowMs),
                             letters.size(),
                             example.isEffect(),

@@ -136,7 +136,7 @@ final class LagScanner {
             long dueMs = Math.min(
                     group.mailbox.findSuppliedChannel() == null ? TimerDriver.findDueMs(group) : Long.MAX_VALUE,
                     stage == null ? Long.MAX_VALUE : stage.getFirstTimeMs() - group.mailbox.clockOffsetMs);
-            if (checksTimers && group.error == null && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
+            if (checksTimers && group.error == null && !group.isReplaying() && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
                 lateCount++;
                 overdueGroups.addItem(new Lag(group, clockMs - dueMs, 0));
             }

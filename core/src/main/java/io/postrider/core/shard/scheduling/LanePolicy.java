@@ -11,16 +11,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LanePolicy {
     public static final int SHARED_LANE = 0;
-    static final int SUSPECT_LANE = 2;
-    static final int QUARANTINE_LANE = 3;
-    static final int LANE_COUNT = 7;
+    public static final int REPLAY_LANE = 1;
+    static final int SUSPECT_LANE = 3;
+    static final int QUARANTINE_LANE = 4;
+    static final int LANE_COUNT = 8;
 
     /** The messages after the next failing one would be copied to the worker in vain. */
     static final int RUN_LIMIT_AFTER_SKIP = 256;
 
-    private static final int SLOW_LANE = 1;
-    private static final int FIRST_LONG_RUN_LANE = 4;
-    private static final int FAULT_LANE = 6;
+    private static final int SLOW_LANE = 2;
+    private static final int FIRST_LONG_RUN_LANE = 5;
+    private static final int FAULT_LANE = 7;
     private static final int MIN_RUN_LIMIT = 2;
     private static final int MAX_RUN_LIMIT = 8192;
     private static final int MAX_UNPACED_GROUP_COUNT = 32;
@@ -131,8 +132,9 @@ public final class LanePolicy {
         return lane.getQueuedCount() + lane.batch.getTaskCount() > MAX_UNPACED_GROUP_COUNT;
     }
 
-    /** Returns {@code laneIndex}, unless the history of the group's code requires a more isolated lane. */
-    int adjustLane(Group group, int laneIndex) {
+    /** Returns {@code minLaneIndex}, unless a replay or the history of the group's code requires a more isolated lane. */
+    int adjustLane(Group group, int minLaneIndex) {
+        int laneIndex = minLaneIndex <= REPLAY_LANE ? (group.isReplaying() ? REPLAY_LANE : SHARED_LANE) : minLaneIndex;
         if (slowRuns.isEmpty() && preemptions.isEmpty() && timeouts.isEmpty()) {
             return laneIndex;
         }
@@ -155,7 +157,7 @@ public final class LanePolicy {
         if (group.runLimit == MIN_RUN_LIMIT) {
             return Math.max(lane.index, SLOW_LANE);
         }
-        return lane.index == SHARED_LANE || !lane.wasBatchFast() ? lane.index : adjustLane(group, SHARED_LANE);
+        return lane.index <= REPLAY_LANE || !lane.wasBatchFast() ? lane.index : adjustLane(group, SHARED_LANE);
     }
 
     /** A first preemption may be an accident, and a long-run lane has to start a process, so the run gets a second try. */
@@ -172,7 +174,7 @@ public final class LanePolicy {
             return QUARANTINE_LANE;
         }
         boolean getsSecondTry =
-                lane.index == SHARED_LANE && !preemptions.isMarked(codeHash) && !timeouts.isMarked(codeHash);
+                lane.index <= REPLAY_LANE && !preemptions.isMarked(codeHash) && !timeouts.isMarked(codeHash);
         return adjustLane(
                 group,
                 getsSecondTry

@@ -73,7 +73,12 @@ final class TaskPlanner {
                 || group.awaitsHeapSpace
                 || (lane.index != LanePolicy.SHARED_LANE && group.proposedOffset >= group.departureOffset)
                 || group.runningLaneIndex != Group.NONE
-                || (group.slot == Group.NONE && (!group.isLoadable() || group.isAtReleasedEvent()))) {
+                || (group.slot == Group.NONE
+                        && (!group.isLoadable() || (group.replay == null && group.isAtReleasedEvent())))) {
+            return null;
+        }
+        Inbox inbox = group.findEvents();
+        if (inbox == null) {
             return null;
         }
         if (group.awaitsDetachPreview && group.isSettled() && !group.hasUncommittedRuns()) {
@@ -84,8 +89,10 @@ final class TaskPlanner {
         if (group.awaitsDetachPreview) {
             return group.hasUncommittedRuns() ? addTask(group, Handler.MESSAGE, 0, true) : null;
         }
-        Inbox inbox = group.mailbox.inbox;
         long endOffset = Math.min(group.getStopOffset(), inbox.getPredictedOffset());
+        if (group.replay != null) {
+            endOffset = ReplayedTasks.limitEndOffset(group, group.replay, endOffset);
+        }
         boolean paused = growth.isPaused(group) && !mayBlockOutbox(group);
         if (paused) {
             growth.recordPause(group);
@@ -144,6 +151,7 @@ final class TaskPlanner {
     private boolean isCommitDue(Group group, long endOffset) {
         return group.executedOffset < group.stepEndOffset
                 || lane.index != LanePolicy.SHARED_LANE
+                || group.isReplaying()
                 || group.proposedOffset < group.commitTargetOffset
                 || commitThreshold.isReached(group, endOffset);
     }
@@ -154,7 +162,7 @@ final class TaskPlanner {
             return null;
         }
         if (tick.isPostponement()) {
-            group.mailbox.inbox.postponeTimers(group.executedOffset, group.getLiveTimers());
+            getEvents(group).postponeTimers(group.executedOffset, group.getLiveTimers());
             return null;
         }
         if (tick.name().isEmpty()) {
@@ -172,19 +180,26 @@ final class TaskPlanner {
 
     /** Runs the timers that are due before {@code timeMs}, the time of the group's next event. */
     private WorkBatch.Task addTimerTask(Group group, long timeMs, Expirations.Kind kind) {
-        Inbox inbox = group.mailbox.inbox;
+        Inbox inbox = getEvents(group);
         long offset = group.executedOffset;
         byte[] header = inbox.readHeader(offset);
         int mark = inbox.readEventTimeMs(offset) == EventRecord.UNSTAMPED
                 ? TimeFlags.createMark(inbox.readUncertainty(offset))
                 : TimeFlags.getMark(EventRecord.getFlags(header, 0));
+        long replayEndMs = ReplayedTasks.findReplayEndMs(group);
+        boolean isReplayed = group.minTimerDueMs < replayEndMs;
         Expirations expirations = group.getLiveTimers()
                 .beginExpirations(
-                        new Expirations.Trigger(timeMs, kind, mark, EventRecord.getLagMs(header, 0)),
-                        limitMs == Long.MAX_VALUE ? limitMs : limitMs + 1,
+                        new Expirations.Trigger(timeMs, kind, mark, EventRecord.getLagMs(header, 0), isReplayed),
+                        Math.min(
+                                limitMs == Long.MAX_VALUE ? limitMs : limitMs + 1,
+                                isReplayed ? replayEndMs : Long.MAX_VALUE),
                         clock.getNowMs() + group.mailbox.clockOffsetMs,
                         isStepping(group) ? 1 : LanePolicy.getRunLimit(group));
-        return addTimerTask(group, expirations, EventRecord.getNowMs(header, 0) - (timeMs - expirations.getDueMs(0)));
+        WorkBatch.Task task =
+                addTimerTask(group, expirations, EventRecord.getNowMs(header, 0) - (timeMs - expirations.getDueMs(0)));
+        task.replayedTimeMs = isReplayed ? expirations.getDueMs(0) : 0;
+        return task;
     }
 
     /** The cursor cannot show that timers have run, so the task commits. */
@@ -223,7 +238,7 @@ final class TaskPlanner {
         task.countsFromRun = copiedCountsFromRun;
         task.lastRecordPosition = runCount == copiedCount ? copiedLastPosition : -1;
         task.lastEventTimeMs =
-                runCount == copiedCount ? copiedLastTimeMs : group.mailbox.inbox.readEventTimeMs(offset + runCount - 1);
+                runCount == copiedCount ? copiedLastTimeMs : getEvents(group).readEventTimeMs(offset + runCount - 1);
         if (group.proposedFailureCount > 0 || group.failedOffset == offset) {
             addSpeculativeTasks(group, task, endOffset);
         }
@@ -233,6 +248,7 @@ final class TaskPlanner {
     /** A message that has failed will probably be skipped, so its other attempts and the next messages join this batch. */
     private void addSpeculativeTasks(Group group, WorkBatch.Task attempt, long endOffset) {
         if (!group.skipsFailingEvents()
+                || group.replay != null
                 || lane.index != LanePolicy.SHARED_LANE
                 || group.hasUncommittedRuns()
                 || !group.isLoadable()
@@ -258,14 +274,14 @@ final class TaskPlanner {
         task.isSpeculative = true;
         task.countsFromRun = countsFromRun(lane.batch.records.getArray(), recordPosition);
         task.lastRecordPosition = -1;
-        task.lastEventTimeMs = group.mailbox.inbox.readEventTimeMs(lastInboxOffset);
+        task.lastEventTimeMs = getEvents(group).readEventTimeMs(lastInboxOffset);
         task.slot = lane.loadSlot(group, group.definition);
         task.firstOffset = firstOffset;
         task.recordPosition = recordPosition;
     }
 
     private WorkBatch.Task addReplayTask(Group group) {
-        byte[] record = group.mailbox.inbox.readMessage(group.executedOffset);
+        byte[] record = getEvents(group).readMessage(group.executedOffset);
         WorkBatch.Task task = addTask(group, Handler.MESSAGE, 1, isCommitDue(group, group.executedOffset + 1));
         task.recordPosition = lane.batch.records.getSize();
         lane.batch.records.writeRaw(record, 0, record.length);
@@ -274,13 +290,12 @@ final class TaskPlanner {
 
     /** Copies messages that precede all timers of the group, and whose timers all count from their events or all from their runs. */
     private void copyMessages(Group group, long firstOffset, int maxCount) {
-        Mailbox mailbox = group.mailbox;
         copiedMaxTimeMs = EventRecord.UNSTAMPED;
         ByteWriter records = lane.batch.records;
-        copiedMailbox = mailbox;
+        copiedMailbox = group.mailbox;
         copiedFirstOffset = firstOffset;
         copiedPosition = records.getSize();
-        int maxCopiedCount = mailbox.inbox.copyConsecutiveMessages(firstOffset, maxCount, MAX_TASK_BYTES, records);
+        int maxCopiedCount = getEvents(group).copyConsecutiveMessages(firstOffset, maxCount, MAX_TASK_BYTES, records);
         byte[] array = records.getArray();
         int position = copiedPosition;
         for (copiedCount = 0; copiedCount < maxCopiedCount; copiedCount++) {
@@ -321,7 +336,7 @@ final class TaskPlanner {
 
     private WorkBatch.Task addEventTask(Group group, Event event) {
         WorkBatch.Task task = addTask(group, event.kind(), 1, true);
-        task.nowMs = event.acceptedAtMs();
+        task.nowMs = task.replayedTimeMs != 0 && event.kind() == Handler.ATTACH ? task.nowMs : event.acceptedAtMs();
 
         return task;
     }
@@ -338,6 +353,13 @@ final class TaskPlanner {
         task.firstOffset = group.mailbox.readerOffsets.toReaderOffset(group.executedOffset);
         task.mustCommit = mustCommit;
         task.maxEffectBytes = growth.computeTaskEffectBytes(group, outboxLimitBytes);
+        if (group.replay != null) {
+            ReplayedTasks.setReplayedTimes(leadership, group, group.replay, task);
+        }
         return task;
+    }
+
+    private static Inbox getEvents(Group group) {
+        return Objects.requireNonNull(group.findEvents());
     }
 }

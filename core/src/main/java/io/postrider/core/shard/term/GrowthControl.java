@@ -84,6 +84,8 @@ public final class GrowthControl {
         }
         return switch (operation) {
             case Operation.AttachGroups attach -> checkAttachment(mailbox, attach.groups());
+            case Operation.ReplaceGroup replace
+            when replace.replay() != null -> checkAttachment(mailbox, List.of(replace.group()));
             case Operation.ReplaceGroup replace ->
                 checkReplacement(
                         mailbox, replace.group().name(), replace.group().getByteCount());

@@ -12,6 +12,7 @@ public final class ShardCounters {
     public long commits;
     public long handlerFailures;
     public long completedMoves;
+    public long replayedWindows;
 
     public ShardReport.Totals toTotals() {
         return new ShardReport.Totals(

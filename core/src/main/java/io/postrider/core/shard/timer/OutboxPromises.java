@@ -55,6 +55,9 @@ public final class OutboxPromises {
         }
         boolean isIdle = route.entries.isEmpty();
         for (Group group : relay.groups) {
+            if (!group.sendsInOrder()) {
+                continue;
+            }
             if (isStalled(group)) {
                 mark = Math.max(mark, STALLED_MARK);
             } else {

@@ -6,6 +6,7 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
+import java.util.Arrays;
 import java.util.function.Predicate;
 
 /** Keeps the groups of a relay within its tolerance of each other, because their sends share channels that must stay sorted. */
@@ -15,7 +16,7 @@ public final class SiblingOrder {
     /** Returns the greatest event time that {@code group} may run now. It must have an event to run. */
     public static long findLimitMs(Leadership leadership, Group group) {
         Mailbox relay = group.mailbox;
-        if (!relay.feedsTimers() || relay.groups.length == 1) {
+        if (!relay.feedsTimers() || relay.groups.length == 1 || !group.sendsInOrder()) {
             return Long.MAX_VALUE;
         }
         // A group whose outbox is full may wait for good.
@@ -44,7 +45,7 @@ public final class SiblingOrder {
     static int findMark(Group group, long timeMs) {
         Mailbox relay = group.mailbox;
         boolean isAhead = relay.groups.length > 1
-                && (relay.findSuspendedGroup() != null
+                && (Arrays.stream(relay.groups).anyMatch(sibling -> sibling.error != null && sibling.sendsInOrder())
                         || timeMs - relay.getToleranceMs() > findSiblingTimeMs(group, _ -> true));
         return isAhead ? TimeFlags.createMark(Uncertainty.STALLED_RELAY) : TimeFlags.NO_MARK;
     }
@@ -54,6 +55,7 @@ public final class SiblingOrder {
         for (Group sibling : group.mailbox.groups) {
             if (sibling != group
                     && sibling.error == null
+                    && sibling.sendsInOrder()
                     && sibling.executedOffset < group.mailbox.inbox.getPredictedOffset()
                     && isAwaited.test(sibling)) {
                 long pendingMs = sibling.findPendingTimeMs();

@@ -6,6 +6,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Expirations;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Replay;
 import io.postrider.core.mailbox.SenderHash;
 import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.core.shard.term.Leadership;
@@ -13,6 +14,8 @@ import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.RecordedEffect;
+import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.TimerOrigin;
 import java.util.ArrayList;
@@ -39,6 +42,9 @@ public final class TaskEffects {
 
     private int deadlineRunIndex = -1;
 
+    /** Null unless the effects are recorded instead of delivered. */
+    private final @Nullable List<RecordedEffect> recorded;
+
     public TaskEffects(Leadership leadership, TimerDriver driver, Group group, WorkBatch batch, WorkBatch.Task task) {
         this.leadership = leadership;
         this.driver = driver;
@@ -46,6 +52,9 @@ public final class TaskEffects {
         this.batch = batch;
         this.task = task;
         recordPosition = task.recordPosition;
+        recorded = group.replay != null && group.replay.recordsEffects(task.replayedTimeMs != 0)
+                ? new ArrayList<>()
+                : null;
     }
 
     /** Returns the effects that are committed as such, of the first {@code runCount} runs, which ended at {@code nowMs} on the shard's clock. */
@@ -64,6 +73,8 @@ public final class TaskEffects {
                         group, setTimer(timer, nowMs + group.mailbox.clockOffsetMs) - group.mailbox.clockOffsetMs);
             } else if (effect instanceof Effect.CancelTimer(String name)) {
                 group.getLiveTimers().cancelTimer(name);
+            } else if (recorded != null) {
+                recorded.add(describeEffect(effect));
             } else {
                 otherEffects = otherEffects.isEmpty() ? new ArrayList<>(effects.size()) : otherEffects;
                 otherEffects.add(effect instanceof Effect.Send send ? stampSend(send) : effect);
@@ -72,7 +83,25 @@ public final class TaskEffects {
         if (timeoutMs != Long.MAX_VALUE && group.mailbox.isShorterTimeout(timeoutMs)) {
             leadership.proposeLazily(new Command.RecordTimeout(group.mailbox.id, timeoutMs, TimerUsage.UNKNOWN));
         }
+        if (recorded != null && !recorded.isEmpty()) {
+            long maxBytes = Replay.computeEffectLimitBytes(
+                    leadership.state.getMailboxes().size());
+            return List.of(new Effect.Recorded(new RecordedEffects(recorded, 0).limitBytes(maxBytes)));
+        }
         return otherEffects;
+    }
+
+    /** Only a send names its run. */
+    private RecordedEffect describeEffect(Effect effect) {
+        if (effect instanceof Effect.Send send) {
+            selectRun(send.laterRunCount());
+        }
+        return task.handler == Handler.MESSAGE
+                ? Effect.describeEffect(
+                        effect,
+                        task.firstOffset + runIndex,
+                        EventRecord.getNowMs(batch.records.getArray(), recordPosition))
+                : Effect.describeEffect(effect, task.firstOffset, task.nowMs + task.getTimerOffsetMs(runIndex));
     }
 
     /** Returns whether the task has run the last expiration of a tick. */
@@ -109,7 +138,11 @@ public final class TaskEffects {
         } else if (task.handler == Handler.MESSAGE) {
             senderHash = SenderHash.hashRecord(batch.records.getArray(), recordPosition);
         }
-        boolean isEventBased = eventTimeMs != EventRecord.UNSTAMPED && !task.countsFromRun && !countsFromRun(timer);
+        // A replayed run takes place at the time of its event.
+        boolean isReplayed = task.replayedTimeMs != 0;
+        eventTimeMs = isReplayed && eventTimeMs == EventRecord.UNSTAMPED ? task.replayedTimeMs : eventTimeMs;
+        boolean isEventBased =
+                isReplayed || (eventTimeMs != EventRecord.UNSTAMPED && !task.countsFromRun && !countsFromRun(timer));
         long dueMs;
         if (!isEventBased) {
             // An expiration that sets its own timer again must not be due before the same event forever.

@@ -1,0 +1,377 @@
+package io.postrider.core.shard.replay;
+
+import io.postrider.core.context.ReplaySettings;
+import io.postrider.core.history.RetainedHistory;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.mailbox.Replay;
+import io.postrider.core.mailbox.ReplayWindow;
+import io.postrider.core.shard.history.HistoryServer;
+import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.term.DeferredTask;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.history.HistoryGap;
+import io.postrider.protocol.history.OffsetRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Supplies the groups whose cursors lie before their inboxes with windows of their histories. It visits them in the order of the
+ * archive's files, a cohort at a time, within a fixed amount of memory. See journal/design/replay.md.
+ */
+public final class ReplayDriver {
+    private static final int CHECK_INTERVAL_MS = 200;
+
+    /** A group that commits nothing for this long, for example because its outbox is full, gives up its window. */
+    private static final int MAX_IDLE_MS = 5000;
+
+    /** A fraction of the heap that allows for two cohorts in each of many shards. */
+    private static final int HEAP_DIVISOR = 128;
+
+    /** Bounds a cohort of tiny windows. */
+    private static final int MIN_WINDOW_COST_BYTES = 1024;
+
+    /** Relates the pause between two cohorts to the delay that a shortage of CPU time causes for batches. */
+    private static final int PRESSURE_PAUSE_FACTOR = 16;
+
+    private final Leadership leadership;
+    private final HandlerScheduler scheduler;
+    private final ReplaySettings settings;
+    private final CohortReader reader;
+    private final MessageStore store;
+    private final long cohortBytes;
+    private final DeferredTask advance;
+    private final DeferredTask check;
+    private final Map<Group, Job> jobs = new LinkedHashMap<>();
+    private final TreeSet<Job> waitingJobs = new TreeSet<>(
+            Comparator.comparingLong((Job job) -> job.group.mailbox.id).thenComparingInt(job -> job.group.id));
+
+    /** Their inboxes are waiting for them, so they do not wait for their turns. */
+    private final Set<Job> holdingJobs = new LinkedHashSet<>();
+
+    private final ArrayDeque<Job> readJobs = new ArrayDeque<>();
+    private final Set<Job> loadedJobs = new LinkedHashSet<>();
+    private @Nullable Job lastStartedJob;
+
+    /** The windows that are being read, or are in memory. */
+    private long reservedBytes;
+
+    /** The windows that handlers have received lately. Older ones belong to slow groups, for which the others must not wait. */
+    private long runningBytes;
+
+    private long nextCohortMs = Long.MIN_VALUE;
+
+    private static final class Job {
+        final Group group;
+        final Replay replay;
+
+        @Nullable
+        WindowRead read;
+
+        long reservedBytes;
+        long runningBytes;
+
+        /** When the last event of its previous window was accepted, or 0. Earlier files rarely have later events. */
+        long minMs;
+
+        long progressMs;
+        long progressVersion;
+
+        Job(Group group, Replay replay) {
+            this.group = group;
+            this.replay = replay;
+        }
+    }
+
+    public ReplayDriver(Leadership leadership, HandlerScheduler scheduler, HistoryServer history) {
+        this.leadership = leadership;
+        this.scheduler = scheduler;
+        settings = leadership.context.settings().replay();
+        reader = new CohortReader(leadership, history, this::onRead);
+        store = new MessageStore(leadership.context.pages());
+        cohortBytes =
+                Math.clamp(leadership.growth.budget.getUsage().maxBytes() / HEAP_DIVISOR, 1, settings.cohortBytes());
+        advance = new DeferredTask(leadership, 0, this::advanceJobs);
+        check = new DeferredTask(leadership, CHECK_INTERVAL_MS, this::checkJobs);
+    }
+
+    public void onMailboxChanged(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            if (group.replay != null) {
+                updateGroup(group, group.replay);
+            }
+        }
+    }
+
+    public void removeGroup(Group group) {
+        Job job = group.replay == null ? null : jobs.remove(group);
+        if (job != null) {
+            waitingJobs.remove(job);
+            holdingJobs.remove(job);
+            job.replay.unreachableGap = null;
+            releaseWindow(job);
+        }
+    }
+
+    public void close() {
+        List.copyOf(jobs.keySet()).forEach(this::removeGroup);
+        store.clear();
+    }
+
+    private void updateGroup(Group group, Replay replay) {
+        if (group.error != null || !group.isAtReleasedEvent()) {
+            removeGroup(group);
+            return;
+        }
+        Job job = jobs.get(group);
+        if (job == null) {
+            job = new Job(group, replay);
+            jobs.put(group, job);
+            scheduler.setReplaying(true);
+            check.request();
+            enqueueJob(job);
+        } else if (replay.window != null && group.cursor >= replay.window.getNextOffset()) {
+            releaseWindow(job);
+            enqueueJob(job);
+        }
+    }
+
+    private boolean isCurrent(Job job) {
+        return jobs.get(job.group) == job;
+    }
+
+    private void enqueueJob(Job job) {
+        if (isCurrent(job)) {
+            (job.replay.holdsInbox ? holdingJobs : waitingJobs).add(job);
+            advance.request();
+        }
+    }
+
+    private void releaseWindow(Job job) {
+        ReplayWindow window = job.replay.window;
+        if (window != null) {
+            window.clear();
+        }
+        job.replay.window = null;
+        job.read = null;
+        loadedJobs.remove(job);
+        reservedBytes -= job.reservedBytes;
+        runningBytes -= job.runningBytes;
+        job.reservedBytes = 0;
+        job.runningBytes = 0;
+        advance.request();
+    }
+
+    private void advanceJobs() {
+        while (!readJobs.isEmpty() && runningBytes < settings.runningBytes()) {
+            Job job = readJobs.removeFirst();
+            if (isCurrent(job)) {
+                loadWindow(job, Objects.requireNonNull(job.read));
+            }
+        }
+        boolean hasWaitingJob = !holdingJobs.isEmpty() || !waitingJobs.isEmpty();
+        if (hasWaitingJob && reservedBytes <= cohortBytes && leadership.getMonotonicMs() >= nextCohortMs) {
+            startCohort();
+        }
+    }
+
+    private void checkJobs() {
+        long nowMs = leadership.getMonotonicMs();
+        for (Job job : List.copyOf(loadedJobs)) {
+            Group group = job.group;
+            if (nowMs - job.progressMs >= CHECK_INTERVAL_MS) {
+                runningBytes -= job.runningBytes;
+                job.runningBytes = 0;
+            }
+            if (group.version != job.progressVersion && job.runningBytes == 0) {
+                job.progressVersion = group.version;
+                job.progressMs = nowMs;
+            } else if (nowMs - job.progressMs >= MAX_IDLE_MS
+                    && !waitingJobs.isEmpty()
+                    && group.runningLaneIndex == Group.NONE
+                    && group.isSettled()
+                    && !group.hasUncommittedRuns()) {
+                job.minMs = 0;
+                postponeJob(job);
+            }
+        }
+        if (jobs.isEmpty()) {
+            lastStartedJob = null;
+            store.clear();
+            scheduler.setReplaying(false);
+        } else {
+            check.request();
+            advanceJobs();
+        }
+    }
+
+    /** Takes the jobs that follow the last cohort, so that each gets its turn. */
+    private void startCohort() {
+        List<Job> cohort = new ArrayList<>();
+        List<Command> holds = new ArrayList<>();
+        for (long byteCount = 0; byteCount < cohortBytes && !(holdingJobs.isEmpty() && waitingJobs.isEmpty()); ) {
+            Job job = takeNextJob();
+            WindowRead read = planRead(job);
+            byteCount += read == null ? MIN_WINDOW_COST_BYTES : job.reservedBytes;
+            if (read != null) {
+                cohort.add(job);
+                if (read.reachesInbox && !job.replay.holdsInbox && job.replay.unreachableGap == null) {
+                    holds.add(new Command.HoldInbox(getPosition(job.group), true));
+                }
+            }
+        }
+        long pauseMs = TimeUnit.NANOSECONDS.toMillis(
+                PRESSURE_PAUSE_FACTOR * leadership.context.loop().getPressureDelayNs());
+        nextCohortMs = leadership.getMonotonicMs() + pauseMs;
+        advance.request();
+        if (holds.isEmpty()) {
+            startReads(cohort);
+            return;
+        }
+        // A window can reach the inbox only once that has stopped releasing events.
+        Command last = holds.removeLast();
+        holds.forEach(leadership::propose);
+        leadership.propose(
+                last,
+                0,
+                _ -> leadership.execute(() -> {
+                    cohort.removeIf(job -> !isCurrent(job) || planRead(job) == null);
+                    startReads(cohort);
+                }));
+    }
+
+    private void startReads(List<Job> cohort) {
+        reader.startReads(
+                cohort.stream().map(job -> Objects.requireNonNull(job.read)).toList());
+    }
+
+    private Job takeNextJob() {
+        if (!holdingJobs.isEmpty()) {
+            Job job = holdingJobs.iterator().next();
+            holdingJobs.remove(job);
+            return job;
+        }
+        Job next = lastStartedJob == null ? null : waitingJobs.higher(lastStartedJob);
+        Job job = next == null ? waitingJobs.first() : next;
+        waitingJobs.remove(job);
+        lastStartedJob = job;
+        return job;
+    }
+
+    /** Returns null if the group's next events have expired. */
+    private @Nullable WindowRead planRead(Job job) {
+        Mailbox mailbox = job.group.mailbox;
+        RetainedHistory.View view =
+                Objects.requireNonNull(mailbox.history).createView(mailbox, leadership.clock.getNowMs());
+        if (job.group.cursor < view.firstOffset()) {
+            OffsetRange offsets = new OffsetRange(
+                    mailbox.toReaderOffset(job.group.cursor), mailbox.toReaderOffset(view.firstOffset() - 1) + 1);
+            proposeStep(
+                    job,
+                    new Command.RecordGap(
+                            getPosition(job.group), new HistoryGap(offsets, HistoryGap.Reason.NOT_RETAINED)));
+            return null;
+        }
+        WindowRead read =
+                new WindowRead(job.group, view, job.minMs, (int) Math.min(settings.windowBytes(), cohortBytes));
+        long byteCount = Math.max(MIN_WINDOW_COST_BYTES, read.estimatedBytes);
+        reservedBytes += byteCount - job.reservedBytes;
+        job.reservedBytes = byteCount;
+        job.read = read;
+        return read;
+    }
+
+    private void onRead(WindowRead read) {
+        Job job = jobs.get(read.group);
+        if (job != null && job.read == read) {
+            readJobs.add(job);
+            advance.request();
+        }
+    }
+
+    private void loadWindow(Job job, WindowRead read) {
+        Group group = job.group;
+        List<Slice> records = read.joinRuns();
+        if (group.cursor != read.cursor || records.isEmpty()) {
+            handleMissingEvents(job, read);
+            return;
+        }
+        ReplayWindow window = new ReplayWindow(store, read.cursor, records);
+        job.read = null;
+        job.minMs = window.readEvent(window.getNextOffset() - 1).acceptedAtMs();
+        job.replay.unreachableGap = null;
+        leadership.counters.replayedWindows++;
+        if (job.replay.isSeeking) {
+            seekStart(job, window);
+            return;
+        }
+        job.replay.window = window;
+        job.runningBytes = job.reservedBytes;
+        runningBytes += job.runningBytes;
+        job.progressMs = leadership.getMonotonicMs();
+        loadedJobs.add(job);
+        scheduler.schedule(group.mailbox);
+    }
+
+    private void seekStart(Job job, ReplayWindow window) {
+        long offset = window.getFirstOffset();
+        while (offset < window.getNextOffset()
+                && window.readEvent(offset).acceptedAtMs() < job.replay.options.position()) {
+            offset++;
+        }
+        boolean isFound = offset < window.getNextOffset();
+        job.minMs = isFound ? job.replay.options.position() : job.minMs;
+        window.clear();
+        proposeStep(job, new Command.SeekReplay(getPosition(job.group), offset, isFound));
+    }
+
+    /** Events are lost only if a search of all files finds none, and they are still retained. */
+    private void handleMissingEvents(Job job, WindowRead read) {
+        Mailbox mailbox = job.group.mailbox;
+        HistoryGap gap = read.findGap();
+        long firstOffset = Objects.requireNonNull(mailbox.history)
+                .createView(mailbox, leadership.clock.getNowMs())
+                .firstOffset();
+        if (job.group.cursor != read.cursor || job.minMs != 0 || read.cursor < firstOffset) {
+            job.minMs = 0;
+            releaseWindow(job);
+            enqueueJob(job);
+        } else if (gap.reason() == HistoryGap.Reason.UNREACHABLE) {
+            job.replay.unreachableGap = gap;
+            postponeJob(job);
+        } else {
+            proposeStep(job, new Command.RecordGap(getPosition(job.group), gap));
+        }
+    }
+
+    /** Senders must not wait for a replay that cannot proceed. */
+    private void postponeJob(Job job) {
+        releaseWindow(job);
+        if (job.replay.holdsInbox) {
+            leadership.propose(new Command.HoldInbox(getPosition(job.group), false));
+        }
+        leadership.schedule(settings.retryDelayMs(), () -> enqueueJob(job));
+    }
+
+    private void proposeStep(Job job, Command.ReplayCommand command) {
+        releaseWindow(job);
+        leadership.propose(command, 0, _ -> enqueueJob(job));
+    }
+
+    private static Command.ReplayPosition getPosition(Group group) {
+        return new Command.ReplayPosition(group.mailbox.id, group.id, group.cursor);
+    }
+}

@@ -1,0 +1,54 @@
+package io.postrider.core.shard.scheduling;
+
+import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Inbox;
+import io.postrider.core.mailbox.Replay;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.history.ReplayOptions;
+import io.postrider.protocol.model.EventRecord;
+import io.postrider.protocol.model.Handler;
+import java.util.Objects;
+
+/** Keeps the replayed runs of a group apart from its live ones, and gives them the times of the past. */
+final class ReplayedTasks {
+    private ReplayedTasks() {}
+
+    /** Returns the offset at which the next task must end, which is at most {@code endOffset}. */
+    static long limitEndOffset(Group group, Replay replay, long endOffset) {
+        return replay.predecessorId != 0 || group.executedOffset < replay.liveOffset
+                ? Math.min(endOffset, replay.liveOffset)
+                : endOffset;
+    }
+
+    /** Returns the time before which the expirations that precede the group's next event are replayed. */
+    static long findReplayEndMs(Group group) {
+        Replay replay = group.replay;
+        if (replay == null || group.executedOffset > replay.liveOffset) {
+            return Long.MIN_VALUE;
+        }
+        return group.executedOffset < replay.liveOffset ? Long.MAX_VALUE : replay.liveTimeMs;
+    }
+
+    /** Marks {@code task} if it is replayed. The attach handler runs at the time of the first event. */
+    static void setReplayedTimes(Leadership leadership, Group group, Replay replay, WorkBatch.Task task) {
+        boolean isAttach = task.handler == Handler.ATTACH && replay.options.start() != ReplayOptions.Start.LIVE;
+        if (!isAttach && (!task.handler.consumesEvent() || group.executedOffset >= replay.liveOffset)) {
+            return;
+        }
+        Inbox events = Objects.requireNonNull(group.findEvents());
+        long wallClockMs = leadership.context.loop().getWallClockMs();
+        long nowMs = wallClockMs;
+        long eventTimeMs = EventRecord.UNSTAMPED;
+        if (group.executedOffset < events.getNextOffset()) {
+            byte[] header = events.readHeader(group.executedOffset);
+            nowMs = EventRecord.getNowMs(header, 0);
+            eventTimeMs = EventRecord.getEventTimeMs(header, 0);
+        }
+        long presentMs = leadership.clock.getNowMs() + group.mailbox.clockOffsetMs;
+        task.replayedTimeMs = eventTimeMs != EventRecord.UNSTAMPED
+                ? eventTimeMs
+                : Math.max(1, presentMs - Math.max(0, wallClockMs - nowMs));
+        task.nowMs = nowMs;
+    }
+}

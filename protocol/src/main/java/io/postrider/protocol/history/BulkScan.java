@@ -1,0 +1,51 @@
+package io.postrider.protocol.history;
+
+import io.postrider.protocol.codec.Slice;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Selects the events of many mailboxes in one archive, which decompresses each block once for all of them. */
+public record BulkScan(List<Range> ranges) {
+    /**
+     * The events of one mailbox. The ranges of a scan are in the order of their mailbox ids.
+     *
+     * @param minMs with {@code maxMs}, the times of acceptance of the files to search
+     * @param maxBytes the size after which no further run is added
+     */
+    public record Range(long mailboxId, OffsetRange offsets, long minMs, long maxMs, int maxBytes) {}
+
+    /** Consecutive event records of the range with {@code rangeIndex}. */
+    public record Run(int rangeIndex, OffsetRange offsets, Slice records) {}
+
+    /** The runs may overlap. {@code isUncertain} means that a replica which did not answer may have more. */
+    public record Result(List<Run> runs, boolean isUncertain) {
+        public static final Result UNREACHABLE = new Result(List.of(), true);
+    }
+
+    /** Returns the indexes of the ranges that {@code runs} do not cover. */
+    public List<Integer> listIncompleteRanges(List<Run> runs) {
+        Map<Integer, List<OffsetRange>> covered = runs.stream()
+                .collect(Collectors.groupingBy(Run::rangeIndex, Collectors.mapping(Run::offsets, Collectors.toList())));
+        return IntStream.range(0, ranges.size())
+                .filter(index -> !ranges.get(index)
+                        .offsets
+                        .subtract(covered.getOrDefault(index, List.of()))
+                        .isEmpty())
+                .boxed()
+                .toList();
+    }
+
+    /** Gives each range an equal part of {@code maxBytes}, and at least one run. */
+    public BulkScan limitBytes(int maxBytes) {
+        return new BulkScan(ranges.stream()
+                .map(range -> new Range(
+                        range.mailboxId,
+                        range.offsets,
+                        range.minMs,
+                        range.maxMs,
+                        Math.clamp(maxBytes / ranges.size(), 1, range.maxBytes)))
+                .toList());
+    }
+}
