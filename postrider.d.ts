@@ -147,6 +147,20 @@ declare function openSubscription(
 ): Subscription;
 
 /**
+ * Posts each further message to `url` as JSON, in order and at least once, with a stable Idempotency-Key header.
+ * For an existing sink, it changes `url` and `headers` and keeps the position.
+ * @example createSink('alerts/*', 'pager', { url: 'https://pager.example/hook', headers: { Authorization: 'Bearer 123' } })
+ */
+declare function createSink(
+  selector: Selector,
+  name: string,
+  options: { url: string; headers?: Record<string, string> } & CallOptions,
+): void;
+
+/** Ends a sink, and discards the messages that it has yet to post. */
+declare function deleteSink(selector: Selector, name: string, options?: CallOptions): void;
+
+/**
  * Starts or changes the history of mailboxes.
  * With null, it discards their history.
  * @example setRetention('rig/*', { maxAgeMs: 24 * 3600_000, maxBytes: 2 ** 30 })
@@ -630,7 +644,7 @@ interface MailboxDescription extends MoveResult {
   /** When the last message was accepted. */
   lastMessageAtMs: number | null;
   groups: GroupDescription[];
-  subscriptions: { name: string; nextOffset: number; backlog: number }[];
+  subscriptions: { name: string; nextOffset: number; backlog: number; sinkOrigin?: string }[];
   /** The number of committed effects that are not yet delivered. */
   outbox: number;
   deadLetterCount: number;

@@ -29,6 +29,7 @@ public final class ScriptApi {
             Namespace globals = runtime.getGlobals();
             SenderFunctions.defineFunctions(globals);
             SubscriptionFunctions.defineFunctions(globals);
+            SinkFunctions.defineFunctions(globals);
             HistoryFunctions.defineFunctions(globals);
             TokenFunctions.defineFunctions(globals);
             MailboxFunctions.defineFunctions(globals);

@@ -22,9 +22,11 @@ public record ShardContext(
         PageAllocator pages,
         RequestValidator validator,
         ShardSettings settings,
-        HistoryArchive archive) {
+        HistoryArchive archive,
+        WebhookClient webhooks) {
     public ShardContext withEngine(HandlerEngine newEngine) {
-        return new ShardContext(shardId, node, loop, cluster, newEngine, policy, pages, validator, settings, archive);
+        return new ShardContext(
+                shardId, node, loop, cluster, newEngine, policy, pages, validator, settings, archive, webhooks);
     }
 
     public Limits getLimits() {

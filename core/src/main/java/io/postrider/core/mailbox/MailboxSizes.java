@@ -2,8 +2,10 @@ package io.postrider.core.mailbox;
 
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.rpc.DataRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the heap of mailboxes, without their backlogs and definitions. Any replica may lead, so the figures include what only a
@@ -12,7 +14,8 @@ import java.util.List;
 public final class MailboxSizes {
     public static final int GROUP_BYTES = 320 + Briefcase.PREPAID_HEAP_BYTES;
     public static final int CHANNEL_BYTES = 288;
-    public static final int SUBSCRIPTION_BYTES = 256;
+    private static final int SUBSCRIPTION_BYTES = 256;
+    private static final int SINK_BYTES = 512;
     public static final int TIMER_BYTES = 256;
 
     private static final int MAILBOX_BYTES = 720;
@@ -22,14 +25,20 @@ public final class MailboxSizes {
 
     private MailboxSizes() {}
 
-    /** Takes constant time for each group. */
+    public static int measureSubscription(@Nullable Webhook webhook) {
+        return SUBSCRIPTION_BYTES + (webhook == null ? 0 : SINK_BYTES + (int) webhook.getByteCount());
+    }
+
+    /** Takes constant time for each group and subscription. */
     public static long measureMailbox(Mailbox mailbox) {
         long byteCount = measureNewMailbox(mailbox.name, 0)
                 + mailbox.channels.getHeapBytes()
                 + mailbox.requests.getHeapBytes()
                 + mailbox.getStagedBytes()
-                + (mailbox.history == null ? 0 : mailbox.history.getHeapBytes())
-                + (long) SUBSCRIPTION_BYTES * mailbox.subscriptions.size();
+                + (mailbox.history == null ? 0 : mailbox.history.getHeapBytes());
+        for (Subscription subscription : mailbox.subscriptions) {
+            byteCount += measureSubscription(subscription.webhook());
+        }
         for (Group group : mailbox.groups) {
             byteCount += GROUP_BYTES
                     + (group.briefcase == null ? 0 : group.briefcase.getHeapBytes())

@@ -1,5 +1,9 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.protocol.codec.Field;
+import io.postrider.protocol.model.Webhook;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The durable cursor of an outside reader. A temporary one expires when its cursor stays behind or unconfirmed.
  *
@@ -8,6 +12,7 @@ package io.postrider.core.mailbox;
  * @param reader the name of the token that may open and acknowledge an operator's subscription, or empty
  * @param isMigrated whether it is from format 1 and no longer {@link #endsRetention}
  * @param offsetLimit after a restart of the whole shard, the lowest inbox offset from which its reader cannot poll; 0 once it has polled
+ * @param webhook makes it a sink, which the leader reads
  */
 public record Subscription(
         String name,
@@ -18,7 +23,8 @@ public record Subscription(
         long openedAtOffset,
         String reader,
         boolean isMigrated,
-        long offsetLimit) {
+        long offsetLimit,
+        @Field(9) @Nullable Webhook webhook) {
     public Subscription(
             String name,
             long cursor,
@@ -27,31 +33,73 @@ public record Subscription(
             String owner,
             long openedAtOffset,
             String reader) {
-        this(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, false, 0);
+        this(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, false, 0, null);
     }
 
     public Subscription toMigrated() {
-        return new Subscription(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, true, offsetLimit);
+        return new Subscription(
+                name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, true, offsetLimit, webhook);
     }
 
     public Subscription withCursor(long newCursor, int newIdleMinutes) {
         return new Subscription(
-                name, newCursor, temporary, newIdleMinutes, owner, openedAtOffset, reader, isMigrated, offsetLimit);
+                name,
+                newCursor,
+                temporary,
+                newIdleMinutes,
+                owner,
+                openedAtOffset,
+                reader,
+                isMigrated,
+                offsetLimit,
+                webhook);
     }
 
     public Subscription withOwner(String newOwner) {
         return new Subscription(
-                name, cursor, temporary, idleMinutes, newOwner, openedAtOffset, reader, isMigrated, offsetLimit);
+                name,
+                cursor,
+                temporary,
+                idleMinutes,
+                newOwner,
+                openedAtOffset,
+                reader,
+                isMigrated,
+                offsetLimit,
+                webhook);
     }
 
     public Subscription withReader(String newReader) {
         return new Subscription(
-                name, cursor, temporary, idleMinutes, owner, openedAtOffset, newReader, isMigrated, offsetLimit);
+                name,
+                cursor,
+                temporary,
+                idleMinutes,
+                owner,
+                openedAtOffset,
+                newReader,
+                isMigrated,
+                offsetLimit,
+                webhook);
     }
 
     public Subscription withOffsetLimit(long newLimit) {
         return new Subscription(
-                name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, isMigrated, newLimit);
+                name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, isMigrated, newLimit, webhook);
+    }
+
+    public Subscription withWebhook(Webhook newWebhook) {
+        return new Subscription(
+                name,
+                cursor,
+                temporary,
+                idleMinutes,
+                owner,
+                openedAtOffset,
+                reader,
+                isMigrated,
+                offsetLimit,
+                newWebhook);
     }
 
     /** Returns whether its reader may hold offsets that a restore has lost. */

@@ -44,11 +44,12 @@ public final class DeviceAccess {
                         open.temporary(),
                         resolve.apply(open.owner()),
                         open.reader(),
-                        open.startsAtOldest());
+                        open.startsAtOldest(),
+                        open.webhook());
             case Operation.Acknowledge(String name, long offset, String owner) ->
                 new Operation.Acknowledge(name, offset, resolve.apply(owner));
-            case Operation.DeleteSubscription(String name, String owner) ->
-                new Operation.DeleteSubscription(name, resolve.apply(owner));
+            case Operation.DeleteSubscription(String name, String owner, boolean requiresSink) ->
+                new Operation.DeleteSubscription(name, resolve.apply(owner), requiresSink);
             default -> operation;
         };
     }

@@ -88,7 +88,7 @@ final class ShardLeader implements ShardListener {
         balancer = new LoadBalancer(leadership);
         arrivals = new ArrivalServer(leadership, moves);
         subscriptions = new SubscriptionServer(leadership);
-        reporter = new ShardReporter(leadership, moves, scheduler, subscriptions.readers);
+        reporter = new ShardReporter(leadership, moves, scheduler, subscriptions);
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         history = new HistoryServer(leadership, this::wakeOperations);
         replays = new ReplayDriver(leadership, scheduler, history);
@@ -210,6 +210,7 @@ final class ShardLeader implements ShardListener {
         timers.onMessagesAccepted(mailbox);
         if (!mailbox.subscriptions.isEmpty()) {
             subscriptions.wakeStreams(mailbox.id);
+            subscriptions.sinks.updateSinks(mailbox);
         }
         if (predictor.isSuspended(mailbox)) {
             scheduler.schedule(mailbox);
@@ -259,6 +260,7 @@ final class ShardLeader implements ShardListener {
         timers.onMailboxChanged(mailbox);
         moves.onMailboxChanged(mailbox);
         subscriptions.wakeStreams(mailbox.id);
+        subscriptions.sinks.updateSinks(mailbox);
         if (mailbox.watched) {
             operations.wakeItems(mailbox.id);
         }
@@ -286,6 +288,7 @@ final class ShardLeader implements ShardListener {
         leadership.growth.onMailboxRemoved(mailbox);
         reporter.onMailboxRemoved(mailbox);
         subscriptions.readers.onMailboxRemoved(mailbox);
+        subscriptions.sinks.removeMailbox(mailbox);
         subscriptions.wakeStreams(mailbox.id);
         operations.wakeItems(mailbox.id);
     }

@@ -6,6 +6,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Subscription;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
@@ -29,6 +30,10 @@ public final class SubscriptionApplier {
                     "only an operator may set the reader of subscription '" + open.name() + "'");
         }
         Subscription subscription = mailbox.findSubscription(open.name());
+        Webhook webhook = open.webhook();
+        if (webhook != null && subscription != null && subscription.webhook() == null) {
+            return describeOtherKind(mailbox, subscription);
+        }
         if (subscription == null) {
             long endOffset = mailbox.inbox.getNextOffset();
             long cursor = open.temporary() || hasDurableSubscription(mailbox) ? endOffset : mailbox.getStartOffset();
@@ -56,7 +61,9 @@ public final class SubscriptionApplier {
                 return refusal;
             }
         }
-        if (!open.reader().isEmpty()) {
+        if (webhook != null) {
+            replaceSubscription(mailbox, subscription.withWebhook(webhook));
+        } else if (!open.reader().isEmpty()) {
             replaceSubscription(
                     mailbox, subscription.withOwner(Principal.OPERATOR_NAME).withReader(open.reader()));
         }
@@ -107,6 +114,9 @@ public final class SubscriptionApplier {
         Failure refusal = Ownership.checkAccess("subscription", delete.name(), subscription.owner(), delete.owner());
         if (refusal != null) {
             return refusal;
+        }
+        if (delete.requiresSink() && subscription.webhook() == null) {
+            return describeOtherKind(mailbox, subscription);
         }
         // Messages that were retained before the subscription existed are not its to discard.
         boolean hasOlderMessages = mailbox.inbox.findMessage(mailbox.getStartOffset()) < subscription.openedAtOffset();
@@ -164,6 +174,12 @@ public final class SubscriptionApplier {
                 subscription.name(),
                 isDelegated ? subscription.reader() : subscription.owner(),
                 caller);
+    }
+
+    private static Failure describeOtherKind(Mailbox mailbox, Subscription subscription) {
+        return new Failure(
+                ErrorCode.INVALID_ARGUMENT,
+                "'" + subscription.name() + "' of '" + mailbox.name + "' is a subscription, not a sink");
     }
 
     private static void replaceSubscription(Mailbox mailbox, Subscription updated) {

@@ -87,5 +87,10 @@ public record MailboxDescription(
     /** {@code dueInMs} is negative while the expiration waits, and {@code repeatMs} is 0 for a single one. */
     public record PendingTimer(String name, long dueInMs, long repeatMs) {}
 
-    public record Subscription(String name, long nextOffset, long backlog) {}
+    /** {@code sinkOrigin} is the scheme, host and port of a sink's URL, and otherwise null. */
+    public record Subscription(
+            String name,
+            long nextOffset,
+            long backlog,
+            @Field(3) @Nullable String sinkOrigin) {}
 }

@@ -11,6 +11,7 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.model.Webhook;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -252,10 +253,21 @@ public sealed interface Operation {
      * @param temporary for {@code tail}: starts at the end, takes no retained messages, and expires when idle for minutes
      * @param reader if not empty, the name of the device token that may use the subscription from now on
      * @param startsAtOldest whether a temporary subscription starts at the oldest event that the mailbox still has
+     * @param webhook operators only. It creates a sink, or changes the webhook of one.
      */
     @Tag(15)
-    record OpenSubscription(String name, boolean temporary, String owner, String reader, boolean startsAtOldest)
+    record OpenSubscription(
+            String name,
+            boolean temporary,
+            String owner,
+            String reader,
+            boolean startsAtOldest,
+            @Field(5) @Nullable Webhook webhook)
             implements Deduplicated {
+        public OpenSubscription(String name, boolean temporary, String owner, String reader, boolean startsAtOldest) {
+            this(name, temporary, owner, reader, startsAtOldest, null);
+        }
+
         public OpenSubscription(String name, boolean temporary, String owner, String reader) {
             this(name, temporary, owner, reader, false);
         }
@@ -277,8 +289,14 @@ public sealed interface Operation {
         }
     }
 
+    /** With {@code requiresSink}, it refuses a subscription that is not a sink. */
     @Tag(18)
-    record DeleteSubscription(String name, String owner) implements Deduplicated {
+    record DeleteSubscription(
+            String name, String owner, @Field(2) boolean requiresSink) implements Deduplicated {
+        public DeleteSubscription(String name, String owner) {
+            this(name, owner, false);
+        }
+
         public DeleteSubscription(String name) {
             this(name, "");
         }

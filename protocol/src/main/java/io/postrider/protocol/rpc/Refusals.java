@@ -6,6 +6,7 @@ import io.postrider.protocol.history.OffsetRange;
 import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.runtime.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
@@ -69,6 +70,12 @@ public final class Refusals {
         return minGain >= 0 && minGain <= 1
                 ? null
                 : new Failure(ErrorCode.INVALID_ARGUMENT, "minGain is " + minGain + "; expected a number from 0 to 1");
+    }
+
+    /** Returns null if {@code webhook} is valid. */
+    public static @Nullable Failure checkWebhook(Webhook webhook) {
+        String problem = webhook.findProblem();
+        return problem == null ? null : new Failure(ErrorCode.INVALID_ARGUMENT, problem);
     }
 
     /** Returns null if {@code retention} is null or valid. */

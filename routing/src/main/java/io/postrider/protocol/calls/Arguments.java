@@ -44,6 +44,11 @@ public final class Arguments {
             case Operation.ReplaceGroup replace -> checkCode(List.of(replace.group()), null, limits);
             case Operation.SetController controller -> checkCode(List.of(), controller.source(), limits);
             case Operation.SetRetention set -> throwIfFailed(Refusals.checkRetention(set.retention()));
+            case Operation.OpenSubscription open
+            when open.webhook() != null -> {
+                checkName("sink", open.name(), limits);
+                throwIfFailed(Refusals.checkWebhook(open.webhook()));
+            }
             case Operation.DetachGroup detach -> checkName("group", detach.group(), limits);
             case Operation.ResumeGroup resume -> checkName("group", resume.group(), limits);
             case Operation.GetBriefcase read -> checkName("group", read.group(), limits);

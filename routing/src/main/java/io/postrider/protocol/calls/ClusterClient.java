@@ -29,6 +29,7 @@ import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
@@ -473,6 +474,17 @@ public class ClusterClient {
                     mailbox,
                     new Operation.OpenSubscription(name, false, "", Objects.requireNonNullElse(reader, "")));
         });
+    }
+
+    /** Posts each message to {@code webhook}, in order and at least once. An existing sink keeps its position. */
+    public final CompletableFuture<Void> createSink(Selector selector, String name, Webhook webhook) {
+        return applyOperation(
+                "createSink", selector, new Operation.OpenSubscription(name, false, "", "", false, webhook));
+    }
+
+    /** Ends a sink, which discards the messages that it has yet to post. */
+    public final CompletableFuture<Void> deleteSink(Selector selector, String name) {
+        return applyOperation("deleteSink", selector, new Operation.DeleteSubscription(name, "", true));
     }
 
     /** Follows the messages that {@code mailbox} accepts from now on, without consuming them. */

@@ -313,7 +313,8 @@ final class NodeLoop implements HostListener, LoopContext {
                                 router,
                                 agent.getAddresses(),
                                 config.node().id())
-                        : HistoryArchive.NONE);
+                        : HistoryArchive.NONE,
+                environment.webhooks());
         if (shardId != ShardIds.CATALOG) {
             return ShardIds.isDataShard(shardId)
                     ? factory.createDataShard(context)

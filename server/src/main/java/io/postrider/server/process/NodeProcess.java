@@ -22,6 +22,7 @@ import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.config.NodeConfig;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.server.node.config.ServiceFactory;
+import io.postrider.server.sink.HttpWebhookClient;
 import io.postrider.server.warmup.NodeWarmUp;
 import io.postrider.transport.Addresses;
 import io.postrider.transport.ClusterFile;
@@ -231,6 +232,7 @@ final class NodeProcess implements NodeMonitor {
                     engines.get(index),
                     scripts.createControllerEvaluator(loop, self),
                     pages,
+                    new HttpWebhookClient(loop::execute, HttpWebhookClient.DEFAULT_TIMEOUT),
                     onDone -> warmUp.warmUpNode(() -> loop.execute(onDone))));
         }
         return environments;

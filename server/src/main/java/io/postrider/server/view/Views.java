@@ -44,7 +44,7 @@ public final class Views {
                 node.state());
     }
 
-    public static Object describeMessage(Message message) {
+    public static Map<String, @Nullable Object> describeMessage(Message message) {
         return createObject(
                 "body", message.body(),
                 "sender", message.sender(),
@@ -252,13 +252,17 @@ public final class Views {
     }
 
     private static Object describeSubscription(MailboxDescription.Subscription subscription) {
-        return createObject(
+        Map<String, @Nullable Object> view = createObject(
                 "name",
                 subscription.name(),
                 "nextOffset",
                 subscription.nextOffset(),
                 "backlog",
                 subscription.backlog());
+        if (subscription.sinkOrigin() != null) {
+            view.put("sinkOrigin", subscription.sinkOrigin());
+        }
+        return view;
     }
 
     private static Object describeTraffic(SiteTraffic traffic) {

@@ -2,6 +2,7 @@ package io.postrider.server.warmup;
 
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.context.ShardSettings;
+import io.postrider.core.context.WebhookClient;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.history.HistoryArchive;
@@ -80,7 +81,8 @@ final class LoopbackCluster implements TopologySource, PageAllocator {
                     this,
                     new RequestValidator(Limits.DEFAULT, false),
                     SETTINGS,
-                    HistoryArchive.NONE));
+                    HistoryArchive.NONE,
+                    WebhookClient.NONE));
         }
     }
 

@@ -35,6 +35,7 @@ public record CheckedCluster(
                 new BlockedTimeChecker(cluster, history),
                 new LimitsChecker(cluster, history),
                 new RetentionChecker(cluster, history),
+                new SinkChecker(cluster, history),
                 new LeakChecker(cluster, history),
                 new AgreementChecker(cluster, history)));
         checkers.removeIf(checker -> !properties.contains(checker.property));
@@ -42,6 +43,7 @@ public record CheckedCluster(
             history.addListener(checker);
             cluster.addObserver(checker);
             cluster.getHandlers().addRunListener(checker::onRunExecuted);
+            cluster.getWebhooks().addAcceptanceListener(checker::onPostAccepted);
         }
         return new CheckedCluster(cluster, history, properties, checkers);
     }

@@ -1,5 +1,6 @@
 package io.postrider.simulator.check;
 
+import io.postrider.core.context.WebhookClient;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Violation;
@@ -25,6 +26,8 @@ public abstract class Checker implements HistoryListener, ClusterObserver {
 
     /** Sees every run, whether or not it commits. */
     void onRunExecuted(Run run) {}
+
+    void onPostAccepted(WebhookClient.Post post) {}
 
     /** Describes something that the property promises and that has not happened yet. */
     @Nullable

@@ -51,6 +51,7 @@ public final class SimulatedCluster {
     private final ClusterSpec spec;
     private final SimulatedNetwork network;
     private final HandlerRuntime handlers;
+    private final SimulatedWebhooks webhooks = new SimulatedWebhooks();
     private final Coverage coverage = new Coverage();
     private final List<SimulatedMachine> machines = new ArrayList<>();
     private final List<NodeInfo> seeds = new ArrayList<>();
@@ -92,6 +93,10 @@ public final class SimulatedCluster {
 
     public HandlerRuntime getHandlers() {
         return handlers;
+    }
+
+    public SimulatedWebhooks getWebhooks() {
+        return webhooks;
     }
 
     public Coverage getCoverage() {

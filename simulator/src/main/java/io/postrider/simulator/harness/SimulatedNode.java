@@ -236,6 +236,7 @@ public final class SimulatedNode {
                 engine,
                 engine,
                 pages,
+                cluster.getWebhooks().createClient(loop),
                 Runnable::run);
     }
 

@@ -78,7 +78,10 @@ public final class RandomSpecs {
                 scheduler.drawChance(0.5)
                         ? SubscriptionSettings.DEFAULT
                         : new SubscriptionSettings(
-                                (int) scheduler.drawLogUniform(1, 1 << 20), (int) scheduler.drawLogUniform(1, 8000)),
+                                (int) scheduler.drawLogUniform(1, 1 << 20),
+                                (int) scheduler.drawLogUniform(1, 8000),
+                                (int) scheduler.drawLogUniform(1, 16),
+                                (int) scheduler.drawLogUniform(1, 1000)),
                 drawPlacementSettings(scheduler),
                 drawTimeSettings(scheduler),
                 new ReplaySettings(

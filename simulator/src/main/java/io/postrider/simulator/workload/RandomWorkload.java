@@ -2,6 +2,7 @@ package io.postrider.simulator.workload;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Subscription;
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
@@ -39,6 +40,7 @@ public final class RandomWorkload {
     private final RandomHandlers handlers;
     private final List<Operator> operators;
     private final HistoryReader historyReader;
+    private final SinkActions sinks;
     private final List<Subscriber> subscribers = new ArrayList<>();
 
     /** The calls that unblock mailboxes at the end are independent of the calls that wait for those mailboxes. */
@@ -60,6 +62,7 @@ public final class RandomWorkload {
         cleanupCalls = new CallTracker(checked);
         cleanupOperator = new Operator(checked, cleanupCalls, groups);
         historyReader = new HistoryReader(checked, calls);
+        sinks = new SinkActions(checked, calls);
         actions = new ActionMix(cluster);
         devices = new Devices(checked, profile);
         devices.addActions(actions);
@@ -151,6 +154,8 @@ public final class RandomWorkload {
                 "getStatus",
                 1,
                 () -> calls.trackCall("getStatus", "", drawOperator().client.getStatus()));
+        actions.addOptionalAction("createSink", 2, () -> sinks.createSink(drawOperator().client, drawSelector()));
+        actions.addOptionalAction("deleteSink", 1, () -> sinks.deleteSink(drawOperator().client, drawSelector()));
         actions.addOptionalAction("subscription step", 10, () -> {
             if (subscribers.isEmpty() || scheduler.drawChance(0.05)) {
                 subscribers.add(new Subscriber(
@@ -217,6 +222,7 @@ public final class RandomWorkload {
     /** Lets the cluster, now free of faults, finish all work. Half of the seeds then delete everything. */
     public void finishWork() {
         handlers.stop();
+        sinks.stopFailures();
         waitUntilFinished();
         historyReader.readAllMailboxes(drawOperator().client);
         waitUntilFinished();
@@ -258,12 +264,14 @@ public final class RandomWorkload {
             cleanupOperator.deleteDeadLetters(mailbox.name);
         }
         boolean needsGroup = state.groups.length == 0 && !state.deleting && state.inbox.getByteCount() > 0;
-        if ((needsGroup || !state.subscriptions.isEmpty())
-                && checked.cluster().getHandlers().hasVetoed()) {
+        List<Subscription> unread = state.subscriptions.stream()
+                .filter(subscription -> subscription.webhook() == null)
+                .toList();
+        if ((needsGroup || !unread.isEmpty()) && checked.cluster().getHandlers().hasVetoed()) {
             List.of(ControllerScope.CLUSTER, ControllerScope.ofSite("site-0"), ControllerScope.ofMailbox(mailbox.name))
                     .forEach(scope -> cleanupOperator.setController(scope, null));
         }
-        state.subscriptions.forEach(subscription -> cleanupCalls.trackCall(
+        unread.forEach(subscription -> cleanupCalls.trackCall(
                 "delete " + subscription.name(),
                 mailbox.name,
                 cleanupOperator

@@ -112,7 +112,8 @@ class ArchitectureTest {
     @Test
     void protocolLogicUsesNoSocketOrFile() {
         forbidAccess(
-                "java\\.net\\..*",
+                // URI only parses text.
+                "java\\.net\\.(?!URI\\.|URISyntaxException\\.).*",
                 "io\\.netty\\..*",
                 "java\\.nio\\.(file|channels)\\..*",
                 "java\\.io\\.(File|RandomAccessFile).*");

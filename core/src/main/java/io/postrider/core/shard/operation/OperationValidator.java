@@ -9,6 +9,7 @@ import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -43,7 +44,7 @@ final class OperationValidator {
             case Operation.SetController controller -> validator.validateController(controller.source());
             case Operation.SetRetention set -> Refusals.checkRetention(set.retention());
             case Operation.ReadMessages read -> Refusals.checkQuery(read.query());
-            case Operation.OpenSubscription open -> validator.validateName("subscription", open.name());
+            case Operation.OpenSubscription open -> validateSubscription(open, validator);
             case Operation.Move move
             when !ShardIds.isDataShard(move.destinationShardId()) ->
                 new Failure(ErrorCode.INVALID_ARGUMENT, "shard " + move.destinationShardId() + " is not a data shard");
@@ -99,6 +100,12 @@ final class OperationValidator {
         return error == null ? validator.validateGroups(groups) : new Failure(ErrorCode.INVALID_ARGUMENT, error);
     }
 
+    private static @Nullable Failure validateSubscription(Operation.OpenSubscription open, RequestValidator validator) {
+        Webhook webhook = open.webhook();
+        Failure failure = webhook == null ? null : Refusals.checkWebhook(webhook);
+        return failure != null ? failure : validator.validateName("subscription", open.name());
+    }
+
     private static @Nullable Failure validateSender(SenderIdentity sender, RequestValidator validator) {
         Failure failure = sender.site().isEmpty() ? null : validator.validateName("site", sender.site());
         return failure != null ? failure : validator.validateName("sender", sender.name());
@@ -108,12 +115,12 @@ final class OperationValidator {
         return switch (operation) {
             case Operation.OpenChannel open ->
                 open.sender().kind() == SenderIdentity.Kind.OUTBOX ? Role.NODE : Role.DEVICE;
+            case Operation.OpenSubscription open -> open.webhook() == null ? Role.DEVICE : Role.OPERATOR;
             case Operation.CloseChannel _,
                     Operation.GetChannel _,
                     Operation.Locate _,
                     Operation.AwaitOutputs _,
                     Operation.PromiseTime _,
-                    Operation.OpenSubscription _,
                     Operation.Acknowledge _,
                     Operation.DeleteSubscription _ -> Role.DEVICE;
             case Operation.Refuse _,

@@ -44,7 +44,10 @@ public final class Descriptions {
                 .map(subscription -> new MailboxDescription.Subscription(
                         subscription.name(),
                         mailbox.readerOffsets.toReaderOffset(subscription.cursor()),
-                        nextOffset - subscription.cursor()))
+                        nextOffset - subscription.cursor(),
+                        subscription.webhook() == null
+                                ? null
+                                : subscription.webhook().getOrigin()))
                 .toList();
         long backlog = nextOffset - mailbox.getStartOffset();
         for (MailboxDescription.Group group : groups) {

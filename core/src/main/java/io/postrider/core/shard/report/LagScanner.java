@@ -6,11 +6,12 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Stage;
 import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
-import io.postrider.core.shard.subscription.ReaderTracker;
+import io.postrider.core.shard.subscription.SubscriptionServer;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.protocol.cluster.ShardReport.LaggingMailbox;
 import io.postrider.protocol.cluster.ShardReport.Problem;
+import io.postrider.protocol.model.Webhook;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +30,15 @@ final class LagScanner {
 
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
-    private final ReaderTracker readers;
+    private final SubscriptionServer subscriptions;
     private @Nullable Scan lastScan;
 
     private record Lag(Group group, long durationMs, long backlog) {}
 
-    private record Stall(String mailbox, String subscription, long unreadMs, long ageMs, long backlog) {}
+    private record Stall(String mailbox, String subject, String cause, long ageMs, long backlog) {}
 
-    LagScanner(Leadership leadership, HandlerScheduler scheduler, ReaderTracker readers) {
-        this.readers = readers;
+    LagScanner(Leadership leadership, HandlerScheduler scheduler, SubscriptionServer subscriptions) {
+        this.subscriptions = subscriptions;
         this.leadership = leadership;
         this.scheduler = scheduler;
     }
@@ -71,6 +72,13 @@ final class LagScanner {
                         + channel.getLastStampMs();
     }
 
+    private String describeSink(Mailbox mailbox, String name, Webhook webhook) {
+        String error = subscriptions.sinks.findError(mailbox, name);
+        return error == null
+                ? "is waiting for " + webhook.getOrigin()
+                : "cannot post to " + webhook.getOrigin() + " (" + error + ")";
+    }
+
     private static void addProblems(Scan scan, ProblemList problems) {
         for (Lag lag : scan.stuckGroups.listItems()) {
             problems.addProblem(
@@ -99,8 +107,8 @@ final class LagScanner {
                     Problem.Kind.STALLED_SUBSCRIPTION,
                     stall.mailbox,
                     "",
-                    () -> "subscription '" + stall.subscription + "' has not been read for " + stall.unreadMs
-                            + " ms; its oldest unacknowledged message was accepted " + stall.ageMs + " ms ago");
+                    () -> stall.subject + " " + stall.cause + "; its oldest unacknowledged message was accepted "
+                            + stall.ageMs + " ms ago");
         }
         problems.setCount(Problem.Kind.STALLED_SUBSCRIPTION, scan.stallCount);
         problems.setCount(Problem.Kind.STUCK_HANDLER, scan.stuckCount);
@@ -146,15 +154,22 @@ final class LagScanner {
         private @Nullable Stall checkSubscriptions(Mailbox mailbox) {
             Stall worst = null;
             for (Subscription subscription : mailbox.subscriptions) {
-                long unreadMs = readers.getUnreadMs(mailbox, subscription);
-                if (subscription.temporary() || unreadMs <= MAX_LAG_MS) {
+                long unreadMs = subscriptions.readers.getUnreadMs(mailbox, subscription);
+                Webhook webhook = subscription.webhook();
+                if (subscription.temporary() || (webhook == null && unreadMs <= MAX_LAG_MS)) {
                     continue;
                 }
                 long offset = mailbox.inbox.findMessage(subscription.cursor());
                 long ageMs = Descriptions.measureAgeMs(mailbox, offset, wallClockMs);
                 if (ageMs > MAX_LAG_MS) {
                     Stall stall = new Stall(
-                            mailbox.name, subscription.name(), unreadMs, ageMs, mailbox.inbox.getNextOffset() - offset);
+                            mailbox.name,
+                            (webhook == null ? "subscription '" : "sink '") + subscription.name() + "'",
+                            webhook == null
+                                    ? "has not been read for " + unreadMs + " ms"
+                                    : describeSink(mailbox, subscription.name(), webhook),
+                            ageMs,
+                            mailbox.inbox.getNextOffset() - offset);
                     stallCount++;
                     stalls.addItem(stall);
                     worst = worst == null || ageMs > worst.ageMs ? stall : worst;
@@ -190,8 +205,7 @@ final class LagScanner {
             }
             Stall stall = checkSubscriptions(mailbox);
             if (stall != null && (worst == null || stall.ageMs > worst.durationMs)) {
-                mailboxes.addItem(new LaggingMailbox(
-                        mailbox.name, "subscription '" + stall.subscription + "'", stall.ageMs, stall.backlog, false));
+                mailboxes.addItem(new LaggingMailbox(mailbox.name, stall.subject, stall.ageMs, stall.backlog, false));
             } else if (worst != null) {
                 mailboxes.addItem(new LaggingMailbox(
                         mailbox.name,

@@ -6,7 +6,7 @@ import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.outbox.RouteSender;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
-import io.postrider.core.shard.subscription.ReaderTracker;
+import io.postrider.core.shard.subscription.SubscriptionServer;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.HeapPauses;
 import io.postrider.core.shard.term.Leadership;
@@ -43,10 +43,11 @@ public final class ShardReporter {
     /** The node's limit at the last report. */
     private long maxBacklogCount = Long.MAX_VALUE;
 
-    public ShardReporter(Leadership leadership, MoveDriver moves, HandlerScheduler scheduler, ReaderTracker readers) {
+    public ShardReporter(
+            Leadership leadership, MoveDriver moves, HandlerScheduler scheduler, SubscriptionServer subscriptions) {
         this.leadership = leadership;
         this.moves = moves;
-        lags = new LagScanner(leadership, scheduler, readers);
+        lags = new LagScanner(leadership, scheduler, subscriptions);
         growth = leadership.growth;
         rates = leadership.rates;
         outboxLags = new OutboxLagTracker(leadership);

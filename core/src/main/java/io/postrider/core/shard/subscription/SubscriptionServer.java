@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 /** Pushes the messages of mailboxes to the readers of their subscriptions. See journal/design/pushed-outputs.md. */
 public final class SubscriptionServer {
     public final ReaderTracker readers;
+    public final SinkDriver sinks;
 
     private final Leadership leadership;
     private final Long2ObjectOpenHashMap<Set<PageStream>> streamsByMailboxId = new Long2ObjectOpenHashMap<>();
@@ -23,6 +24,7 @@ public final class SubscriptionServer {
     public SubscriptionServer(Leadership leadership) {
         this.leadership = leadership;
         readers = new ReaderTracker(leadership);
+        sinks = new SinkDriver(leadership);
         advancement = new DeferredTask(leadership, 0, this::advanceWokenStreams);
     }
 

@@ -73,7 +73,7 @@ public final class GrowthControl {
         if (operation instanceof Operation.OpenSubscription open && mailbox.findSubscription(open.name()) == null) {
             int count = mailbox.subscriptions.size();
             return count < MAX_SUBSCRIPTION_COUNT
-                    ? reserveElement(mailbox, "subscriptions", count, MailboxSizes.SUBSCRIPTION_BYTES)
+                    ? reserveElement(mailbox, "subscriptions", count, MailboxSizes.measureSubscription(open.webhook()))
                     : new Failure(
                             ErrorCode.LIMIT_EXCEEDED,
                             "mailbox '" + mailbox.name + "' has " + count + " subscriptions; the limit is "

@@ -1,5 +1,6 @@
 package io.postrider.server.node.config;
 
+import io.postrider.core.context.WebhookClient;
 import io.postrider.core.handler.ControllerEvaluator;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.log.PageAllocator;
@@ -23,8 +24,10 @@ public record LoopEnvironment(
         HandlerEngine engine,
         ControllerEvaluator evaluator,
         PageAllocator pages,
+        WebhookClient webhooks,
         Consumer<Runnable> warmUp) {
     public LoopEnvironment withNetwork(Network newNetwork) {
-        return new LoopEnvironment(loop, newNetwork, disk, logExecutor, bulkExecutor, engine, evaluator, pages, warmUp);
+        return new LoopEnvironment(
+                loop, newNetwork, disk, logExecutor, bulkExecutor, engine, evaluator, pages, webhooks, warmUp);
     }
 }

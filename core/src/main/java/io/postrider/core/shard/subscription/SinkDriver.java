@@ -1,0 +1,262 @@
+package io.postrider.core.shard.subscription;
+
+import io.postrider.core.context.SubscriptionSettings;
+import io.postrider.core.context.WebhookClient;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.term.DeferredTask;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.state.Command;
+import io.postrider.protocol.client.Message;
+import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.Webhook;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Backoff;
+import io.postrider.protocol.runtime.Cancellable;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the subscriptions that have a webhook, and posts each message once its predecessor has succeeded. The cursor is the only
+ * replicated state, so a new owner continues from it. See journal/design/sinks.md.
+ */
+public final class SinkDriver {
+    private static final Backoff RETRY_BACKOFF = new Backoff(100, 20_000);
+    private static final int MAX_ORIGIN_BYTES = 1 << 20;
+
+    /** The record, its JSON tree and its text. */
+    private static final long COPY_COUNT = 5;
+
+    private final Leadership leadership;
+    private final SubscriptionSettings settings;
+    private final Long2ObjectOpenHashMap<Map<String, Delivery>> deliveriesByMailboxId = new Long2ObjectOpenHashMap<>();
+    private final Map<String, Origin> origins = new HashMap<>();
+    private final Set<Origin> wokenOrigins = new LinkedHashSet<>();
+    private final Set<Delivery> unacknowledged = new LinkedHashSet<>();
+    private final DeferredTask posting;
+    private final DeferredTask acknowledgement;
+
+    SinkDriver(Leadership leadership) {
+        this.leadership = leadership;
+        settings = leadership.context.settings().subscriptions();
+        posting = new DeferredTask(leadership, 0, this::startPosts);
+        acknowledgement = new DeferredTask(leadership, settings.sinkAcknowledgeDelayMs(), this::proposeCursors);
+    }
+
+    /** Starts the sinks of {@code mailbox} that have undelivered messages, and stops those that have changed or finished. */
+    public void updateSinks(Mailbox mailbox) {
+        Map<String, Delivery> deliveries = deliveriesByMailboxId.get(mailbox.id);
+        if (deliveries != null) {
+            List.copyOf(deliveries.values()).forEach(Delivery::checkSubscription);
+        }
+        for (Subscription subscription : mailbox.subscriptions) {
+            Webhook webhook = subscription.webhook();
+            if (webhook != null && hasMessage(mailbox, subscription.cursor())) {
+                deliveriesByMailboxId
+                        .computeIfAbsent(mailbox.id, _ -> new LinkedHashMap<>())
+                        .computeIfAbsent(subscription.name(), name -> new Delivery(mailbox, name, webhook))
+                        .queuePost();
+            }
+        }
+    }
+
+    public void removeMailbox(Mailbox mailbox) {
+        List.copyOf(deliveriesByMailboxId.getOrDefault(mailbox.id, Map.of()).values())
+                .forEach(Delivery::stop);
+    }
+
+    /** Returns why the last post of the sink failed, or null. */
+    public @Nullable String findError(Mailbox mailbox, String name) {
+        Delivery delivery =
+                deliveriesByMailboxId.getOrDefault(mailbox.id, Map.of()).get(name);
+        return delivery == null ? null : delivery.error;
+    }
+
+    private static boolean hasMessage(Mailbox mailbox, long offset) {
+        return mailbox.inbox.findMessage(offset) < mailbox.inbox.getNextOffset();
+    }
+
+    private void startPosts() {
+        List<Origin> woken = List.copyOf(wokenOrigins);
+        wokenOrigins.clear();
+        for (Origin origin : woken) {
+            while (!origin.queue.isEmpty()
+                    && origin.postCount < settings.maxPostCount()
+                    && origin.byteCount < MAX_ORIGIN_BYTES) {
+                origin.queue.removeFirst().startPost(origin);
+            }
+            if (origin.queue.isEmpty() && origin.postCount == 0) {
+                origins.remove(origin.name);
+            }
+        }
+    }
+
+    private void wakeOrigin(Origin origin) {
+        wokenOrigins.add(origin);
+        posting.request();
+    }
+
+    private void proposeCursors() {
+        List<Delivery> advanced = new ArrayList<>(unacknowledged);
+        unacknowledged.clear();
+        advanced.forEach(Delivery::proposeCursor);
+    }
+
+    /** The sinks of one server take turns, and a slow server delays no other. */
+    private static final class Origin {
+        final String name;
+        final LinkedHashSet<Delivery> queue = new LinkedHashSet<>();
+        int postCount;
+        long byteCount;
+
+        Origin(String name) {
+            this.name = name;
+        }
+    }
+
+    /** One sink of one mailbox, from its first undelivered message until its cursor has reached the end. */
+    private final class Delivery {
+        private final Mailbox mailbox;
+        private final String name;
+        private final Webhook webhook;
+        private final String originName;
+
+        /** Cancels the turn, post or backoff. It is null without an undelivered message. */
+        private @Nullable Cancellable step;
+
+        private long nextOffset;
+        private int failureCount;
+        private @Nullable String error;
+
+        Delivery(Mailbox mailbox, String name, Webhook webhook) {
+            this.mailbox = mailbox;
+            this.name = name;
+            this.webhook = webhook;
+            originName = webhook.getOrigin();
+            nextOffset = getSubscription().cursor();
+        }
+
+        private Subscription getSubscription() {
+            return Objects.requireNonNull(mailbox.findSubscription(name));
+        }
+
+        /** An operator may have replaced the webhook, or acknowledged a message that it refuses. */
+        void checkSubscription() {
+            Subscription subscription = mailbox.findSubscription(name);
+            if (subscription == null
+                    || !webhook.equals(subscription.webhook())
+                    || !hasMessage(mailbox, subscription.cursor())
+                    || (error != null && subscription.cursor() > nextOffset)) {
+                stop();
+            }
+        }
+
+        void queuePost() {
+            nextOffset = mailbox.inbox.findMessage(
+                    Math.max(nextOffset, getSubscription().cursor()));
+            if (step == null && nextOffset < mailbox.inbox.getNextOffset()) {
+                Origin origin = origins.computeIfAbsent(originName, Origin::new);
+                origin.queue.add(this);
+                step = () -> {
+                    origin.queue.remove(this);
+                    wakeOrigin(origin);
+                };
+                wakeOrigin(origin);
+            }
+        }
+
+        void startPost(Origin origin) {
+            long offset = nextOffset;
+            long reference = mailbox.inbox.getReference(offset);
+            int byteCount = leadership.state.store.getLength(reference);
+            if (!leadership.growth.budget.hasResponseSpace(COPY_COUNT * byteCount)) {
+                finishPost(offset, "the node has no memory for a message of " + byteCount + " bytes");
+                return;
+            }
+            origin.postCount++;
+            origin.byteCount += byteCount;
+            Runnable release = () -> {
+                origin.postCount--;
+                origin.byteCount -= byteCount;
+                wakeOrigin(origin);
+            };
+            WebhookClient.Post post = createPost(offset, reference);
+            Cancellable call = leadership.track(complete -> leadership
+                    .context
+                    .webhooks()
+                    .postMessage(
+                            post,
+                            cause -> complete.accept(() -> {
+                                release.run();
+                                finishPost(offset, cause);
+                            })));
+            step = () -> {
+                call.cancel();
+                release.run();
+            };
+        }
+
+        private WebhookClient.Post createPost(long offset, long reference) {
+            ByteWriter record = new ByteWriter();
+            leadership.state.store.copyRecord(reference, record);
+            Message message =
+                    Message.readRecord(mailbox.readerOffsets.toReaderOffset(offset), new ByteReader(record.toSlice()));
+            // A restore from a backup reuses offsets, and another cluster reuses ids, but neither with the same time.
+            String identity = mailbox.id + " " + offset + " " + message.acceptedAtMs() + " " + name;
+            UUID key = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
+            return new WebhookClient.Post(webhook, key.toString(), mailbox.name, name, message);
+        }
+
+        private void finishPost(long offset, @Nullable String cause) {
+            error = cause;
+            if (cause == null) {
+                failureCount = 0;
+                nextOffset = Math.max(nextOffset, offset + 1);
+                unacknowledged.add(this);
+                acknowledgement.request();
+                continueDelivery();
+            } else {
+                step = leadership.track(complete -> RETRY_BACKOFF.scheduleRetry(
+                        leadership.context.loop(), failureCount++, () -> complete.accept(this::continueDelivery)));
+            }
+        }
+
+        private void continueDelivery() {
+            step = null;
+            queuePost();
+        }
+
+        void proposeCursor() {
+            if (getSubscription().isUnverified()) {
+                leadership.proposeLazily(new Command.VerifyReader(mailbox.id, name));
+            }
+            Operation acknowledge =
+                    new Operation.Acknowledge(name, mailbox.readerOffsets.toReaderOffset(nextOffset - 1));
+            leadership.proposeLazily(new Command.ApplyOperation(new DataRequest.OperationGroup(
+                    acknowledge, List.of(new DataRequest.Item(mailbox.id, RequestId.NONE, 0)))));
+        }
+
+        void stop() {
+            Objects.requireNonNullElse(step, Cancellable.NONE).cancel();
+            unacknowledged.remove(this);
+            Map<String, Delivery> deliveries = deliveriesByMailboxId.get(mailbox.id);
+            deliveries.remove(name);
+            if (deliveries.isEmpty()) {
+                deliveriesByMailboxId.remove(mailbox.id);
+            }
+        }
+    }
+}
