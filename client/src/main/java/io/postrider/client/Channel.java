@@ -6,6 +6,7 @@ import io.postrider.protocol.client.SuppliedTimeCheck;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SendChannel;
@@ -113,8 +114,8 @@ public final class Channel {
     }
 
     /** Must follow a barrier that this channel has passed without a failure. */
-    void sendPromise(Call<Void> call, long untilMs) {
-        call.setStep(openChannel().promiseTime(untilMs, call::finish));
+    void sendPromise(Call<Void> call, long untilMs, Operation.PromiseTime.Kind kind) {
+        call.setStep(openChannel().promiseTime(untilMs, kind, call::finish));
     }
 
     long getReleasedBytes() {

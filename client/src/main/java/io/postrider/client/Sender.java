@@ -7,6 +7,7 @@ import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess;
@@ -110,13 +111,18 @@ public final class Sender {
 
     /** Declares that no further message to {@code mailbox} has a {@code sentAtMs} before {@code untilMs}, so that earlier timers can expire. */
     public CompletableFuture<Void> promiseTime(String mailbox, long untilMs) {
+        return promiseTime(mailbox, untilMs, Operation.PromiseTime.Kind.SILENT);
+    }
+
+    /** For a gateway, whose {@code kind} says why its device has not sent. After {@code FINAL}, the channel fails with {@code SENDER_EXPIRED}. */
+    public CompletableFuture<Void> promiseTime(String mailbox, long untilMs, Operation.PromiseTime.Kind kind) {
         Channel channel = getChannel(mailbox);
         queue.recordPromise(channel, untilMs);
         return runReportingCall("promiseTime", options, (call, result) -> {
             queue.drainSegments();
             Runnable onSaved = () -> {
                 if (channel.getFailure() == null) {
-                    channel.sendPromise(call, untilMs);
+                    channel.sendPromise(call, untilMs, kind);
                 } else {
                     reportFailures(call, result, List.of(channel));
                 }

@@ -49,11 +49,15 @@ public final class TokenSigner {
             return Principal.SHARED_DEVICE;
         }
         String payload = text.substring(0, Math.max(0, text.indexOf('.')));
-        return areEqual(appendSignature(payload), text)
-                ? new Principal(
-                        Role.DEVICE,
-                        CODEC.decode(Slice.of(Base64.getUrlDecoder().decode(payload))))
-                : null;
+        return areEqual(appendSignature(payload), text) ? new Principal(Role.DEVICE, readUnverifiedToken(text)) : null;
+    }
+
+    /** Returns the permissions in {@code text}, which is the shared or a signed token. It does not check that. */
+    public static DeviceToken readUnverifiedToken(String text) {
+        int separator = text.indexOf('.');
+        return separator < 0
+                ? DeviceToken.SHARED
+                : CODEC.decode(Slice.of(Base64.getUrlDecoder().decode(text.substring(0, separator))));
     }
 
     private String appendSignature(String payload) {

@@ -1,6 +1,6 @@
 package io.postrider.core.directory;
 
-import io.postrider.core.name.Glob;
+import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

@@ -1,6 +1,6 @@
 package io.postrider.core.directory;
 
-import io.postrider.core.name.Glob;
+import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;

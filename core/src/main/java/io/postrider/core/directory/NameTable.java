@@ -1,7 +1,7 @@
 package io.postrider.core.directory;
 
 import io.postrider.core.log.StateSampler;
-import io.postrider.core.name.Glob;
+import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryResponse;

@@ -1,6 +1,6 @@
 package io.postrider.core.directory;
 
-import io.postrider.core.name.Glob;
+import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DirectoryRequest.Tombstone;
 import java.util.Collection;

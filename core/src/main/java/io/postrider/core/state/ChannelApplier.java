@@ -129,11 +129,21 @@ final class ChannelApplier {
         }
         mailbox.setSelectedTimeSource(true);
         ClockAligner.alignWallClock(state, mailbox);
-        mailbox.recordSelectedStamp(Math.min(promise.untilMs(), state.timeMs + SuppliedTimes.MAX_LEAD_MS));
+        Channel channel = mailbox.getSelectedChannel();
+        long untilMs = Math.min(promise.untilMs(), state.timeMs + SuppliedTimes.MAX_LEAD_MS);
+        if (promise.kind() == Operation.PromiseTime.Kind.BLOCKED && channel.getLastStampMs() > 0) {
+            // A repeat finds the last time at untilMs, and postpones nothing.
+            long totalBlockedMs = untilMs - channel.getLastStampMs() - channel.measureNewBlockMs(0);
+            ClockAligner.applyBlock(state, mailbox, channel, totalBlockedMs, untilMs + channel.getOffsetMs());
+        }
+        mailbox.recordSelectedStamp(untilMs);
         RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
-        stamper.rewindTime(mailbox, mailbox.getSelectedChannel().getLastStampMs() + mailbox.getSelectedOffsetMs());
+        stamper.rewindTime(mailbox, channel.getLastStampMs() + channel.getOffsetMs());
         stamper.storeTimes(mailbox);
         addPromisedTick(state, mailbox);
+        if (promise.kind() == Operation.PromiseTime.Kind.FINAL) {
+            mailbox.expireChannel(channel, true);
+        }
         return OperationResult.COMPLETED;
     }
 

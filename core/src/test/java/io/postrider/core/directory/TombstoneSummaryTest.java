@@ -2,7 +2,7 @@ package io.postrider.core.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.name.Glob;
+import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.rpc.DirectoryRequest.Tombstone;
 import java.util.List;
 import java.util.Random;

@@ -77,7 +77,20 @@ public sealed interface Operation {
 
     /** Declares that the channel's further messages have supplied times of at least {@code untilMs}. */
     @Tag(241)
-    record PromiseTime(int channelId, String owner, long untilMs) implements Operation {}
+    record PromiseTime(int channelId, String owner, long untilMs, Kind kind) implements Operation {
+        public enum Kind {
+            /** The device was silent. */
+            SILENT,
+            /** The device could not send since the channel's last time, so timers do not count that interval. */
+            BLOCKED,
+            /** The channel closes, so timers stop waiting for it. */
+            FINAL
+        }
+
+        public PromiseTime(int channelId, String owner, long untilMs) {
+            this(channelId, owner, untilMs, Kind.SILENT);
+        }
+    }
 
     @Tag(2)
     record CloseChannel(int channelId, String owner) implements Operation {

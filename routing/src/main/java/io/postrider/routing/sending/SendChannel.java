@@ -226,9 +226,10 @@ public final class SendChannel extends MailboxTracker
     }
 
     /** Declares that no further message has a time before {@code untilMs}. The channel must be open, and the earlier ones acknowledged. */
-    public Cancellable promiseTime(long untilMs, Consumer<@Nullable Failure> callback) {
+    public Cancellable promiseTime(
+            long untilMs, Operation.PromiseTime.Kind kind, Consumer<@Nullable Failure> callback) {
         return executeOperation(
-                new Operation.PromiseTime(channelId, "", untilMs),
+                new Operation.PromiseTime(channelId, "", untilMs, kind),
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null));
     }
 

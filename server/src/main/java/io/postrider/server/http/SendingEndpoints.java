@@ -1,7 +1,6 @@
 package io.postrider.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
@@ -15,6 +14,7 @@ import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.DeviceAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;

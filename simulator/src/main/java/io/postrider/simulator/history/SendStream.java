@@ -2,6 +2,7 @@ package io.postrider.simulator.history;
 
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.sending.ClientClock;
 import io.postrider.routing.sending.Producer;
@@ -75,8 +76,8 @@ public final class SendStream implements ClusterAccess.ChannelListener {
     }
 
     /** Promises that no further message is older than {@code ageMs}. All messages must be answered. */
-    public void promiseTime(long ageMs) {
-        channel.promiseTime(getWallClockMs() - ageMs, _ -> {});
+    public void promiseTime(long ageMs, Operation.PromiseTime.Kind kind) {
+        channel.promiseTime(getWallClockMs() - ageMs, kind, _ -> {});
     }
 
     public ChannelKey getKey() {

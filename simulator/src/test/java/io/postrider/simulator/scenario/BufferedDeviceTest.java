@@ -6,6 +6,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.Operation.PromiseTime.Kind;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
@@ -63,7 +64,7 @@ class BufferedDeviceTest {
         }
         faults.stop();
         scenario.waitUntilAnswered(stream);
-        stream.promiseTime(0);
+        stream.promiseTime(0, Kind.SILENT);
         expected.add(new Alarm(sequence, Uncertainty.NONE));
         scheduler.runFor(20_000);
 
@@ -83,6 +84,51 @@ class BufferedDeviceTest {
 
         scheduler.runFor(6000);
         assertThat(alarms).containsExactly(new Alarm(1, Uncertainty.OUTAGE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, true", "4, true"})
+    void blockedTimeDoesNotCountAsSilence(long seed, boolean hasConsole) {
+        SendStream stream = startDevice(seed, hasConsole, 15 * MINUTE_MS);
+        long timeMs = scheduler.getNowMs();
+        stream.sendBufferedMessage(0);
+        scheduler.runFor(11 * MINUTE_MS);
+
+        List<Long> expectedSequences = new ArrayList<>();
+        for (long sequence = 1; sequence <= 12; sequence++) {
+            scenario.waitUntilAnswered(stream);
+            long silenceMs = scheduler.drawElement(List.of(3000L, 5000L, 9000L));
+            if (2 * silenceMs > TIMEOUT_MS) {
+                expectedSequences.add(sequence);
+            }
+            timeMs += silenceMs;
+            stream.promiseTime(scheduler.getNowMs() - timeMs, Kind.SILENT);
+            scheduler.runFor(1000);
+            timeMs += 20_000;
+            for (int attempt = 0; attempt < 2; attempt++) {
+                stream.promiseTime(scheduler.getNowMs() - timeMs, Kind.BLOCKED);
+                scenario.moveMailbox("rig", scheduler.drawElement(scenario.cluster.getMachines()));
+                scheduler.runFor(1000);
+            }
+            timeMs += silenceMs;
+            stream.sendBufferedMessage(scheduler.getNowMs() - timeMs);
+        }
+        scheduler.runFor(20_000);
+
+        assertThat(alarms).extracting(Alarm::afterSequence).isEqualTo(expectedSequences);
+    }
+
+    @Test
+    void timersDoNotWaitAfterAFinalPromise() {
+        SendStream stream = startDevice(1, false, 15 * MINUTE_MS);
+        stream.sendBufferedMessage(0);
+        scenario.waitUntilAnswered(stream);
+        stream.promiseTime(0, Kind.FINAL);
+        scheduler.runFor(TIMEOUT_MS - 1000);
+        assertThat(alarms).isEmpty();
+
+        scheduler.runFor(2000);
+        assertThat(alarms).containsExactly(new Alarm(1, Uncertainty.NONE));
     }
 
     @Test

@@ -1,12 +1,12 @@
 package io.postrider.core.shard.operation;
 
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.policy.DeviceAccess;
 import io.postrider.core.shard.operation.HeldRequest.Item;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.StageDriver;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DeviceAccess;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Response;

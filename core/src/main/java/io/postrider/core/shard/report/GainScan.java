@@ -1,8 +1,8 @@
 package io.postrider.core.shard.report;
 
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.name.Glob;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;

@@ -1,10 +1,8 @@
-package io.postrider.core.policy;
+package io.postrider.protocol.rpc;
 
-import io.postrider.core.name.Glob;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.SenderIdentity;
-import io.postrider.protocol.rpc.Failure;
-import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.protocol.runtime.Role;
@@ -36,8 +34,8 @@ public final class DeviceAccess {
                 new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())), returnsDigest);
             case Operation.CloseChannel(int channelId, String owner) ->
                 new Operation.CloseChannel(channelId, resolve.apply(owner));
-            case Operation.PromiseTime(int channelId, String owner, long untilMs) ->
-                new Operation.PromiseTime(channelId, resolve.apply(owner), untilMs);
+            case Operation.PromiseTime(int channelId, String owner, long untilMs, Operation.PromiseTime.Kind kind) ->
+                new Operation.PromiseTime(channelId, resolve.apply(owner), untilMs, kind);
             case Operation.OpenSubscription open ->
                 new Operation.OpenSubscription(
                         open.name(),

@@ -1,4 +1,4 @@
-package io.postrider.core.name;
+package io.postrider.protocol.model;
 
 /** A pattern in which {@code *} matches any characters. Matching never backtracks. */
 public final class Glob {
