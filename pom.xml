@@ -21,6 +21,7 @@
     <module>script</module>
     <module>transport</module>
     <module>client</module>
+    <module>agent</module>
     <module>server</module>
     <module>bench</module>
     <module>cli</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.postrider</groupId>
+      <artifactId>postrider-agent</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.postrider</groupId>
       <artifactId>postrider-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -35,6 +40,18 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <version>${slf4j.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.paho</groupId>
+      <artifactId>org.eclipse.paho.client.mqttv3</artifactId>
+      <version>1.2.5</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.paho</groupId>
+      <artifactId>org.eclipse.paho.mqttv5.client</artifactId>
+      <version>1.2.5</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

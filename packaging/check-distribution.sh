@@ -52,4 +52,16 @@ if [[ $output != '{sum=42}' ]]; then
   echo "the client example printed '$output'; expected '{sum=42}'" >&2
   exit 1
 fi
+
+# The agent reports the missing mailbox only after it has spooled the line and asked the cluster.
+echo line >"$work_directory/console.log"
+coproc agent {
+  exec "$postrider" agent --cluster "$work_directory/cluster/device.json" --spool-dir "$work_directory/spool" \
+    --follow "$work_directory/console.log=missing" 2>&1
+}
+agent_pid=$!
+exec {agent_output}<&"${agent[0]}"
+timeout 60 grep -q MAILBOX_NOT_FOUND <&"$agent_output" || { kill "$agent_pid" && exit 1; }
+kill -KILL "$agent_pid"
+grep -q netty-codec-mqtt "$work_directory/lib/jars.list"
 echo "distribution: 1 passed, 0 failed"

@@ -20,8 +20,8 @@ from . import plan, scheduler
 from .job import ROOT, supports_namespaces
 
 LOG_DIRECTORY = ROOT / "target/verify-logs"
-# Some tests skip themselves, or a part of their checks, without the last three.
-TOOLS = ("black", "flake8", "npx", "shellcheck", "chromium", "promtool", "tmux")
+# Some tests skip themselves, or a part of their checks, without the last four.
+TOOLS = ("black", "flake8", "npx", "shellcheck", "chromium", "promtool", "tmux", "mosquitto_pub")
 MAX_FAILURE_LINE_COUNT = 60
 FRAMEWORK_FRAME_PATTERN = re.compile(r"\s+(at )?(org\.junit|net\.jqwik|java\.base|jdk\.internal|org\.assertj)")
 

@@ -5,6 +5,7 @@ import io.postrider.bench.command.DevicesCommand;
 import io.postrider.cli.cluster.ClusterCommand;
 import io.postrider.cli.cluster.InitCommand;
 import io.postrider.cli.cluster.NodeCommand;
+import io.postrider.cli.command.AgentCommand;
 import io.postrider.cli.command.ConfigCommand;
 import io.postrider.cli.command.DrainCommand;
 import io.postrider.cli.command.HistoryCommand;
@@ -49,6 +50,7 @@ public final class Main {
             ClusterCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            AgentCommand.class,
             PrepareCommand.class,
             DevicesCommand.class,
             BenchCommand.class,

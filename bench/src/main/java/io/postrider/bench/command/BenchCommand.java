@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             FaultsScenario.class,
             BacklogScenario.class,
             LocalityScenario.class,
+            MqttScenario.class,
             MachineCommand.class,
             CheckHistoryCommand.class
         })

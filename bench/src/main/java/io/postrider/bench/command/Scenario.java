@@ -88,7 +88,7 @@ abstract class Scenario extends Benchmark {
         return Objects.requireNonNullElse(durationSeconds, defaultSeconds);
     }
 
-    private int getWarmUpSeconds(int measuredSeconds) {
+    final int getWarmUpSeconds(int measuredSeconds) {
         return Objects.requireNonNullElse(warmUpSeconds, Math.min(20, 2 * measuredSeconds));
     }
 

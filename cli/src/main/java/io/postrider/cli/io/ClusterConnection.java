@@ -75,6 +75,11 @@ public final class ClusterConnection implements AutoCloseable {
         }
     }
 
+    public ClusterFile readClusterFile() {
+        requireCluster();
+        return ClusterFile.read(Objects.requireNonNull(file));
+    }
+
     public PostriderClient getClient() {
         requireCluster();
         startConnecting();

@@ -87,7 +87,7 @@ class ConsoleTest {
 
     @Test
     void terminalHasCompletionHistoryAndInterrupts() throws Exception {
-        assumeTrue(new ProcessBuilder("sh", "-c", "command -v tmux").start().waitFor() == 0, "tmux is not installed");
+        assumeTrue(Commands.hasTool("tmux"), "tmux is not installed");
         cluster.getClient().createMailbox("ovens/north").join();
         Path historyFile = directory.resolve("history");
         Path launcher = Files.writeString(

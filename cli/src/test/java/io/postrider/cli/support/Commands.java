@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.cli.Main;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -71,6 +72,10 @@ public final class Commands {
                 Main.class.getName()));
         command.addAll(List.of(arguments));
         return command;
+    }
+
+    public static boolean hasTool(String name) throws IOException, InterruptedException {
+        return new ProcessBuilder("sh", "-c", "command -v " + name).start().waitFor() == 0;
     }
 
     /** Polls {@code text} until it contains {@code expected}. */

@@ -25,6 +25,7 @@ class ArchitectureTest {
             "core",
             "script",
             "client",
+            "agent",
             "server",
             "bench",
             "cli",

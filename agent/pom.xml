@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.postrider</groupId>
+    <artifactId>postrider</artifactId>
+    <version>0.6.0</version>
+  </parent>
+  <artifactId>postrider-agent</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.postrider</groupId>
+      <artifactId>postrider-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-mqtt</artifactId>
+      <version>${netty.version}</version>
+    </dependency>
+  </dependencies>
+</project>

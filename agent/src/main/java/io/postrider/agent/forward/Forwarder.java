@@ -1,0 +1,163 @@
+package io.postrider.agent.forward;
+
+import io.postrider.agent.spool.Spool;
+import io.postrider.agent.spool.SpoolTable;
+import io.postrider.agent.support.AgentLog;
+import io.postrider.agent.support.AgentLoop;
+import io.postrider.protocol.codec.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Has the channels of all devices, and schedules their work. Only the loop may use it. */
+public final class Forwarder {
+    private static final long TICK_INTERVAL_MS = 100;
+    private static final long CHECKPOINT_INTERVAL_MS = 500;
+
+    /** A longer time without a tick means that the agent was frozen, or that the wall clock has stepped. */
+    private static final long MAX_TICK_DELAY_MS = 1000;
+
+    /** Bounds the time for which a backlog delays the devices' packets. */
+    private static final long MAX_TURN_NS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private static final long LIVE_IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(10);
+    private static final long SPOOLED_IDLE_TIMEOUT_MS = TimeUnit.DAYS.toMillis(1);
+
+    /** A silent channel with supplied times costs a promise per second, and clients with random ids leave many. */
+    private static final int CROWDED_CHANNEL_COUNT = 4096;
+
+    private static final long CROWDED_IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(1);
+
+    final AgentLoop loop;
+    final AgentLog log;
+    final Spool spool;
+    final ClusterLink link;
+    final SenderPool senders;
+    final SpoolTable<ChannelState> states;
+    final ByteWriter itemWriter = new ByteWriter();
+
+    /** Whether a message is settled once it is in the spool. Its channel then supplies times. */
+    final boolean givesReceipts;
+
+    private final SpoolTable<Heartbeat> heartbeats;
+    private final Map<Key, SpooledChannel> channels = new HashMap<>();
+    private final ArrayDeque<SpooledChannel> readyChannels = new ArrayDeque<>();
+    private boolean isTurnScheduled;
+    private long lastTickMs;
+    private long lastCheckpointMs;
+
+    private record Key(String sender, String mailbox) {}
+
+    private record Heartbeat(long timeMs) {}
+
+    public Forwarder(AgentLoop loop, AgentLog log, Spool spool, ClusterLink link, String site, boolean givesReceipts) {
+        this.loop = loop;
+        this.log = log;
+        this.spool = spool;
+        this.link = link;
+        this.givesReceipts = givesReceipts;
+        senders = new SenderPool(link, site);
+        states = spool.openTable(SpoolTable.Id.CHANNELS, ChannelState.class);
+        heartbeats = spool.openTable(SpoolTable.Id.CLOCK, Heartbeat.class);
+        states.copyEntries().values().forEach(this::addChannel);
+        Heartbeat heartbeat = heartbeats.get("");
+        lastTickMs = System.currentTimeMillis();
+        if (heartbeat != null) {
+            blockChannels(heartbeat.timeMs(), lastTickMs);
+        }
+        loop.schedulePeriodically(TICK_INTERVAL_MS, this::runTick);
+    }
+
+    /** The result is valid until it {@linkplain SpooledChannel#isRemoved is removed}. */
+    public SpooledChannel getChannel(String sender, String mailbox) {
+        SpooledChannel channel = findChannel(sender, mailbox);
+        if (channel == null) {
+            long queueId = spool.createQueue().getId();
+            channel =
+                    addChannel(new ChannelState(queueId, sender, mailbox, givesReceipts, false, 0, 0, readTimeMs(), 0));
+            channel.saveState();
+        }
+        return channel;
+    }
+
+    public @Nullable SpooledChannel findChannel(String sender, String mailbox) {
+        return channels.get(new Key(sender, mailbox));
+    }
+
+    /** Returns the number of items that the cluster has not saved. */
+    public long countBacklog() {
+        return channels.values().stream().mapToLong(SpooledChannel::getBacklog).sum();
+    }
+
+    /** Records the progress of all channels, which frees their saved items. */
+    public void writeCheckpoint() {
+        lastCheckpointMs = readTimeMs();
+        channels.values().forEach(SpooledChannel::saveProgress);
+        if (givesReceipts && !channels.isEmpty()) {
+            heartbeats.put("", new Heartbeat(lastCheckpointMs));
+        }
+        spool.reclaimSpace();
+    }
+
+    long readTimeMs() {
+        long nowMs = System.currentTimeMillis();
+        if (nowMs - lastTickMs > MAX_TICK_DELAY_MS) {
+            blockChannels(lastTickMs, nowMs);
+            lastTickMs = nowMs;
+        }
+        return nowMs;
+    }
+
+    long getIdleTimeoutMs() {
+        return channels.size() > CROWDED_CHANNEL_COUNT
+                ? CROWDED_IDLE_TIMEOUT_MS
+                : givesReceipts ? SPOOLED_IDLE_TIMEOUT_MS : LIVE_IDLE_TIMEOUT_MS;
+    }
+
+    void removeChannel(String sender, String mailbox) {
+        channels.remove(new Key(sender, mailbox));
+        senders.removeChannel(sender);
+    }
+
+    void addReadyChannel(SpooledChannel channel) {
+        readyChannels.add(channel);
+        if (!isTurnScheduled) {
+            isTurnScheduled = true;
+            loop.execute(this::runTurn);
+        }
+    }
+
+    private SpooledChannel addChannel(ChannelState state) {
+        SpooledChannel channel = new SpooledChannel(this, state);
+        channels.put(new Key(state.sender(), state.mailbox()), channel);
+        senders.addChannel(state.sender());
+        return channel;
+    }
+
+    private void blockChannels(long sinceMs, long untilMs) {
+        channels.values().forEach(channel -> channel.recordBlock(sinceMs, untilMs));
+    }
+
+    private void runTurn() {
+        long deadlineNs = System.nanoTime() + MAX_TURN_NS;
+        while (!readyChannels.isEmpty() && System.nanoTime() < deadlineNs) {
+            readyChannels.removeFirst().sendItems();
+        }
+        isTurnScheduled = !readyChannels.isEmpty();
+        if (isTurnScheduled) {
+            var _ = loop.schedule(1, this::runTurn);
+        }
+    }
+
+    private void runTick() {
+        long nowMs = readTimeMs();
+        lastTickMs = nowMs;
+        List.copyOf(channels.values()).forEach(channel -> channel.runTick(nowMs));
+        if (Math.abs(nowMs - lastCheckpointMs) >= CHECKPOINT_INTERVAL_MS) {
+            writeCheckpoint();
+        }
+    }
+}

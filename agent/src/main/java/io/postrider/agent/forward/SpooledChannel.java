@@ -1,0 +1,396 @@
+package io.postrider.agent.forward;
+
+import io.postrider.agent.spool.SpoolQueue;
+import io.postrider.client.Sender;
+import io.postrider.protocol.codec.MalformedDataException;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation.PromiseTime.Kind;
+import io.postrider.protocol.rpc.Refusals;
+import io.postrider.protocol.value.PlainValues;
+import io.postrider.protocol.value.Values;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of one sender to one mailbox, on their way through the spool. Only the loop may use it.
+ *
+ * <p>An item and the {@link Cursor} are durable before the item is sent. After any failure, a new sender instance fences the old
+ * one, and the mailbox's sequence and digest show which items it has saved. See journal/design/site-agent.md.
+ */
+public final class SpooledChannel {
+    /** How long a first receipt waits for the cluster to say whether the mailbox exists. */
+    private static final long VERIFICATION_TIMEOUT_MS = 2000;
+
+    private static final long RETRY_DELAY_MS = 1000;
+    private static final long REPORT_INTERVAL_MS = TimeUnit.MINUTES.toMillis(1);
+    private static final long MIN_PROMISE_INTERVAL_MS = 200;
+    private static final long MAX_PROMISE_INTERVAL_MS = 1000;
+    private static final int SILENCE_PER_PROMISE_INTERVAL = 16;
+
+    /** A device needs about as long to reconnect as it has been refused, since clients back off exponentially. */
+    private static final long MIN_RECONNECT_TIMEOUT_MS = TimeUnit.SECONDS.toMillis(10);
+
+    private static final long MAX_RECONNECT_TIMEOUT_MS = TimeUnit.SECONDS.toMillis(130);
+
+    /** A new sender instance resolves these. */
+    private static final Set<ErrorCode> INSTANCE_ERRORS =
+            Set.of(ErrorCode.SENDER_FENCED, ErrorCode.SENDER_EXPIRED, ErrorCode.CANCELLED);
+
+    private final Forwarder forwarder;
+    private final String sender;
+    private final String mailbox;
+    private final SpoolQueue queue;
+    private final Cursor cursor;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final long verificationDeadlineMs;
+    private @Nullable Delivery delivery;
+
+    /** Why the cluster refuses the kept messages. */
+    private @Nullable Failure refusal;
+
+    /** The items before this index are durable. */
+    private long syncedIndex;
+
+    /** The items before this index exist nowhere else, so a refusal must not discard them. */
+    private long keptIndex;
+
+    private long lastTimeMs;
+    private long blockedSinceMs;
+    private long blockedUntilMs;
+    private long nextOpenMs;
+    private long nextReportMs;
+    private boolean keepsMessages;
+    private boolean isBound;
+    private boolean isOpening;
+    private boolean isReady;
+    private boolean isRemoved;
+
+    /** Learns whether a message may be acknowledged to its device. */
+    public interface SettlementListener {
+        /** {@code refusal} is not null if the message was discarded. That is durable only after the next sync. */
+        void onSettled(@Nullable Failure refusal);
+    }
+
+    private record Waiter(long index, SettlementListener listener) {}
+
+    /** {@code sender} is null if the channel is not worth opening. */
+    private record Opening(@Nullable Sender sender, long sequence, int digest) {}
+
+    SpooledChannel(Forwarder forwarder, ChannelState state) {
+        this.forwarder = forwarder;
+        sender = state.sender();
+        mailbox = state.mailbox();
+        queue = forwarder.spool.getQueue(state.queueId());
+        cursor = new Cursor(queue.getHeadIndex(), state.sequence(), state.digest());
+        keepsMessages = state.keepsMessages() || forwarder.givesReceipts;
+        isBound = state.isBound();
+        syncedIndex = queue.getTailIndex();
+        keptIndex = state.keepsMessages() ? syncedIndex : 0;
+        long lastItemMs = getBacklog() == 0
+                ? 0
+                : Item.decode(queue.readItem(syncedIndex - 1)).timeMs();
+        lastTimeMs = Math.max(state.lastTimeMs(), lastItemMs);
+        blockedSinceMs = state.blockedSinceMs();
+        verificationDeadlineMs = System.currentTimeMillis() + VERIFICATION_TIMEOUT_MS;
+        if (keepsMessages != state.keepsMessages()) {
+            saveState();
+        }
+    }
+
+    public String getMailbox() {
+        return mailbox;
+    }
+
+    public long getId() {
+        return queue.getId();
+    }
+
+    /** Returns whether the {@link Forwarder} has forgotten this channel, which then takes no message. */
+    public boolean isRemoved() {
+        return isRemoved;
+    }
+
+    /** Returns why {@link #appendMessage} must not be called with {@code body}, or null. */
+    public @Nullable Failure checkMessage(byte[] body) {
+        Limits limits = forwarder.link.getLimits();
+        Failure failure = refusal != null ? refusal : Refusals.checkMessageSize("message body", body.length, limits);
+        if (failure != null) {
+            return failure;
+        }
+        try {
+            if (!PlainValues.isPlainValue(body, 0, body.length, limits.maxNestingDepth())) {
+                Values.validate(Slice.of(body), limits.maxNestingDepth());
+            }
+        } catch (MalformedDataException exception) {
+            return new Failure(ErrorCode.LIMIT_EXCEEDED, "invalid message body: " + exception.getMessage());
+        }
+        String shortage = forwarder.spool.checkSpace(queue, body.length);
+        if (shortage == null) {
+            return null;
+        }
+        long nowMs = forwarder.readTimeMs();
+        recordBlock(nowMs, nowMs);
+        return new Failure(ErrorCode.DISK_FULL, shortage);
+    }
+
+    /** Adds a message and returns its index. With {@code isKept}, no refusal discards it. */
+    public long appendMessage(byte[] body, boolean isKept) {
+        long nowMs = forwarder.readTimeMs();
+        endBlock(nowMs);
+        appendItem(nowMs, 0, Slice.of(body));
+        if (isKept) {
+            keptIndex = queue.getTailIndex();
+            if (!keepsMessages) {
+                keepsMessages = true;
+                saveState();
+            }
+        }
+        openIfNeeded(nowMs);
+        return queue.getTailIndex() - 1;
+    }
+
+    /** Calls {@code listener} when the message at {@code index} is saved or has a receipt, or is refused. */
+    public void awaitSettlement(long index, SettlementListener listener) {
+        waiters.add(new Waiter(index, listener));
+        if (index < syncedIndex) {
+            settleMessages();
+        }
+    }
+
+    long getBacklog() {
+        return queue.getTailIndex() - cursor.index;
+    }
+
+    /** Records an interval in which the device could not send. It lasts until the next message. */
+    void recordBlock(long sinceMs, long untilMs) {
+        if (forwarder.givesReceipts && queue.getTailIndex() > 0) {
+            blockedUntilMs = untilMs;
+            if (blockedSinceMs == 0) {
+                blockedSinceMs = Math.max(sinceMs, lastTimeMs);
+                saveState();
+            }
+        }
+    }
+
+    void saveProgress() {
+        if (cursor.index > queue.getHeadIndex()) {
+            saveState();
+        }
+    }
+
+    void saveState() {
+        queue.removeItems(cursor.index);
+        forwarder.states.put(
+                Long.toString(queue.getId()),
+                new ChannelState(
+                        queue.getId(),
+                        sender,
+                        mailbox,
+                        keepsMessages,
+                        isBound,
+                        cursor.sequence,
+                        cursor.digest,
+                        lastTimeMs,
+                        blockedSinceMs));
+    }
+
+    void sendItems() {
+        isReady = false;
+        if (delivery != null && delivery.sendItems(syncedIndex)) {
+            requestTurn();
+        }
+    }
+
+    void onCursorAdvanced() {
+        settleMessages();
+        requestTurn();
+    }
+
+    void onDeliveryFailed(Failure failure) {
+        delivery = null;
+        nextOpenMs = failure.code().isRetryable() ? forwarder.readTimeMs() + RETRY_DELAY_MS : 0;
+    }
+
+    void runTick(long nowMs) {
+        long reconnectTimeoutMs =
+                Math.clamp(2 * (blockedUntilMs - blockedSinceMs), MIN_RECONNECT_TIMEOUT_MS, MAX_RECONNECT_TIMEOUT_MS);
+        if (nowMs > blockedUntilMs + reconnectTimeoutMs) {
+            endBlock(blockedUntilMs);
+        }
+        settleMessages();
+        openIfNeeded(nowMs);
+        requestTurn();
+        if (getBacklog() > 0 || isOpening || blockedSinceMs != 0 || (delivery != null && !delivery.isIdle())) {
+            return;
+        }
+        long silenceMs = nowMs - lastTimeMs;
+        boolean isExpired = silenceMs > forwarder.getIdleTimeoutMs();
+        if (!forwarder.givesReceipts || !isBound) {
+            if (isExpired || delivery == null) {
+                removeChannel();
+            }
+        } else if (delivery != null
+                && nowMs - delivery.getLastSentTimeMs()
+                        >= Math.clamp(
+                                silenceMs / SILENCE_PER_PROMISE_INTERVAL,
+                                MIN_PROMISE_INTERVAL_MS,
+                                MAX_PROMISE_INTERVAL_MS)) {
+            delivery.promiseTime(nowMs, isExpired ? Kind.FINAL : Kind.SILENT, () -> {
+                if (isExpired && getBacklog() == 0) {
+                    removeChannel();
+                }
+            });
+        }
+    }
+
+    private void endBlock(long untilMs) {
+        if (blockedSinceMs != 0) {
+            long blockedMs = untilMs - blockedSinceMs;
+            blockedSinceMs = 0;
+            if (blockedMs > 0) {
+                appendItem(untilMs, blockedMs, Slice.EMPTY);
+            }
+            saveState();
+        }
+    }
+
+    private void appendItem(long timeMs, long blockedMs, Slice body) {
+        lastTimeMs = timeMs;
+        queue.appendItem(new Item(timeMs, blockedMs, body).encode(forwarder.itemWriter));
+        long tailIndex = queue.getTailIndex();
+        forwarder.spool.runAfterSync(() -> {
+            syncedIndex = tailIndex;
+            settleMessages();
+            requestTurn();
+        });
+    }
+
+    private void requestTurn() {
+        if (!isReady && delivery != null && cursor.index < syncedIndex) {
+            isReady = true;
+            forwarder.addReadyChannel(this);
+        }
+    }
+
+    private void settleMessages() {
+        if (forwarder.givesReceipts && keptIndex < syncedIndex && mayGiveReceipts()) {
+            keptIndex = syncedIndex;
+        }
+        long settledIndex = Math.max(cursor.index, forwarder.givesReceipts ? Math.min(keptIndex, syncedIndex) : 0);
+        while (!waiters.isEmpty() && waiters.getFirst().index() < settledIndex) {
+            waiters.removeFirst().listener().onSettled(null);
+        }
+    }
+
+    private boolean mayGiveReceipts() {
+        return isBound
+                || keptIndex > 0
+                || !forwarder.link.hasConnected()
+                || System.currentTimeMillis() >= verificationDeadlineMs;
+    }
+
+    private void openIfNeeded(long nowMs) {
+        boolean isIdle = getBacklog() == 0;
+        if (delivery != null
+                || isOpening
+                || (nowMs < nextOpenMs && nowMs >= nextOpenMs - RETRY_DELAY_MS)
+                || (isIdle && !(forwarder.givesReceipts && isBound))) {
+            return;
+        }
+        isOpening = true;
+        int digest = cursor.digest;
+        CompletableFuture<Sender> opened = forwarder.senders.getSender(sender);
+        forwarder.link.runCall(
+                _ -> opened.thenCompose(instance -> isIdle ? openIfUnchanged(instance, digest) : openChannel(instance)),
+                this::startDelivery,
+                failure -> {
+                    if (!opened.isCompletedExceptionally() && INSTANCE_ERRORS.contains(failure.code())) {
+                        forwarder.senders.discardSender(opened.join());
+                    }
+                    onOpeningFailed(failure);
+                });
+    }
+
+    /** Promises alone must not fence another agent, to which the device has moved. */
+    private CompletableFuture<Opening> openIfUnchanged(Sender instance, int digest) {
+        return instance.getSavedDigest(mailbox)
+                .thenCompose(saved -> saved.digest() == digest
+                        ? openChannel(instance)
+                        : CompletableFuture.completedFuture(new Opening(null, 0, 0)));
+    }
+
+    private CompletableFuture<Opening> openChannel(Sender instance) {
+        return instance.openChannels(List.of(mailbox))
+                .thenCompose(_ -> instance.getLastSequence(mailbox)
+                        .thenCombine(
+                                instance.getSavedDigest(mailbox),
+                                (sequence, saved) -> new Opening(instance, sequence, saved.digest())));
+    }
+
+    private void startDelivery(Opening opening) {
+        Sender instance = opening.sender();
+        if (instance == null) {
+            isOpening = false;
+            if (getBacklog() == 0) {
+                removeChannel();
+            }
+            return;
+        }
+        long expectedSequence = cursor.sequence;
+        boolean isMatch = cursor.adoptState(queue, isBound ? syncedIndex : 0, opening.sequence(), opening.digest());
+        if (isBound && !isMatch && opening.sequence() > expectedSequence) {
+            forwarder.log.printLine("another process has sent as '" + sender + "' to '" + mailbox
+                    + "', so unacknowledged messages may arrive twice");
+        } else if (refusal != null) {
+            forwarder.log.printLine("mailbox '" + mailbox + "' accepts the messages of '" + sender + "' again");
+        }
+        refusal = null;
+        nextReportMs = 0;
+        isBound = true;
+        saveState();
+        forwarder.spool.runAfterSync(() -> {
+            isOpening = false;
+            delivery = new Delivery(forwarder, this, queue, cursor, instance);
+            onCursorAdvanced();
+        });
+    }
+
+    private void onOpeningFailed(Failure failure) {
+        long nowMs = forwarder.readTimeMs();
+        isOpening = false;
+        nextOpenMs = nowMs + RETRY_DELAY_MS;
+        if (!failure.code().isRetryable() && !INSTANCE_ERRORS.contains(failure.code())) {
+            if (keptIndex <= cursor.index) {
+                removeChannel();
+                while (!waiters.isEmpty()) {
+                    waiters.removeFirst().listener().onSettled(failure);
+                }
+                return;
+            }
+            refusal = failure;
+        }
+        if (getBacklog() > 0 && nowMs >= nextReportMs) {
+            nextReportMs = nowMs + REPORT_INTERVAL_MS;
+            forwarder.log.printLine("keeping " + getBacklog() + " messages of '" + sender + "' for '" + mailbox + "': "
+                    + failure.code() + ": " + failure.message());
+        }
+    }
+
+    private void removeChannel() {
+        isRemoved = true;
+        if (delivery != null) {
+            delivery.cancel();
+            delivery = null;
+        }
+        queue.deleteQueue();
+        forwarder.states.remove(Long.toString(queue.getId()));
+        forwarder.removeChannel(sender, mailbox);
+    }
+}

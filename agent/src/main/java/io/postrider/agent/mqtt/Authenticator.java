@@ -1,0 +1,126 @@
+package io.postrider.agent.mqtt;
+
+import io.postrider.agent.forward.ClusterLink;
+import io.postrider.agent.spool.Spool;
+import io.postrider.agent.spool.SpoolTable;
+import io.postrider.agent.support.AgentLoop;
+import io.postrider.client.PostriderClient;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.transport.ClusterFile;
+import io.postrider.transport.TokenSigner;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the tokens of devices. The agent lacks the key that signs them, so it presents each to the cluster. It stores the hashes
+ * of the valid ones, which admits their devices while the cluster is unreachable.
+ */
+final class Authenticator implements AutoCloseable {
+    private static final long RECHECK_INTERVAL_MS = 60_000;
+    private static final long CONNECT_TIMEOUT_MS = 3000;
+    private static final int THREAD_COUNT = 4;
+    private static final int MAX_PENDING_COUNT = 1024;
+
+    private final AgentLoop loop;
+    private final ClusterFile cluster;
+    private final SpoolTable<DeviceToken> validTokens;
+    private final BiConsumer<DeviceToken, Failure> onRevoked;
+    private final Map<String, CompletableFuture<Verdict>> pendingChecks = new HashMap<>();
+    private final Map<String, Long> lastCheckTimes = new HashMap<>();
+    private final ExecutorService threads =
+            Executors.newFixedThreadPool(THREAD_COUNT, AgentLoop.createThreadFactory("agent-tokens"));
+
+    /** Exactly one component is null. */
+    record Verdict(@Nullable DeviceToken token, @Nullable Failure refusal) {}
+
+    Authenticator(AgentLoop loop, Spool spool, ClusterFile cluster, BiConsumer<DeviceToken, Failure> onRevoked) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.onRevoked = onRevoked;
+        validTokens = spool.openTable(SpoolTable.Id.TOKENS, DeviceToken.class);
+    }
+
+    /** The result completes on the loop, and at once for a known token. That is checked again in the background once a minute. */
+    CompletableFuture<Verdict> checkToken(String secret) {
+        String hash = computeHash(secret);
+        DeviceToken token = validTokens.get(hash);
+        if (token == null) {
+            return startCheck(secret, hash);
+        }
+        if (Math.abs(System.currentTimeMillis() - lastCheckTimes.getOrDefault(hash, 0L)) >= RECHECK_INTERVAL_MS) {
+            var _ = startCheck(secret, hash);
+        }
+        return CompletableFuture.completedFuture(new Verdict(token, null));
+    }
+
+    private CompletableFuture<Verdict> startCheck(String secret, String hash) {
+        if (secret.isEmpty() || secret.length() > TokenSigner.MAX_TOKEN_LENGTH) {
+            return refuseToken(ErrorCode.UNAUTHORIZED, "the password is not a device token");
+        }
+        if (pendingChecks.size() >= MAX_PENDING_COUNT) {
+            return refuseToken(ErrorCode.UNAVAILABLE, MAX_PENDING_COUNT + " tokens are waiting for the cluster");
+        }
+        return pendingChecks.computeIfAbsent(
+                hash,
+                _ -> CompletableFuture.supplyAsync(() -> askCluster(secret), threads)
+                        .thenApplyAsync(verdict -> recordVerdict(hash, verdict), loop));
+    }
+
+    private static CompletableFuture<Verdict> refuseToken(ErrorCode code, String message) {
+        return CompletableFuture.completedFuture(new Verdict(null, new Failure(code, message)));
+    }
+
+    private Verdict recordVerdict(String hash, Verdict verdict) {
+        pendingChecks.remove(hash);
+        DeviceToken knownToken = validTokens.get(hash);
+        Failure refusal = verdict.refusal();
+        if (verdict.token() != null && knownToken == null) {
+            validTokens.put(hash, verdict.token());
+        } else if (knownToken != null && refusal != null && refusal.code() == ErrorCode.UNAUTHORIZED) {
+            validTokens.remove(hash);
+            onRevoked.accept(knownToken, refusal);
+        }
+        lastCheckTimes.compute(hash, (_, _) -> validTokens.get(hash) == null ? null : System.currentTimeMillis());
+        return verdict;
+    }
+
+    /** The handshake checks the signature, and a request the revocations. Opening a sender changes no mailbox. */
+    private Verdict askCluster(String secret) {
+        try {
+            PostriderClient client = PostriderClient.connect(cluster.withDeviceToken(secret), CONNECT_TIMEOUT_MS);
+            try {
+                client.openSender("token-check").join();
+            } finally {
+                client.abort();
+            }
+            return new Verdict(TokenSigner.readUnverifiedToken(secret), null);
+        } catch (RuntimeException exception) {
+            return new Verdict(null, ClusterLink.describeFailure(exception));
+        }
+    }
+
+    private static String computeHash(String secret) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

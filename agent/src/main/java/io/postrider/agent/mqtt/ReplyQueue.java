@@ -1,0 +1,99 @@
+package io.postrider.agent.mqtt;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.mqtt.MqttMessage;
+import io.netty.handler.ssl.SslHandler;
+import io.postrider.agent.support.AgentLoop;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the packets of one connection in the order of their causes (MQTT 4.6), although they become ready in any order. */
+final class ReplyQueue {
+    private static final long CLOSE_TIMEOUT_MS = 5000;
+
+    private final AgentLoop loop;
+    private final Channel channel;
+    private final Runnable onFlushed;
+    private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+    private boolean isFlushScheduled;
+    private boolean hasSentPacket;
+
+    /** A position in the queue. */
+    final class Reply {
+        private @Nullable MqttMessage packet;
+        private boolean isReady;
+        private boolean closesConnection;
+
+        /** A null packet only releases the position. */
+        void complete(@Nullable MqttMessage newPacket) {
+            packet = newPacket;
+            isReady = true;
+            if (!isFlushScheduled && replies.peekFirst() == this) {
+                isFlushScheduled = true;
+                loop.execute(ReplyQueue.this::flushReplies);
+            }
+        }
+
+        void completeAndClose(@Nullable MqttMessage lastPacket) {
+            closesConnection = true;
+            complete(lastPacket);
+            // An earlier reply may wait for the cluster, or the client may not read.
+            var _ = loop.schedule(CLOSE_TIMEOUT_MS, () -> {
+                var _ = channel.close();
+            });
+        }
+    }
+
+    ReplyQueue(AgentLoop loop, Channel channel, Runnable onFlushed) {
+        this.loop = loop;
+        this.channel = channel;
+        this.onFlushed = onFlushed;
+    }
+
+    Reply addReply() {
+        Reply reply = new Reply();
+        replies.add(reply);
+        return reply;
+    }
+
+    /** Sends {@code packet} ahead of the queue, but never ahead of CONNACK. */
+    void sendEarly(MqttMessage packet) {
+        if (hasSentPacket) {
+            var _ = channel.writeAndFlush(packet, channel.voidPromise());
+        } else {
+            addReply().complete(packet);
+        }
+    }
+
+    int getSize() {
+        return replies.size();
+    }
+
+    /** Closing a socket that has unread input would reset it, which can discard the last packets. */
+    private void shutDownOutput() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        var _ = (tls == null ? channel.newSucceededFuture() : tls.closeOutbound()).addListener(_ -> {
+            var _ = ((DuplexChannel) channel).shutdownOutput();
+        });
+    }
+
+    private void flushReplies() {
+        while (channel.isActive() && !replies.isEmpty() && replies.getFirst().isReady) {
+            Reply reply = replies.removeFirst();
+            if (reply.packet != null) {
+                hasSentPacket = true;
+                var _ = channel.write(reply.packet, channel.voidPromise());
+            }
+            if (reply.closesConnection) {
+                // isFlushScheduled stays set, so nothing follows.
+                var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> shutDownOutput());
+                return;
+            }
+        }
+        isFlushScheduled = false;
+        channel.flush();
+        onFlushed.run();
+    }
+}

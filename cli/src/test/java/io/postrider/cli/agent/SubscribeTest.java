@@ -1,0 +1,123 @@
+package io.postrider.cli.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.MailboxDescription;
+import io.postrider.protocol.model.Target;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SubscribeTest extends AgentFixture {
+    private static final String TOPIC = "0007" + RawClient.formatHex("lab/rig");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-V 311 -q 0", "-V 311 -q 1", "-V 5 -q 2"})
+    void mosquittoReceivesEachCommandOnce(String options) throws Exception {
+        startAgent();
+        sendCommands("start", Map.of("celsius", 85), new byte[] {'a', 'b'});
+        assertThat(runMosquitto("mosquitto_sub -i probe -t lab/rig -C 3 " + options))
+                .isEqualTo("start\n{\"celsius\":85}\nab\n");
+    }
+
+    @Test
+    void cleanSessionDoesNotReceiveAcknowledgedCommandsAgain() throws Exception {
+        startAgent();
+        for (int index = 0; index < 3; index++) {
+            sendCommands(index);
+            RawClient device = connectDevice(4, "probe" + index / 2, false);
+            assertThat(device.subscribeTopic("lab/rig", 1)).isEqualTo("01");
+            String packet = device.readPacket();
+            assertThat(packet).matches("32" + TOPIC + "....3" + index);
+            device.writePacket(0x40, getPacketId(packet));
+            device.writePacket(0xE0);
+            assertThat(device.readPacket()).isEqualTo(RawClient.CLOSED);
+            waitUntil(() -> listSubscriptions().isEmpty());
+        }
+    }
+
+    @Test
+    void qos2CommandContinuesAtItsStepAfterEachKill() throws Exception {
+        startAgent();
+        RawClient device = connectDevice(4, "probe", true);
+        assertThat(device.subscribeTopic("lab/rig", 2)).isEqualTo("02");
+        sendCommands(1, 2);
+        String packet = device.readPacket();
+        assertThat(packet).matches("34" + TOPIC + "....31");
+        int packetId = getPacketId(packet);
+
+        restartAgent();
+        device = connectDevice(4, "probe", true);
+        assertThat(device.readPacket()).isEqualTo("3c" + packet.substring(2));
+        device.writePacket(0x50, packetId);
+        assertThat(device.readPacket()).isEqualTo("62%04x".formatted(packetId));
+
+        restartAgent();
+        client.moveMailbox(Selector.of("rig"), Target.ofSite("site-1")).join();
+        device = connectDevice(4, "probe", true);
+        assertThat(device.readPacket()).isEqualTo("62%04x".formatted(packetId));
+        device.writePacket(0x70, packetId);
+        assertThat(device.readPacket()).matches("34" + TOPIC + "....32");
+    }
+
+    @Test
+    void subscriptionContinuesInALaterMailboxOfTheSameName() throws Exception {
+        startAgent();
+        RawClient device = connectDevice(4, "probe", true);
+        device.subscribeTopic("lab/rig", 1);
+        for (int index = 0; index < 2; index++) {
+            sendCommands(index);
+            String packet = device.readPacket();
+            assertThat(packet).endsWith("3" + index);
+            device.writePacket(0x40, getPacketId(packet));
+            client.deleteMailbox(Selector.of("rig"), true).join();
+            client.createMailbox("rig").join();
+        }
+    }
+
+    @Test
+    void durableSubscriptionEndsWithItsSession() throws Exception {
+        startAgent();
+        RawClient persistent = connectDevice(4, "persistent", true);
+        persistent.subscribeTopic("lab/rig", 1);
+        connectDevice(4, "clean", false).subscribeTopic("lab/rig", 1);
+        waitUntil(() -> listSubscriptions().size() == 2);
+
+        restartAgent();
+        waitUntil(() -> listSubscriptions().equals(List.of("persistent:lab/rig")));
+        persistent = connectDevice(4, "persistent", true);
+        persistent.writePacket(0xA2, 5, "lab/rig");
+        assertThat(persistent.readPacket()).isEqualTo("b00005");
+        waitUntil(() -> listSubscriptions().isEmpty());
+    }
+
+    @Test
+    void refusedSubscriptionGetsItsReasonCode() throws Exception {
+        startAgent();
+        RawClient device = connectDevice(5, "probe", false);
+        assertThat(device.subscribeTopic("other", 1)).isEqualTo("8f");
+        assertThat(device.subscribeTopic("lab/missing", 1)).isEqualTo("8f");
+        assertThat(device.subscribeTopic("lab/+", 1)).isEqualTo("a2");
+        assertThat(connectDevice(4, "probe", false).subscribeTopic("lab/missing", 1))
+                .isEqualTo("80");
+    }
+
+    private void sendCommands(Object... bodies) {
+        for (Object body : bodies) {
+            client.sendMessage("rig", body).join();
+        }
+    }
+
+    private List<String> listSubscriptions() {
+        return client.describeMailbox("rig").join().orElseThrow().description().subscriptions().stream()
+                .map(MailboxDescription.Subscription::name)
+                .toList();
+    }
+
+    private static int getPacketId(String publication) {
+        return Integer.parseInt(publication.substring(2 + TOPIC.length(), 6 + TOPIC.length()), 16);
+    }
+}
