@@ -124,7 +124,9 @@ public class Inbox {
     /** Before format 4, the body of an uncertain tick is the ordinal of its {@code uncertainty}. */
     public void addTick(EventTimes times, long tickMs, Uncertainty uncertainty) {
         byte[] body = uncertainty == Uncertainty.NONE ? Slice.EMPTY.array() : new byte[] {(byte) uncertainty.ordinal()};
-        addReference(store.addEvent(Handler.TIMER, times, tickMs, Slice.EMPTY.array(), body, 0, body.length));
+        // The sequence 0 denotes a postponement, and a device can supply any time.
+        long sequence = tickMs == 0 ? 1 : tickMs;
+        addReference(store.addEvent(Handler.TIMER, times, sequence, Slice.EMPTY.array(), body, 0, body.length));
     }
 
     /** Adds a tick without a time, at which the groups postpone the timers of {@code senderHash}. */
