@@ -102,17 +102,29 @@ public final class RecoverCommand implements Runnable {
     }
 
     private void abandonSite(String site) {
-        var out = connection.getOutput().out();
         AtomicInteger lostCount = new AtomicInteger();
+        AtomicInteger rolledBackCount = new AtomicInteger();
         connection
                 .getClient()
-                .abandonSite(site, names -> {
-                    names.forEach(name -> out.println("Lost mailbox " + Output.escapeControlCharacters(name)));
-                    out.flush();
-                    lostCount.addAndGet(names.size());
-                })
+                .abandonSite(
+                        site,
+                        names -> printNames("Lost mailbox ", names, lostCount),
+                        names -> printNames("Possibly rolled back mailbox ", names, rolledBackCount))
                 .join();
-        out.println("Abandoned site " + site + ", and deleted " + lostCount + " lost mailboxes");
+        connection
+                .getOutput()
+                .out()
+                .println("Abandoned site " + site + ", and deleted " + lostCount + " lost mailboxes"
+                        + (rolledBackCount.get() == 0
+                                ? ""
+                                : "; " + rolledBackCount + " more may lack their last acknowledged changes"));
+    }
+
+    private void printNames(String prefix, List<String> names, AtomicInteger totalCount) {
+        var out = connection.getOutput().out();
+        names.forEach(name -> out.println(prefix + Output.escapeControlCharacters(name)));
+        out.flush();
+        totalCount.addAndGet(names.size());
     }
 
     /** Returns the shards that have no leader in any poll, because a busy leader can miss a single poll. */

@@ -565,11 +565,14 @@ public class ClusterClient {
      * Gives up a site that is permanently off, and deletes the mailboxes that have no replica elsewhere. Repeat it after a failure.
      *
      * @param lostNameListener receives the names of those mailboxes in batches, before they are deleted, and must not block
+     * @param rolledBackNameListener likewise receives the mailboxes that this call has recovered from a minority of their replicas
      */
-    public final CompletableFuture<Void> abandonSite(String site, Consumer<List<String>> lostNameListener) {
+    public final CompletableFuture<Void> abandonSite(
+            String site, Consumer<List<String>> lostNameListener, Consumer<List<String>> rolledBackNameListener) {
         return runner.runCall("abandonSite", options, call -> {
             call.setAbortHandler(failure -> new PostriderException(failure, true));
-            call.setStep(new ClusterAdmin(router, call::finish).abandonSite(site, lostNameListener, call::finish));
+            call.setStep(new ClusterAdmin(router, call::finish)
+                    .abandonSite(site, lostNameListener, rolledBackNameListener, call::finish));
         });
     }
 

@@ -168,8 +168,11 @@ public final class ClusterAdmin {
 
     /** Gives up {@code site}, which must be off. {@code lostNameListener} receives the names of its mailboxes before they are freed. */
     public Cancellable abandonSite(
-            String site, Consumer<List<String>> lostNameListener, Consumer<@Nullable Failure> callback) {
-        return new SiteAbandonment(this, router, site, lostNameListener, callback).start();
+            String site,
+            Consumer<List<String>> lostNameListener,
+            Consumer<List<String>> rolledBackNameListener,
+            Consumer<@Nullable Failure> callback) {
+        return new SiteAbandonment(this, router, site, lostNameListener, rolledBackNameListener, callback).start();
     }
 
     Cancellable collectReports(boolean isDetailed, Consumer<StatusBuilder> callback) {

@@ -20,6 +20,7 @@ import io.postrider.routing.access.Router;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +39,9 @@ final class SiteAbandonment {
     private final Router router;
     private final String site;
     private final Consumer<List<String>> lostNameListener;
+    private final Consumer<List<String>> rolledBackNameListener;
     private final Consumer<@Nullable Failure> callback;
+    private final Set<Integer> forcedShardIds = new HashSet<>();
     private final CancellableSlot slot = new CancellableSlot();
 
     SiteAbandonment(
@@ -46,11 +49,13 @@ final class SiteAbandonment {
             Router router,
             String site,
             Consumer<List<String>> lostNameListener,
+            Consumer<List<String>> rolledBackNameListener,
             Consumer<@Nullable Failure> callback) {
         this.admin = admin;
         this.router = router;
         this.site = site;
         this.lostNameListener = lostNameListener;
+        this.rolledBackNameListener = rolledBackNameListener;
         this.callback = callback;
     }
 
@@ -108,7 +113,11 @@ final class SiteAbandonment {
         callShard(
                 ShardIds.CATALOG,
                 request,
-                _ -> recoverShards(_ -> true, (latest, leaderlessIds, _) -> reconcileMailboxes(latest, leaderlessIds)));
+                _ -> recoverShards(_ -> true, (latest, leaderlessIds, _) -> {
+                    forcedShardIds.removeIf(
+                            shardId -> !ShardIds.isDataShard(shardId) || leaderlessIds.contains(shardId));
+                    reconcileMailboxes(latest, leaderlessIds);
+                }));
     }
 
     /** The catalog ignores the replacement of a shard that has a member at another site. */
@@ -137,17 +146,24 @@ final class SiteAbandonment {
 
     private void recoverShards(IntPredicate isAwaited, ShardRecovery.Listener listener) {
         slot.setStep(
-                new ShardRecovery(admin, router, RecoveryMode.ACCEPT_DATA_LOSS, isAwaited, this::isPermitted, listener)
+                new ShardRecovery(admin, router, RecoveryMode.ACCEPT_DATA_LOSS, isAwaited, this::admitStage, listener)
                         .start());
     }
 
-    /** A shard whose quorum is at other sites loses nothing by waiting for them. */
-    private boolean isPermitted(int shardId, RecoveryMode mode) {
+    /** Records the shards that may lose data. One whose quorum is at other sites loses nothing by waiting for them. */
+    private boolean admitStage(int shardId, RecoveryMode mode) {
         List<NodeInfo> voters = Objects.requireNonNull(getTopology().getShard(shardId))
                 .membership()
                 .voters();
         long lostCount = voters.stream().filter(this::isAtSite).count();
-        return mode == RecoveryMode.TRUST_DISKS ? lostCount > 0 : 2 * lostCount >= voters.size();
+        if (mode == RecoveryMode.TRUST_DISKS) {
+            return lostCount > 0;
+        }
+        boolean isForced = 2 * lostCount >= voters.size();
+        if (isForced) {
+            forcedShardIds.add(shardId);
+        }
+        return isForced;
     }
 
     private void reconcileMailboxes(StatusBuilder reports, Set<Integer> leaderlessIds) {
@@ -171,7 +187,7 @@ final class SiteAbandonment {
             callShard(shardId, new DirectoryRequest.ListLostNames(), response -> {
                 List<NamedLocation> entries = ((DirectoryResponse.Names) response).entries();
                 if (entries.isEmpty()) {
-                    releaseNames(shardId + 1, leaderlessIds);
+                    listRolledBackNames(shardId, "", () -> releaseNames(shardId + 1, leaderlessIds));
                 } else {
                     lostNameListener.accept(
                             entries.stream().map(NamedLocation::name).toList());
@@ -182,6 +198,29 @@ final class SiteAbandonment {
                 }
             });
         }
+    }
+
+    private void listRolledBackNames(int directoryShardId, String afterName, Runnable onDone) {
+        if (forcedShardIds.isEmpty()) {
+            onDone.run();
+            return;
+        }
+        callShard(directoryShardId, new DirectoryRequest.ListNames("*", afterName), response -> {
+            DirectoryResponse.Names page = (DirectoryResponse.Names) response;
+            List<String> names = page.entries().stream()
+                    .filter(entry -> forcedShardIds.contains(entry.location().shardId()))
+                    .map(NamedLocation::name)
+                    .toList();
+            if (!names.isEmpty()) {
+                rolledBackNameListener.accept(names);
+            }
+            String nextAfterName = page.nextAfterName();
+            if (nextAfterName == null) {
+                onDone.run();
+            } else {
+                listRolledBackNames(directoryShardId, nextAfterName, onDone);
+            }
+        });
     }
 
     private void callShard(int shardId, Request request, Consumer<Response> onSuccess) {

@@ -32,6 +32,7 @@ class AbandonedSiteTest {
     private static final String SITE = "lost";
 
     private final Set<String> lostNames = new TreeSet<>();
+    private final Set<String> rolledBackNames = new TreeSet<>();
     private ClusterFixture fixture;
     private List<SimulatedMachine> lostMachines;
 
@@ -46,6 +47,7 @@ class AbandonedSiteTest {
         abandonSite();
 
         assertThat(lostNames).containsExactly("rig");
+        assertThat(rolledBackNames).isEmpty();
         fixture.waitUntilSettled();
         createMailbox("rig", "site-0");
         assertThat(fixture.describeMailbox("rig").location().mailboxId()).isNotEqualTo(lostId);
@@ -93,6 +95,11 @@ class AbandonedSiteTest {
         abandonSite();
 
         assertThat(lostNames).isEmpty();
+        assertThat(rolledBackNames)
+                .containsExactlyElementsOf(lostMachines.stream()
+                        .filter(_ -> machineCount == 2)
+                        .map(SimulatedMachine::getName)
+                        .toList());
         fixture.waitUntilSettled();
         lostMachines.forEach(machine ->
                 assertThat(fixture.describeMailbox(machine.getName()).backlog()).isOne());
@@ -143,7 +150,7 @@ class AbandonedSiteTest {
         startCluster(1, 3, 3);
         lostMachines.subList(0, 2).forEach(SimulatedMachine::kill);
         assertThatThrownBy(this::abandonSite).hasMessageContaining("is not lost");
-        assertThatThrownBy(() -> fixture.await(fixture.getOperator().abandonSite("other", _ -> {})))
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().abandonSite("other", _ -> {}, _ -> {})))
                 .hasMessageContaining("no node is at site 'other'");
     }
 
@@ -232,7 +239,8 @@ class AbandonedSiteTest {
         movesAway.values().removeIf(move -> !move.isDone() || move.isCompletedExceptionally());
 
         for (int attempt = 0; attempt < 2; attempt++) {
-            CompletableFuture<Void> interrupted = fixture.getOperator().abandonSite(SITE, lostNames::addAll);
+            CompletableFuture<Void> interrupted =
+                    fixture.getOperator().abandonSite(SITE, lostNames::addAll, rolledBackNames::addAll);
             fixture.runFor(random.nextInt(25_000));
             interrupted.cancel(false);
             SimulatedMachine machine = fixture.getMachine(random.nextInt(6));
@@ -275,6 +283,6 @@ class AbandonedSiteTest {
     }
 
     private void abandonSite() {
-        fixture.await(fixture.getOperator().abandonSite(SITE, lostNames::addAll));
+        fixture.await(fixture.getOperator().abandonSite(SITE, lostNames::addAll, rolledBackNames::addAll));
     }
 }

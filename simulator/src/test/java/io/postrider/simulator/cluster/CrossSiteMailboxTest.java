@@ -35,7 +35,7 @@ class CrossSiteMailboxTest {
         sites.getLast().forEach(SimulatedMachine::destroy);
         fixture.sendMessage(NAME);
         List<String> lostNames = new ArrayList<>();
-        fixture.await(fixture.getOperator().abandonSite("site-3", lostNames::addAll));
+        fixture.await(fixture.getOperator().abandonSite("site-3", lostNames::addAll, lostNames::addAll));
         fixture.waitUntilSettled();
 
         assertThat(lostNames).containsExactly("rig");

@@ -170,7 +170,7 @@ class FormationTest {
         fixture.assertMessagesRetained();
         fixture.cluster.waitUntilReplicated();
         fixture.await(fixture.getOperator()
-                .abandonSite("site-0", names -> assertThat(names).isEmpty()));
+                .abandonSite("site-0", names -> assertThat(names).isEmpty(), _ -> {}));
         fixture.waitUntilSettled();
         fixture.assertMessagesRetained();
     }
