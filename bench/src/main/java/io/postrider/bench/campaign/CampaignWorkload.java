@@ -45,6 +45,11 @@ final class CampaignWorkload implements Workload<DeviceChannel> {
     }
 
     @Override
+    public boolean opensAllChannels() {
+        return plan.lab().opensAllChannels();
+    }
+
+    @Override
     public List<DeviceSpec> listDevices(Layout layout, int mailboxIndex) {
         int count = mailboxIndex < plan.lab().hotCount() ? plan.lab().hotSenderCount() : layout.devicesPerMailbox();
         List<DeviceSpec> devices = new ArrayList<>(count);

@@ -11,6 +11,7 @@ import io.postrider.bench.load.RunClock;
  * @param runSeconds the length of the only phase, over which relocations and silences are planned
  * @param hotCount the number of mailboxes, from index 0, that each get {@code hotShare} of the traffic from {@code hotSenderCount} devices
  * @param hasRetention whether the rigs keep their history
+ * @param opensAllChannels whether the channel at a device's later site opens during the set-up, instead of with its first message
  */
 public record LabSettings(
         boolean fullDigest,
@@ -20,9 +21,10 @@ public record LabSettings(
         int hotCount,
         double hotShare,
         int hotSenderCount,
-        boolean hasRetention) {
-    public static final LabSettings NONE = new LabSettings(false, 0, false, 0, 0, 0, 0, false);
-    public static final LabSettings FULL_DIGEST_ONLY = new LabSettings(true, 0, false, 0, 0, 0, 0, false);
+        boolean hasRetention,
+        boolean opensAllChannels) {
+    public static final LabSettings NONE = new LabSettings(false, 0, false, 0, 0, 0, 0, false, false);
+    public static final LabSettings FULL_DIGEST_ONLY = new LabSettings(true, 0, false, 0, 0, 0, 0, false, false);
 
     private static final int HEARTBEATS_PER_TIMEOUT = 8;
 

@@ -56,6 +56,13 @@ final class FailoverScenario extends Scenario {
             description = "Silence after which a rig raises an alarm; 0 for no timers (default: ${DEFAULT-VALUE}).")
     int watchdogSeconds = LabOptions.DEFAULT_WATCHDOG_SECONDS;
 
+    @Option(
+            names = "--region-round-trip-ms",
+            paramLabel = "N",
+            converter = PositiveInteger.OrZero.class,
+            description = "Make each of three sites a region, this far from the others (default: 0, one region).")
+    int regionRoundTripMs;
+
     private @Nullable MachineFaults faults;
 
     @Override
@@ -75,14 +82,15 @@ final class FailoverScenario extends Scenario {
         checkUsage(watchdogSeconds <= 3600, "--watchdog-seconds is " + watchdogSeconds + "; the limit is 3600");
         int machineCount = clusterOptions.getMachineCount();
         checkUsage(
-                !hasSiteFault()
+                !needsSites()
                         || (machineCount >= 3 * MachineFaults.SITE_COUNT
                                 && machineCount % MachineFaults.SITE_COUNT == 0),
-                "--machines is " + machineCount + "; region-cut and two-machines need a multiple of 3 from 9");
+                "--machines is " + machineCount
+                        + "; region-cut, two-machines, site-loss and regions need a multiple of 3 from 9");
     }
 
-    private boolean hasSiteFault() {
-        return kinds.stream().anyMatch(MachineFaults.Kind::affectsSite);
+    private boolean needsSites() {
+        return regionRoundTripMs > 0 || kinds.stream().anyMatch(MachineFaults.Kind::affectsSite);
     }
 
     private int getFaultSeconds(MachineFaults.Kind kind) {
@@ -91,8 +99,8 @@ final class FailoverScenario extends Scenario {
 
     @Override
     void configureCluster(LocalClusterOptions settings) {
-        Objects.requireNonNull(faults).configureLinks(kinds, settings);
-        if (hasSiteFault()) {
+        Objects.requireNonNull(faults).configureLinks(kinds, regionRoundTripMs, settings);
+        if (needsSites()) {
             settings.setSiteCount(MachineFaults.SITE_COUNT);
         }
     }
@@ -106,7 +114,7 @@ final class FailoverScenario extends Scenario {
                 LoadPhase.OPEN_ENDED,
                 CampaignPlan.OUTPUT_INTERVAL);
         LoadContext context = createLoadContext(cluster, BenchCluster.chooseThreadCount(phase.rate()));
-        if (kinds.contains(MachineFaults.Kind.REGION_CUT)) {
+        if (regionRoundTripMs > 0 || kinds.contains(MachineFaults.Kind.REGION_CUT)) {
             context = context.withSenderFiles(Objects.requireNonNull(faults)
                     .writeSenderFiles(cluster.findOwnedCluster().orElseThrow(), context.clusterFile()));
         }
@@ -141,7 +149,7 @@ final class FailoverScenario extends Scenario {
                 getMovesPerMinute(),
                 kind.affectsSite() ? CampaignPlan.Attachment.NONE : CampaignPlan.Attachment.SAME_CODE,
                 ZipfTraffic.MAX_SHARE,
-                new LabSettings(true, watchdogSeconds * 1000, false, runSeconds, 0, 0, 0, false));
+                new LabSettings(true, watchdogSeconds * 1000, false, runSeconds, 0, 0, 0, false, false));
     }
 
     private void measureFault(

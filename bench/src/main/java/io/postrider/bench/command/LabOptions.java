@@ -55,6 +55,12 @@ final class LabOptions {
     @Option(names = "--retention", description = "Keep the history of every rig, time reads of it, and check a sample.")
     boolean hasRetention;
 
+    @Option(
+            names = "--open-all-channels",
+            description =
+                    "Open the channels of relocated devices during the set-up. Otherwise one that relocates across a partition raises an alarm.")
+    boolean opensAllChannels;
+
     LabSettings createSettings(Scenario scenario, LoadPhase phase, int maxMailboxRate) {
         if (baseline) {
             scenario.checkUsage(
@@ -84,6 +90,7 @@ final class LabOptions {
                 count,
                 (double) rate / phase.rate(),
                 hotSenderCount,
-                hasRetention);
+                hasRetention,
+                opensAllChannels);
     }
 }

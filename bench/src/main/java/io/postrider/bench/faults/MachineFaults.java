@@ -14,11 +14,13 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The faults whose cost in latency {@code bench failover} measures. Each lasts for a given time and loses no data. */
@@ -49,10 +51,12 @@ public final class MachineFaults implements AutoCloseable {
         /** No traffic between the machines and senders of its site and all others. */
         REGION_CUT,
         /** It is killed together with another machine of its site, which takes that site's quorum. */
-        TWO_MACHINES;
+        TWO_MACHINES,
+        /** All machines of its site are killed. The site's senders continue. */
+        SITE_LOSS;
 
         public boolean affectsSite() {
-            return this == REGION_CUT || this == TWO_MACHINES;
+            return this == REGION_CUT || this == TWO_MACHINES || this == SITE_LOSS;
         }
 
         @Override
@@ -70,11 +74,21 @@ public final class MachineFaults implements AutoCloseable {
         return kinds.contains(Kind.SLOW_DISK) ? List.of(SlowDiskAgent.createJvmOption(markerDirectory)) : List.of();
     }
 
-    /** Routes the nodes' traffic through the proxy only if one of {@code kinds} needs it, because that costs CPU time. */
-    public void configureLinks(List<Kind> kinds, LocalClusterOptions settings) {
-        if (!Collections.disjoint(
-                kinds,
-                List.of(Kind.ISOLATION, Kind.LOST_LINK, Kind.SLOW_NETWORK, Kind.LOW_BANDWIDTH, Kind.REGION_CUT))) {
+    /** Routes the nodes' traffic through the proxy only if that is needed, because it costs CPU time. */
+    public void configureLinks(List<Kind> kinds, int regionRoundTripMs, LocalClusterOptions settings) {
+        settings.setRegionPerSite(regionRoundTripMs > 0);
+        proxy.setBaseDelayMicros(direction -> isSameSite(direction.sourceMachine(), direction.destinationMachine())
+                ? 0
+                : regionRoundTripMs * RunClock.MILLISECOND / 2);
+        if (regionRoundTripMs > 0
+                || !Collections.disjoint(
+                        kinds,
+                        List.of(
+                                Kind.ISOLATION,
+                                Kind.LOST_LINK,
+                                Kind.SLOW_NETWORK,
+                                Kind.LOW_BANDWIDTH,
+                                Kind.REGION_CUT))) {
             settings.setLinkRouter((source, destination) -> proxy.openRoute(
                     new PartitionProxy.Direction(source.machineIndex(), destination.machineIndex()),
                     destination.port()));
@@ -103,6 +117,9 @@ public final class MachineFaults implements AutoCloseable {
         LocalCluster processes = cluster.getProcesses();
         int nextIndex = (machineIndex + 1) % cluster.getMachineCount();
         int neighborIndex = (machineIndex + SITE_COUNT) % cluster.getMachineCount();
+        int[] siteIndexes = IntStream.range(0, cluster.getMachineCount())
+                .filter(index -> isSameSite(index, machineIndex))
+                .toArray();
         switch (kind) {
             case NONE -> {}
             case KILL -> processes.killMachine(machineIndex);
@@ -120,6 +137,7 @@ public final class MachineFaults implements AutoCloseable {
                 proxy.setBlocked(direction -> isSameSite(direction.sourceMachine(), machineIndex)
                         != isSameSite(direction.destinationMachine(), machineIndex));
             case TWO_MACHINES -> List.of(machineIndex, neighborIndex).forEach(processes::killMachine);
+            case SITE_LOSS -> Arrays.stream(siteIndexes).forEach(processes::killMachine);
         }
         RunClock.sleepUntil(endMicros);
         proxy.setBlocked(_ -> false);
@@ -127,8 +145,7 @@ public final class MachineFaults implements AutoCloseable {
         proxy.setThrottled(_ -> false);
         listMarkerFiles(processes, machineIndex).filter(Files::exists).forEach(Directories::deleteTree);
         processes.resumeMachine(machineIndex);
-        processes.restartMachine(machineIndex);
-        processes.restartMachine(neighborIndex);
+        Arrays.stream(siteIndexes).forEach(processes::restartMachine);
     }
 
     private static boolean isSameSite(int machineIndex, int otherIndex) {

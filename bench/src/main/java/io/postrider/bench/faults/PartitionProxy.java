@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ public final class PartitionProxy implements AutoCloseable {
     private final Map<Route, ServerSocket> listeners = new HashMap<>();
     private Predicate<Direction> blocked = _ -> false;
     private volatile Predicate<Direction> delayed = _ -> false;
+    private volatile ToLongFunction<Direction> baseDelayMicros = _ -> 0;
     private volatile Predicate<Direction> throttled = _ -> false;
 
     /** The traffic from one machine to another, on connections opened by either. */
@@ -54,6 +56,11 @@ public final class PartitionProxy implements AutoCloseable {
     public synchronized void setBlocked(Predicate<Direction> directions) {
         blocked = directions;
         notifyAll();
+    }
+
+    /** Sets the one-way delay that each direction has without a fault. */
+    void setBaseDelayMicros(ToLongFunction<Direction> delays) {
+        baseDelayMicros = delays;
     }
 
     /** Delays the data of {@code directions} by 100 ms. */
@@ -129,7 +136,8 @@ public final class PartitionProxy implements AutoCloseable {
                 if (length < 0) {
                     return;
                 }
-                long delayMicros = delayed.test(direction) ? DELAY_MICROS : 0;
+                long delayMicros =
+                        baseDelayMicros.applyAsLong(direction) + (delayed.test(direction) ? DELAY_MICROS : 0);
                 if (delayMicros == 0 && lastDelayedWrite.isDone()) {
                     output.write(buffer, 0, length);
                 } else {

@@ -39,13 +39,12 @@ final class SenderPool implements AutoCloseable {
         C channel = workload.createChannel(new MailboxChannel.Context(
                 layout.getDevice(mailboxIndex, device.slot()), mailboxIndex, device, handle, writer, random));
         handle.setListener(channel);
-        if (device.activity().startOffset() == 0) {
+        if (device.activity().startOffset() == 0 || workload.opensAllChannels()) {
             entry.initialMailboxes().add(handle.getMailbox());
         }
         return channel;
     }
 
-    /** The channel of a device that starts later opens under load, with its first message. */
     Stream<CompletableFuture<Void>> openInitialChannels() {
         return entries.values().stream().map(entry -> entry.sender().openChannels(entry.initialMailboxes()));
     }

@@ -25,6 +25,11 @@ public interface Workload<C extends MailboxChannel> {
         return 0;
     }
 
+    /** Returns false if the channel of a device that starts later opens under load, with its first message. */
+    default boolean opensAllChannels() {
+        return false;
+    }
+
     C createChannel(MailboxChannel.Context context);
 
     /** Decodes one output and passes it to {@code generator}. Called on several threads. */

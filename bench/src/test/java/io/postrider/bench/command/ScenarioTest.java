@@ -151,7 +151,7 @@ class ScenarioTest {
         @Test
         void failsGateWhenWatchdogOfSendingDeviceExpires() {
             Layout layout = Layout.of("false-alarm/", 1, 1, 1, List.of(Target.ANY));
-            LabSettings lab = new LabSettings(true, 32_000, false, 1, 0, 0, 0, false);
+            LabSettings lab = new LabSettings(true, 32_000, false, 1, 0, 0, 0, false, false);
             CampaignPlan plan = new CampaignPlan(layout, 1, 2, 0, 0, CampaignPlan.Attachment.NONE, 1, lab);
             // The final message follows the others after most of a heartbeat period of 4 s.
             String source = TextResources.readText("/io/postrider/bench/groups/verdict.js")

@@ -164,7 +164,7 @@ public final class LocalCluster implements AutoCloseable {
                 routesBySource.computeIfAbsent(node, this::createRoutes),
                 node.getAddress(),
                 node.getAddress(),
-                "region-0",
+                options.hasRegionPerSite ? node.site() : "region-0",
                 node.site(),
                 node.machine(),
                 controller.getLogFile().toString());

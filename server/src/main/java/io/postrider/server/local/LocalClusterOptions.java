@@ -37,6 +37,7 @@ public final class LocalClusterOptions {
     List<String> jvmOptions = List.of();
     boolean allowJavaHandlers;
     boolean detached;
+    boolean hasRegionPerSite;
     ToIntBiFunction<LocalNode, LocalNode> linkRouter = (source, destination) -> destination.port();
 
     public LocalClusterOptions(Path directory) {
@@ -58,6 +59,12 @@ public final class LocalClusterOptions {
     /** The default is 3. Machine {@code i} is at site {@code i % count}. */
     public LocalClusterOptions setSiteCount(@Nullable Integer count) {
         siteCount = count;
+        return this;
+    }
+
+    /** By default all sites are in one region. */
+    public LocalClusterOptions setRegionPerSite(boolean isEnabled) {
+        hasRegionPerSite = isEnabled;
         return this;
     }
 
