@@ -1,6 +1,7 @@
 package io.postrider.routing;
 
 import io.postrider.protocol.cluster.ShardLoad;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
@@ -34,6 +35,15 @@ public interface ClusterAccess {
 
     /** Returns whether the location of {@code mailbox} is cached and the leader there has responded recently. */
     boolean isConnectedTo(String mailbox);
+
+    @Nullable
+    MailboxLocation getCachedLocation(String mailbox);
+
+    /**
+     * Caches a {@code location} that another node has used. If it is in another region, starts the connection, and returns whether
+     * calls can leave before that is established.
+     */
+    boolean prepareRoute(String mailbox, MailboxLocation location);
 
     /**
      * Runs {@code operation} wherever {@code mailbox} is, batched with other operations.

@@ -64,6 +64,7 @@ final class LeaderTracker {
     private final EventLoop loop;
     private final RpcCaller caller;
     private final TopologySource topology;
+    private final HandshakeRelays relays;
     private final Listener listener;
     private @Nullable Membership membership;
     private @Nullable NodeInfo leader;
@@ -73,6 +74,9 @@ final class LeaderTracker {
     private long announcedAtNs;
     private Cancellable watch = Cancellable.NONE;
     private long watchedLeaderId;
+    /** Whether {@link #relay} is used only until the connection to the leader is established. */
+    private boolean isRelayingHandshake;
+
     private boolean confirmed;
     private long confirmedAtNs;
     private long lastSearchAtNs;
@@ -100,11 +104,18 @@ final class LeaderTracker {
         boolean hasOpenPoll();
     }
 
-    LeaderTracker(int shardId, EventLoop loop, RpcCaller caller, TopologySource topology, Listener listener) {
+    LeaderTracker(
+            int shardId,
+            EventLoop loop,
+            RpcCaller caller,
+            TopologySource topology,
+            HandshakeRelays relays,
+            Listener listener) {
         this.shardId = shardId;
         this.loop = loop;
         this.caller = caller;
         this.topology = topology;
+        this.relays = relays;
         this.listener = listener;
         lastSearchAtNs = loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(MIN_ROUND_INTERVAL_MS);
         relayChosenAtNs = lastSearchAtNs;
@@ -128,6 +139,36 @@ final class LeaderTracker {
 
     boolean hasLeader() {
         return leader != null;
+    }
+
+    boolean hasRemoteLeader() {
+        return leader != null && relays.isRemote(leader);
+    }
+
+    boolean isRelayingHandshake() {
+        return isRelayingHandshake;
+    }
+
+    /** Starts the connection to the assumed leader, if a relay can pass on the calls meanwhile. */
+    void relayDuringHandshake() {
+        if (leader == null || relay != null || search != null) {
+            return;
+        }
+        relay = relays.findRelay(leader, shardId);
+        if (relay != null) {
+            isRelayingHandshake = true;
+            pingDirectly(leader);
+            listener.onLeaderFound();
+        }
+    }
+
+    /** Leaves that relay one round trip before the answer to the ping would. */
+    void checkHandshake() {
+        if (isRelayingHandshake && leader != null && caller.isConnected(leader, shardId)) {
+            isRelayingHandshake = false;
+            relay = null;
+            listener.onLeaderFound();
+        }
     }
 
     /** Returns the time since the leader's last response, or the maximum if it has given none. */
@@ -210,6 +251,10 @@ final class LeaderTracker {
         caller.callNode(node, shardId, new ClusterRequest.Ping(), MAX_ROUND_INTERVAL_MS, response -> {
             if (response instanceof Response.Leading && relay != null && node.equals(leader)) {
                 adoptPath(new Path(node, null));
+            } else if (isRelayingHandshake && node.equals(leader)) {
+                // The node may have stopped, which a relay does not report. Otherwise the search confirms the relay.
+                isRelayingHandshake = false;
+                listener.onLeaderReplaced();
             }
         });
     }
@@ -222,6 +267,7 @@ final class LeaderTracker {
         }
         successor = path.node().equals(successor) ? null : successor;
         leader = path.node();
+        isRelayingHandshake &= relay != null && relay.equals(path.relay());
         relay = path.relay();
         recordResponse(path.node().id());
         listener.onLeaderFound();
@@ -289,6 +335,7 @@ final class LeaderTracker {
 
     void clearLeader() {
         leader = null;
+        isRelayingHandshake = false;
         confirmed = false;
         if (search != null && search.leaderOnly) {
             stopSearch();

@@ -74,6 +74,12 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
         onLocated();
     }
 
+    /** Sets the result of {@code GetTicket}. Call it in the task that has created this call. */
+    public void setTicket(long ticket) {
+        hadTicket = true;
+        resumeToken = ticket;
+    }
+
     Operation getOperation() {
         return operation;
     }
@@ -109,7 +115,8 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
                 callback.onPending(advanced);
             }
 
-            case OperationResult.Ticket(long ticket) -> {
+            case OperationResult.Ticket(long ticket)
+            when !(operation instanceof Operation.GetTicket) -> {
                 confirmLocation();
                 // No transmission without a ticket applies.
                 dispatched &= hadTicket;

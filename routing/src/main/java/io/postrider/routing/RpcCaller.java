@@ -65,6 +65,10 @@ public final class RpcCaller {
         return network.getPeer(node, shardId);
     }
 
+    boolean isConnected(NodeInfo node, int shardId) {
+        return network.getPeer(node, shardId).isConnected();
+    }
+
     /** Returns the nodes that were addressed last. Redirects may have named them before any topology did. */
     public Set<NodeInfo> getRecentNodes() {
         return recentNodes;

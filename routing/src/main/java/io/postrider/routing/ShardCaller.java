@@ -29,12 +29,14 @@ public final class ShardCaller {
     private final CodeUploader uploader =
             new CodeUploader((shardId, request, callback) -> getRoute(shardId).callLeader(request, callback));
     private final Int2ObjectOpenHashMap<ShardRoute> routes = new Int2ObjectOpenHashMap<>();
+    private final HandshakeRelays relays;
     private IntConsumer outageListener = _ -> {};
 
     public ShardCaller(EventLoop loop, Network network, RpcCaller caller, TopologySource topology) {
         this.loop = loop;
         this.caller = caller;
         this.topology = topology;
+        relays = new HandshakeRelays(caller, topology, routes.values());
         network.addDisconnectListener(peer -> List.copyOf(routes.values()).forEach(route -> route.onDisconnect(peer)));
     }
 
@@ -53,7 +55,12 @@ public final class ShardCaller {
         getRoute(shardId).connectToLeader();
     }
 
-    /** Returns whether {@link #connectToShard} has nothing left to do. */
+    /** Returns whether the assumed leader of {@code shardId} is in another region. */
+    public boolean isRemoteShard(int shardId) {
+        return getRoute(shardId).getTracker().hasRemoteLeader();
+    }
+
+    /** Returns whether calls no longer wait for the handshake that {@link #connectToShard} starts. */
     public boolean isConnectedToShard(int shardId) {
         return getRoute(shardId).isConnected();
     }
@@ -102,7 +109,7 @@ public final class ShardCaller {
     private ShardRoute getRoute(int shardId) {
         ShardRoute route = routes.get(shardId);
         if (route == null) {
-            route = new ShardRoute(shardId, loop, caller, topology, id -> outageListener.accept(id));
+            route = new ShardRoute(shardId, loop, caller, topology, relays, id -> outageListener.accept(id));
             routes.put(shardId, route);
         }
         return route;

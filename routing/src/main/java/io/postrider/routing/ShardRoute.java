@@ -44,12 +44,18 @@ final class ShardRoute implements LeaderTracker.Listener {
     /** Twice a decaying maximum of the response time, so that a slow shard or a long poll causes few pings. */
     private long silenceTimeoutMs = MAX_SILENCE_TIMEOUT_MS;
 
-    ShardRoute(int shardId, EventLoop loop, RpcCaller caller, TopologySource topology, IntConsumer outageListener) {
+    ShardRoute(
+            int shardId,
+            EventLoop loop,
+            RpcCaller caller,
+            TopologySource topology,
+            HandshakeRelays relays,
+            IntConsumer outageListener) {
         this.shardId = shardId;
         this.loop = loop;
         this.caller = caller;
         this.outageListener = outageListener;
-        tracker = new LeaderTracker(shardId, loop, caller, topology, this);
+        tracker = new LeaderTracker(shardId, loop, caller, topology, relays, this);
         check = new CoalescedTask(this::scheduleCheck, this::checkCalls);
         delayedTransmission = CoalescedTask.createDelayed(loop, 2, this::transmitUnsentCalls);
     }
@@ -59,6 +65,10 @@ final class ShardRoute implements LeaderTracker.Listener {
     }
 
     ShardCall callLeader(Request request, Consumer<Response> callback) {
+        if (calls.isEmpty()) {
+            tracker.relayDuringHandshake();
+        }
+        tracker.checkHandshake();
         Call call = new Call(request, callback);
         calls.add(call);
         unsentCalls.add(call);
@@ -71,7 +81,7 @@ final class ShardRoute implements LeaderTracker.Listener {
     }
 
     boolean isConnected() {
-        return tracker.getConfirmedLeader(MAX_RETRANSMIT_TIMEOUT_MS) != null;
+        return tracker.isRelayingHandshake() || tracker.getConfirmedLeader(MAX_RETRANSMIT_TIMEOUT_MS) != null;
     }
 
     void connectToLeader() {

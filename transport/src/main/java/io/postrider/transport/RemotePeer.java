@@ -55,6 +55,11 @@ final class RemotePeer implements Peer {
         return connection == null || connection.isWritable();
     }
 
+    @Override
+    public boolean isConnected() {
+        return connection != null && connection.isAuthenticated();
+    }
+
     /** Replication can occupy a node's connection indefinitely, which must not stop its retransmissions. */
     @Override
     public boolean hasSlowTransfer() {

@@ -40,9 +40,17 @@ public sealed interface ClusterRequest extends Request {
     @Tag(250)
     record CallWitness(DataRequest request) implements ClusterRequest {}
 
-    /** Answered at once: {@code Done} by the leader of the addressed shard, and {@code NotLeader} by any other node. */
+    /**
+     * Answered at once: {@code Leading} by the leader of the addressed shard, and {@code NotLeader} by any other node.
+     *
+     * @param precedesMove whether the leader should prepare for a reservation
+     */
     @Tag(71)
-    record Ping() implements ClusterRequest {}
+    record Ping(boolean precedesMove) implements ClusterRequest {
+        public Ping() {
+            this(false);
+        }
+    }
 
     /**
      * Answered with {@code TopologyChanges} by any node: current if the catalog answers that node quickly, and otherwise

@@ -11,6 +11,7 @@ import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.LimitsRevision;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
@@ -124,7 +125,7 @@ public sealed interface DataRequest extends Request {
             List<GroupSpec> groups,
             @Nullable String controller,
             List<RunSample> samples,
-            List<String> destinations,
+            List<Destination> destinations,
             int costPercent)
             implements DataRequest {
         Reserve withGroups(List<GroupSpec> newGroups) {
@@ -141,6 +142,9 @@ public sealed interface DataRequest extends Request {
                     costPercent);
         }
     }
+
+    /** {@code location} is the one that the source has cached. */
+    record Destination(String name, @Nullable MailboxLocation location) {}
 
     /**
      * Nodes only. Steps 3 and 5 of a move, answered with {@code Copied}. Chunk 0 of a higher {@code streamId} restarts

@@ -111,6 +111,10 @@ public sealed interface Operation {
     @Tag(4)
     record Locate() implements Read {}
 
+    /** Returns the {@code Ticket} for a change whose arguments the caller has yet to determine. */
+    @Tag(143)
+    record GetTicket() implements Read {}
+
     /** Nodes only. Returns {@code Completed} unless the mailbox has applied {@code requestId} or a later request of its session. */
     @Tag(187)
     record CheckUnapplied(RequestId requestId) implements Read {}

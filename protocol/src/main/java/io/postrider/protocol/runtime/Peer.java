@@ -18,6 +18,11 @@ public interface Peer {
         return false;
     }
 
+    /** Returns false while a frame would first wait for a connection and its handshake. */
+    default boolean isConnected() {
+        return true;
+    }
+
     Role getRole();
 
     default Principal getPrincipal() {

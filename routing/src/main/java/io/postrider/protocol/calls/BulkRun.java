@@ -36,6 +36,9 @@ final class BulkRun<R> implements Cancellable {
     /** Changes nothing, since no subscription has this name, and supersedes the earlier requests of its session. */
     private static final Operation FENCE = new Operation.DeleteSubscription("");
 
+    /** A request groups the items that share an operation instance. */
+    private static final Operation GET_TICKET = new Operation.GetTicket();
+
     private final Router router;
     private final SessionPool sessions;
     private final Call<?> call;
@@ -43,6 +46,7 @@ final class BulkRun<R> implements Cancellable {
     private final Consumer<Map<String, R>> onSucceeded;
     private Function<BulkException, BulkException> exceptionMapper = Function.identity();
     private @Nullable RequestId firstRequestId;
+    private Cancellable sharedStep = Cancellable.NONE;
     private Cancellable expiryTimer = Cancellable.NONE;
     private long lastSequence;
     private int doneCount;
@@ -66,6 +70,11 @@ final class BulkRun<R> implements Cancellable {
     /** Lets a call that consists of several runs describe all its mailboxes in the exception of this one. */
     void setExceptionMapper(Function<BulkException, BulkException> mapper) {
         exceptionMapper = mapper;
+    }
+
+    /** Sets work for several items, which is cancelled when the call ends. */
+    void setSharedStep(Cancellable step) {
+        sharedStep = step;
     }
 
     /** Calls {@code action} for each item with a valid name. The action must eventually finish its item. */
@@ -104,6 +113,7 @@ final class BulkRun<R> implements Cancellable {
     @Override
     public void cancel() {
         cancelled = true;
+        sharedStep.cancel();
         expiryTimer.cancel();
         if (doneCount < items.size()) {
             items.forEach(Item::cancelStep);
@@ -198,6 +208,9 @@ final class BulkRun<R> implements Cancellable {
         private @Nullable PostriderException error;
         private RequestId unansweredRequestId = RequestId.NONE;
         private long lastAnswerAtNs;
+        /** The ticket for the next change, or 0. */
+        private long ticket;
+
         private int requestCount;
         private boolean changed;
         private boolean finished;
@@ -271,7 +284,20 @@ final class BulkRun<R> implements Cancellable {
             RequestId id = operation instanceof Operation.Deduplicated ? allocateRequestId() : RequestId.NONE;
             unansweredRequestId = id;
             lastAnswerAtNs = call.getLoop().getNanoTime();
-            step = startOperation(id, operation, callback);
+            OperationCall operationCall = startOperation(id, operation, callback);
+            if (ticket != 0) {
+                operationCall.setTicket(ticket);
+                ticket = 0;
+            }
+            step = operationCall;
+        }
+
+        /** Saves the next change its first round trip, and leaves the report of a failure to that change. */
+        void prefetchTicket(Runnable onDone) {
+            step = startOperation(RequestId.NONE, GET_TICKET, (_, ticketResult) -> {
+                ticket = ticketResult instanceof OperationResult.Ticket issued ? issued.ticket() : 0;
+                onDone.run();
+            });
         }
 
         private OperationCall startOperation(

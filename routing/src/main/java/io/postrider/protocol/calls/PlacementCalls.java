@@ -22,7 +22,6 @@ import io.postrider.protocol.rpc.Refusals;
 import io.postrider.routing.CreationDispatcher;
 import io.postrider.routing.CreationShape;
 import io.postrider.routing.access.Router;
-import io.postrider.routing.placement.TargetResolver;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -60,7 +59,7 @@ final class PlacementCalls {
     /** A name may be listed twice with the same groups and controller, as it may be created twice. */
     void createMailboxes(Call<Void> call, List<MailboxSpec> specs) {
         Map<String, MailboxSpec> specsByName = HashMap.newHashMap(specs.size());
-        SharedResolutions resolutions = new SharedResolutions(router.getTargets(), 1);
+        SharedResolutions resolutions = new SharedResolutions(router.getTargets(), false);
         // One request carries one set of code, so mailboxes with equal code are made adjacent.
         Map<CreationShape, List<SelectedMailbox>> mailboxesByCode = new LinkedHashMap<>();
         for (MailboxSpec spec : specs) {
@@ -87,6 +86,7 @@ final class PlacementCalls {
                 .flatMap(sameCode -> orderByTarget(sameCode, specsByName).stream())
                 .toList();
         BulkRun<OperationResult> run = new BulkRun<>(router, sessions, call, mailboxes, _ -> call.complete(null));
+        run.setSharedStep(resolutions);
         run.startItems(
                 item -> createMailbox(item, Objects.requireNonNull(specsByName.get(item.getName())), resolutions));
     }
@@ -128,10 +128,15 @@ final class PlacementCalls {
             Call<Map<String, OperationResult.Located>> call,
             List<SelectedMailbox> mailboxes,
             Function<String, Target> targetByName) {
-        SharedResolutions resolutions = new SharedResolutions(router.getTargets(), TargetResolver.MIN_MOVE_PROBE_COUNT);
+        SharedResolutions resolutions = new SharedResolutions(router.getTargets(), true);
         mailboxes.forEach(mailbox -> resolutions.countItem(targetByName.apply(mailbox.name())));
         BulkRun<OperationResult.Located> run = new BulkRun<>(router, sessions, call, mailboxes, call::complete);
-        run.startItems(item -> new ItemMove(item, targetByName.apply(item.getName()), resolutions).startAttempt());
+        run.setSharedStep(resolutions);
+        run.startItems(item -> {
+            Target target = targetByName.apply(item.getName());
+            resolutions.prefetchResolution(target);
+            item.prefetchTicket(new ItemMove(item, target, resolutions)::startAttempt);
+        });
     }
 
     /** Returns the moves to each mailbox's busiest live site, by descending gain in local traffic. */

@@ -7,26 +7,37 @@ import io.postrider.routing.placement.Placement;
 import io.postrider.routing.placement.TargetResolver;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves each target of a bulk call once for all its items, and once more for each round of retries. */
-final class SharedResolutions {
+final class SharedResolutions implements Cancellable {
     private final TargetResolver resolver;
-    private final int minProbeCount;
+    private final boolean isForMoves;
     private final Map<Target, Integer> itemCounts = new HashMap<>();
-    private final Map<Key, Resolution> resolutions = new HashMap<>();
+    private final Map<Key, Resolution> resolutions = new LinkedHashMap<>();
 
     private record Key(Target target, int retryCount) {}
 
-    SharedResolutions(TargetResolver resolver, int minProbeCount) {
+    SharedResolutions(TargetResolver resolver, boolean isForMoves) {
         this.resolver = resolver;
-        this.minProbeCount = minProbeCount;
+        this.isForMoves = isForMoves;
     }
 
     void countItem(Target target) {
         itemCounts.merge(target, 1, Integer::sum);
+    }
+
+    /** Lets the first resolution of {@code target} overlap other steps. */
+    void prefetchResolution(Target target) {
+        resolutions.computeIfAbsent(new Key(target, 0), _ -> new Resolution(target));
+    }
+
+    @Override
+    public void cancel() {
+        resolutions.values().forEach(resolution -> resolution.step.cancel());
     }
 
     /** Calls one of the callbacks, at once if the result is known. */
@@ -42,8 +53,7 @@ final class SharedResolutions {
         } else if (resolution.failure != null) {
             onFailed.accept(resolution.failure);
         } else {
-            // The items of a call are only ever cancelled together.
-            item.setStep(resolution.step);
+            item.setStep(Cancellable.NONE);
             resolution.waiters.add(() -> resolveTarget(item, target, retryCount, onResolved, onFailed));
         }
     }
@@ -55,9 +65,12 @@ final class SharedResolutions {
         private @Nullable Failure failure;
 
         Resolution(Target target) {
-            int probeCount = Math.max(minProbeCount, itemCounts.getOrDefault(target, 0));
-            Cancellable call = resolver.resolveTarget(
-                    target, probeCount, result -> notifyWaiters(result, null), result -> notifyWaiters(null, result));
+            int probeCount = itemCounts.getOrDefault(target, 1);
+            Consumer<Placement> onResolved = result -> notifyWaiters(result, null);
+            Consumer<Failure> onFailed = result -> notifyWaiters(null, result);
+            Cancellable call = isForMoves
+                    ? resolver.resolveMoveTarget(target, probeCount, onResolved, onFailed)
+                    : resolver.resolveTarget(target, probeCount, onResolved, onFailed);
             step = () -> {
                 call.cancel();
                 waiters.clear();

@@ -228,6 +228,21 @@ public final class Router implements ClusterAccess {
         return location != null && shards.getConfirmedLeader(location.shardId(), MAX_CONNECTION_SILENCE_MS) != null;
     }
 
+    @Override
+    public @Nullable MailboxLocation getCachedLocation(String mailbox) {
+        return locator.getCachedLocation(mailbox);
+    }
+
+    @Override
+    public boolean prepareRoute(String mailbox, MailboxLocation location) {
+        locator.suggestLocation(mailbox, location);
+        if (!shards.isRemoteShard(location.shardId())) {
+            return false;
+        }
+        shards.connectToShard(location.shardId());
+        return shards.isConnectedToShard(location.shardId());
+    }
+
     /** Like {@link #callShard}, but also retries after an {@code UNAVAILABLE} failure. */
     public Cancellable callUntilAvailable(int shardId, Request request, Consumer<Response> callback) {
         return shards.callUntilAvailable(shardId, request, callback);
@@ -250,9 +265,9 @@ public final class Router implements ClusterAccess {
                 callback.onResult(resultId, result);
             }
         };
-        slot.setStep(targets.resolveTarget(
+        slot.setStep(targets.resolveMoveTarget(
                 target,
-                TargetResolver.MIN_MOVE_PROBE_COUNT,
+                1,
                 placement -> slot.setStep(execute(mailbox, mailboxId, requestId, placement.assignMove(), onResult)),
                 // An earlier owner of the outbox may have sent the move, so the mailbox must log the refusal.
                 failure ->

@@ -36,7 +36,7 @@ import java.util.function.ToDoubleFunction;
  */
 public final class TargetResolver {
     /** Enough probes to find a machine with headroom. */
-    public static final int MIN_MOVE_PROBE_COUNT = 4;
+    private static final int MIN_MOVE_PROBE_COUNT = 4;
 
     private static final int MAX_TOPOLOGY_AGE_MS = 2000;
     private static final int MAX_LEADER_AGE_MS = 500;
@@ -68,6 +68,15 @@ public final class TargetResolver {
     public Cancellable resolveTarget(
             Target target, int probeCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
         return new Resolution(target, probeCount, ShardIds.CATALOG, onResolved, onFailed).start();
+    }
+
+    /** Like {@link #resolveTarget}, and the probed leaders prepare for the moves. */
+    public Cancellable resolveMoveTarget(
+            Target target, int moveCount, Consumer<Placement> onResolved, Consumer<Failure> onFailed) {
+        int probeCount = Math.max(MIN_MOVE_PROBE_COUNT, moveCount);
+        Resolution resolution = new Resolution(target, probeCount, ShardIds.CATALOG, onResolved, onFailed);
+        resolution.precedesMove = true;
+        return resolution.start();
     }
 
     /** Resolves {@code site}, starting with the pack of {@code shardId}. A failure is not reported. */
@@ -138,6 +147,9 @@ public final class TargetResolver {
         private int retryCount;
         private boolean probesOtherShards;
         private boolean hasRequestedShard;
+        private boolean precedesMove;
+        private boolean awaitsTopology;
+        private boolean areProbesDone;
         private boolean refreshed;
         private boolean cancelled;
 
@@ -155,8 +167,22 @@ public final class TargetResolver {
             this.onFailed = onFailed;
         }
 
+        /** The topology rarely changes, so the probes overlap its refresh, and are repeated if it has. */
         Resolution start() {
-            runWithRecentTopology(this::probeShards);
+            long version = topology.getSnapshot().getVersion();
+            awaitsTopology = true;
+            runWithRecentTopology(() -> {
+                awaitsTopology = false;
+                if (version == 0 || version != topology.getSnapshot().getVersion()) {
+                    cancelSteps();
+                    probeShards();
+                } else if (areProbesDone && !cancelled) {
+                    chooseShards();
+                }
+            });
+            if (version != 0) {
+                probeShards();
+            }
             return this;
         }
 
@@ -179,7 +205,7 @@ public final class TargetResolver {
                 boolean needsLoad = probedIds.size() > 1 && sample.isExpired(loop.getNanoTime());
                 if (!recordLeader(shardId) || needsLoad || retryCount > 0) {
                     openProbeCount++;
-                    pendingSteps.add(shards.callShard(shardId, new ClusterRequest.Ping(), response -> {
+                    pendingSteps.add(shards.callShard(shardId, new ClusterRequest.Ping(precedesMove), response -> {
                         recordLeader(shardId);
                         if (response instanceof Response.Leading leading) {
                             sample.offerLoad(leading.load(), loop.getNanoTime());
@@ -232,6 +258,10 @@ public final class TargetResolver {
 
         private void chooseShards() {
             cancelSteps();
+            areProbesDone = true;
+            if (awaitsTopology) {
+                return;
+            }
             TargetShards matches = findShards(scope);
             List<Integer> preferred = filterLiveShards(matches.preferredIds);
             List<Integer> destinations = preferred.isEmpty() ? filterLiveShards(matches.otherIds) : preferred;

@@ -13,6 +13,7 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.topology.Topology;
@@ -175,12 +176,9 @@ class ClusterClientTest {
 
         assertThat(cluster.requests)
                 .filteredOn(DataRequest.Execute.class::isInstance)
-                .map(request -> ((DataRequest.Execute) request)
-                        .groups()
-                        .getFirst()
-                        .items()
-                        .getFirst())
-                .map(item -> item.requestId().sequence())
+                .map(request -> ((DataRequest.Execute) request).groups().getFirst())
+                .filteredOn(group -> !(group.operation() instanceof Operation.GetTicket))
+                .map(group -> group.items().getFirst().requestId().sequence())
                 .containsExactly(1L, 2L, RequestId.NONE.sequence(), 3L);
     }
 

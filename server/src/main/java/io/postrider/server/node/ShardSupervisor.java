@@ -230,7 +230,13 @@ final class ShardSupervisor {
 
     void onRequest(ClusterRequest request, Consumer<Response> responder) {
         switch (request) {
-            case ClusterRequest.Ping _ when shard.isLeader() -> answerPing(responder);
+            case ClusterRequest.Ping ping
+            when shard.isLeader() -> {
+                if (ping.precedesMove()) {
+                    controllers.prefetchLease();
+                }
+                answerPing(responder);
+            }
             case ClusterRequest.Ping _ -> {
                 // Callers ping followers when the leader does not respond.
                 replica.probeLeader();

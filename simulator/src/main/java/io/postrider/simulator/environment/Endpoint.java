@@ -122,6 +122,11 @@ public final class Endpoint implements Network {
         }
 
         @Override
+        public boolean isConnected() {
+            return link != null && link.isEstablished();
+        }
+
+        @Override
         public Role getRole() {
             return Role.NODE;
         }

@@ -25,6 +25,9 @@ final class Link implements Peer {
     /** The peer under which {@code source} knows {@code destination}. */
     private final Peer handle;
 
+    /** Frames wait for the handshake until this time. */
+    private long establishedNanos;
+
     private long lastDeliveryNanos;
     private long congestionEndNanos;
     private boolean open = true;
@@ -35,6 +38,8 @@ final class Link implements Peer {
         this.destination = destination;
         this.handle = handle;
         scheduler = source.network.scheduler;
+        establishedNanos = scheduler.getNowNanos()
+                + source.network.getHandshakeNanos(source.process.host, destination.process.host);
         reverse = new Link(this);
         source.links.add(this);
     }
@@ -50,6 +55,10 @@ final class Link implements Peer {
 
     boolean isOpen() {
         return open;
+    }
+
+    boolean isEstablished() {
+        return open && scheduler.getNowNanos() >= establishedNanos;
     }
 
     void closeConnection() {
@@ -78,7 +87,9 @@ final class Link implements Peer {
         }
         RandomGenerator random = scheduler.getRandom();
         long latencyNanos = source.network.getLatencyNanos(source.process.host, destination.process.host);
-        long deliveryNanos = scheduler.getNowNanos() + latencyNanos + random.nextLong(latencyNanos);
+        long deliveryNanos = Math.max(scheduler.getNowNanos(), establishedNanos)
+                + latencyNanos
+                + random.nextLong(source.network.hasRegionJitter ? latencyNanos : source.network.latencyNanos);
         Slice[] frameParts = parts.clone();
         if (scheduler.drawChance(faults.congestion())) {
             congestionEndNanos = scheduler.getNowNanos() + random.nextLong(MAX_CONGESTION_NANOS);

@@ -14,7 +14,9 @@ public final class SimulatedNetwork {
     final Scheduler scheduler;
     NetworkFaults faults = NetworkFaults.NONE;
     long latencyNanos = 200_000;
+    boolean hasRegionJitter = true;
     private long regionLatencyNanos;
+    private int handshakeRoundTripCount;
 
     private final List<FrameFilter> filters = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
@@ -67,6 +69,20 @@ public final class SimulatedNetwork {
     /** Sets what frames between two regions add to the minimum one-way delay. */
     public void setRegionLatencyNanos(long regionLatencyNanos) {
         this.regionLatencyNanos = regionLatencyNanos;
+    }
+
+    /** Makes the delay between regions constant, so that a test can count round trips. */
+    public void removeRegionJitter() {
+        hasRegionJitter = false;
+    }
+
+    /** Sets how long the first frame of a connection between two regions waits. TCP and TLS take two round trips. */
+    public void setHandshakeRoundTripCount(int count) {
+        handshakeRoundTripCount = count;
+    }
+
+    long getHandshakeNanos(Host source, Host destination) {
+        return source.region.equals(destination.region) ? 0 : 2 * regionLatencyNanos * handshakeRoundTripCount;
     }
 
     long getLatencyNanos(Host source, Host destination) {

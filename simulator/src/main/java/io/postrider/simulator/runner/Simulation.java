@@ -49,6 +49,7 @@ public final class Simulation {
         cluster.getNetwork()
                 .setLatencyNanos(scheduler.drawLogUniform(50_000, scheduler.drawChance(0.1) ? 40_000_000 : 2_000_000));
         cluster.getNetwork().setRegionLatencyNanos(scheduler.drawLogUniform(5_000_000, 50_000_000));
+        cluster.getNetwork().setHandshakeRoundTripCount(2);
         cluster.getHandlers().setFaults(RandomSpecs.drawEngineFaults(scheduler));
         cluster.startMachines();
         // The other seeds inject faults while the cluster forms.

@@ -12,10 +12,13 @@ import io.postrider.core.state.Command;
 import io.postrider.core.state.Reservation;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.routing.ClusterAccess;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -126,9 +129,15 @@ public final class ArrivalServer {
 
     private void warmUp(DataRequest.Reserve request, Runnable onDone) {
         boolean isBusy = !request.samples().isEmpty();
-        List<String> destinations = request.destinations().stream()
-                .filter(name -> isBusy || !leadership.context.cluster().isConnectedTo(name))
-                .toList();
+        ClusterAccess cluster = leadership.context.cluster();
+        List<String> destinations = new ArrayList<>();
+        for (DataRequest.Destination destination : request.destinations()) {
+            MailboxLocation location = destination.location();
+            boolean isReady = location != null && cluster.prepareRoute(destination.name(), location);
+            if (!isReady && (isBusy || !cluster.isConnectedTo(destination.name()))) {
+                destinations.add(destination.name());
+            }
+        }
         if (!isBusy && destinations.isEmpty()) {
             onDone.run();
             return;

@@ -185,7 +185,9 @@ public final class OutgoingMove {
                         samples,
                         mailbox.getRoutes().stream()
                                 .limit(ArrivalServer.MAX_DESTINATIONS)
-                                .map(route -> route.destination)
+                                .map(route -> new DataRequest.Destination(
+                                        route.destination,
+                                        leadership.context.cluster().getCachedLocation(route.destination)))
                                 .toList(),
                         (int) leadership.rates.estimateCostPercent(mailbox)),
                 !samples.isEmpty(),

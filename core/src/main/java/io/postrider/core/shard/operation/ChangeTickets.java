@@ -162,7 +162,7 @@ final class ChangeTickets {
         return HashCommon.murmurHash3(item.request.mailboxId()) + subject;
     }
 
-    private long encodeTicket(Mailbox mailbox, long timeMicros) {
+    long encodeTicket(Mailbox mailbox, long timeMicros) {
         long owner =
                 HashCommon.murmurHash3((leadership.term << Integer.SIZE) + leadership.state.shardId) + mailbox.epoch;
         return MARKER

@@ -75,6 +75,17 @@ final class OperationAdmission {
         });
     }
 
+    /** Leaves the items of absent mailboxes open. */
+    void issueTickets(List<Item> items) {
+        long ticketTime = tickets.allocateTime();
+        for (Item item : items) {
+            Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
+            if (mailbox != null) {
+                item.finish(new OperationResult.Ticket(tickets.encodeTicket(mailbox, ticketTime)));
+            }
+        }
+    }
+
     private boolean isLogged(DataRequest.Item request) {
         Mailbox mailbox = leadership.state.findMailbox(request.mailboxId());
         return mailbox != null && mailbox.requests.find(request.requestId()) != null;

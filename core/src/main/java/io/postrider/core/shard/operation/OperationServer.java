@@ -60,6 +60,9 @@ public final class OperationServer {
             if (failure != null) {
                 items.forEach(item -> item.finish(failure));
                 onStepDone.run();
+            } else if (group.operation() instanceof Operation.GetTicket) {
+                admission.issueTickets(items);
+                onStepDone.run();
             } else if (group.operation() instanceof Operation.Read) {
                 needsBarrier = true;
                 onStepDone.run();

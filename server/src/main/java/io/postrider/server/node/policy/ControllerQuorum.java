@@ -56,6 +56,11 @@ public final class ControllerQuorum {
         startRound();
     }
 
+    /** Renews the lease if that is due, so that a check in the next moments need not wait for the catalog. */
+    public void prefetchLease() {
+        cache.checkLease(router.getLoop(), _ -> {});
+    }
+
     public boolean isVerified() {
         return isVerified;
     }
