@@ -10,6 +10,7 @@ package io.postrider.core.context;
  * @param maxQueryIntervalMs the greatest time between two queries about an awaited input
  * @param queriesPerMs bounds the queries of a mailbox with many inputs, whose messages then wait longer
  * @param graceDivisor a timer waits for the next batch of a busy client, and a period for the next message, for about this fraction of its delay, before it asks
+ * @param minRelayIntervalMs the least time between two queries that also fetch the promises of other clients
  */
 public record TimeSettings(
         int maxLagMs,
@@ -18,6 +19,7 @@ public record TimeSettings(
         int minQueryIntervalMs,
         int maxQueryIntervalMs,
         int queriesPerMs,
-        int graceDivisor) {
-    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16);
+        int graceDivisor,
+        int minRelayIntervalMs) {
+    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16, 50);
 }

@@ -24,7 +24,7 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
 
     private static final int SHORT_TOLERANCE_DIVISOR = 10;
     private static final int MIN_TOLERANCE_MS = 20;
-    private static final int MAX_TOLERANCE_MS = 1000;
+    public static final int MAX_TOLERANCE_MS = 1000;
     private static final int TOLERANCE_DIVISOR = 20;
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
 

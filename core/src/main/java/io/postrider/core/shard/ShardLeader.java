@@ -171,7 +171,7 @@ final class ShardLeader implements ShardListener {
             case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
             case DataRequest.Fetch fetch -> runAsOwner(() -> subscriptions.onFetch(fetch, principal, responder));
             case DataRequest.PollQueries _, DataRequest.CloseClient _, DataRequest.QueryClient _ ->
-                timers.clients.onRequest(request, responder);
+                timers.onClientRequest(request, responder);
             case DataRequest.FindNames find ->
                 leadership.log.confirmLeadership(
                         () -> responder.accept(new DataResponse.FoundNames(leadership.state.findNames(find.names()))));

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param promiseMs all messages with an earlier stamp are acknowledged, if the client sends them to this shard; 0 promises nothing
  * @param delayedMailboxIds the exceptions to the promise
  * @param lastBlockMs the promise does not cover a channel whose last stamp is below this, because it may have been blocked since
+ * @param lastDeliveryBlockMs the same for the blocks that only the wait for a channel's own acknowledgement causes, which cannot affect an idle one
  * @param blocks the messages of the batch that follow blocked time, in {@link Block#ORDER}
  * @param hasSuppliedTimes whether the stamps are instead the low bits of times that devices have supplied. The rest then has no meaning.
  */
@@ -22,9 +23,11 @@ public record ClientTime(
         long promiseMs,
         List<Long> delayedMailboxIds,
         long lastBlockMs,
+        long lastDeliveryBlockMs,
         List<Block> blocks,
-        boolean hasSuppliedTimes) {
-    public static final ClientTime SUPPLIED = new ClientTime(0, 0, null, 0, List.of(), 0, List.of(), true);
+        boolean hasSuppliedTimes,
+        @Nullable SharedPromise sharedPromise) {
+    public static final ClientTime SUPPLIED = new ClientTime(0, 0, null, 0, List.of(), 0, 0, List.of(), true, null);
 
     public static final int STAMP_BYTES = Integer.BYTES;
 

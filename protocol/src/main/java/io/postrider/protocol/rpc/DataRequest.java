@@ -65,7 +65,8 @@ public sealed interface DataRequest extends Request {
 
     /** Nodes only. Asks a client that polls this shard on behalf of {@code shardId}, and is answered with {@code ClientAnswer}. */
     @Tag(32)
-    record QueryClient(long clientKey, int shardId, List<ChannelKey> channels) implements DataRequest {}
+    record QueryClient(long clientKey, int shardId, List<ChannelKey> channels, boolean needsRelayedPromises)
+            implements DataRequest {}
 
     /**
      * One operation on many mailboxes, answered with {@code Executed}. The leader holds the answer for a short time

@@ -132,10 +132,15 @@ public sealed interface DataResponse extends Response {
      * The content of a {@link DataRequest.PromiseAnswer}. {@code time} is null if the client has closed or timed out.
      *
      * @param absentMs a lower bound for the time since the last poll of a client that has timed out
+     * @param relayedPromises the promises of other clients, if the query has asked for them
      */
     @Tag(31)
     record ClientAnswer(
-            List<ChannelPromise> promises, @Nullable ClientTime time, boolean hasTimedOut, long absentMs)
+            List<ChannelPromise> promises,
+            @Nullable ClientTime time,
+            boolean hasTimedOut,
+            long absentMs,
+            List<SharedPromise.Relayed> relayedPromises)
             implements DataResponse {}
 
     /** What a shard holds of a mailbox. */

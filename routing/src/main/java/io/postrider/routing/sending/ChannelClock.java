@@ -116,7 +116,9 @@ final class ChannelClock {
         waitStartMs = Math.min(getWaitStartMs(), startMs);
     }
 
-    void recordAcknowledgement(boolean isLast) {
+    /** Returns whether the wait for it has blocked the channel. */
+    boolean recordAcknowledgement(boolean isLast) {
+        long previousMs = confirmedUntilMs;
         if (hasWaiter && producer != null && producer.hasWait(waiterGeneration)) {
             client.confirmBlock(producer);
         }
@@ -124,6 +126,7 @@ final class ChannelClock {
         if (isLast) {
             endAcknowledgementWait();
         }
+        return confirmedUntilMs != previousMs;
     }
 
     /** Follows the last acknowledgement, or the loss of the buffered messages. */
@@ -156,7 +159,9 @@ final class ChannelClock {
             client.confirmBlock(producer);
             addProducerTime(waitedMs);
             confirmedUntilMs = nowMs;
-            client.recordBlock(nowMs);
+            if (handlerWaitCount > 0) {
+                client.recordBlock(nowMs);
+            }
         }
     }
 

@@ -214,6 +214,10 @@ public final class ClientClock {
         return lastIssuedMs;
     }
 
+    long getLastIssuedMs() {
+        return lastIssuedMs;
+    }
+
     long readTime(long monotonicMs) {
         return Math.max(lastIssuedMs, monotonicMs + epochOffsetMs);
     }

@@ -8,8 +8,14 @@ package io.postrider.routing.sending;
  * @param checkIntervalMs how often open waits are examined. A check that is {@code minBlockMs} late shows a pause of the process.
  * @param maxWindowMs a thread that keeps sending for this long beside an open wait does not depend on it
  * @param maxExceptionCount with more delayed channels, batches promise nothing, and owners ask about each due timer
+ * @param sharingIntervalMs how often batches get a new promise for all streams. A stream that is twice this far behind is an exception.
  */
 public record ClockSettings(
-        int minBlockMs, int maxRoundTripMs, int checkIntervalMs, int maxWindowMs, int maxExceptionCount) {
-    public static final ClockSettings DEFAULT = new ClockSettings(100, 250, 50, 15_000, 128);
+        int minBlockMs,
+        int maxRoundTripMs,
+        int checkIntervalMs,
+        int maxWindowMs,
+        int maxExceptionCount,
+        int sharingIntervalMs) {
+    public static final ClockSettings DEFAULT = new ClockSettings(100, 250, 50, 15_000, 128, 50);
 }

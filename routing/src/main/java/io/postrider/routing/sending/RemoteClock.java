@@ -32,7 +32,7 @@ public final class RemoteClock {
 
     /** Returns a time that promises nothing, because only the client knows what it has yet to send. */
     public static ClientTime createTime(long clientKey, long clockMs, List<ClientTime.Block> blocks) {
-        return new ClientTime(clientKey, clockMs, null, 0, List.of(), clockMs, blocks, false);
+        return new ClientTime(clientKey, clockMs, null, 0, List.of(), clockMs, 0, blocks, false, null);
     }
 
     ClientTime createTime(List<ClientTime.Block> blocks) {

@@ -505,7 +505,14 @@ public final class SendChannel extends MailboxTracker
             blocks.removeFirst();
             blocks = blocks.isEmpty() ? null : blocks;
         }
-        clock.recordAcknowledgement(buffer.isEmpty());
+        if (clock.recordAcknowledgement(buffer.isEmpty())) {
+            if (isSettled) {
+                context.recordDeliveryBlock(getShardId());
+            } else {
+                // The mailbox may be on another shard.
+                context.clock.recordBlock(context.loop.getMonotonicMs());
+            }
+        }
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
         } else if (getReadyBytes() > previousReadyBytes) {

@@ -5,6 +5,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.rpc.SharedPromise;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.topology.TopologySource;
@@ -12,8 +13,10 @@ import io.postrider.routing.Locator;
 import io.postrider.routing.OperationDispatcher;
 import io.postrider.routing.ShardCaller;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -56,6 +59,9 @@ public final class SendContext {
     private final Map<MailboxLocation, ArrivalWait> arrivalWaits = new HashMap<>();
     private final boolean isClient;
     private ByteWriter batchWriter = new ByteWriter();
+    private @Nullable SharedPromise sharedPromise;
+    private long sharedAtMs;
+    private long lastDeliveryBlockMs;
 
     public SendContext(
             EventLoop loop,
@@ -92,6 +98,46 @@ public final class SendContext {
             shardSenders.put(shardId, sender);
         }
         return sender;
+    }
+
+    /** Follows an acknowledgement from {@code shardId} that has blocked its own channel. */
+    void recordDeliveryBlock(int shardId) {
+        lastDeliveryBlockMs = clock.readTime(loop.getMonotonicMs());
+        getShardSender(shardId).lastDeliveryBlockMs = lastDeliveryBlockMs;
+    }
+
+    /** Returns a recent promise for all streams, or null. A new one costs a pass over them. */
+    @Nullable
+    SharedPromise getSharedPromise() {
+        long presentMs = clock.getLastIssuedMs();
+        if (isStamping() && presentMs - sharedAtMs >= clock.settings.sharingIntervalMs()) {
+            sharedAtMs = presentMs;
+            sharedPromise = createSharedPromise(presentMs);
+        }
+        return sharedPromise;
+    }
+
+    private @Nullable SharedPromise createSharedPromise(long presentMs) {
+        long streamPromiseMs = presentMs;
+        List<Integer> laggingShardIds = new ArrayList<>(0);
+        for (ShardSender sender : shardSenders.values()) {
+            long stampMs = sender.findMinStampMs();
+            if (stampMs < presentMs - 2L * clock.settings.sharingIntervalMs()) {
+                laggingShardIds.add(sender.shardId);
+            } else {
+                streamPromiseMs = Math.min(streamPromiseMs, stampMs);
+            }
+        }
+        List<Long> delayedMailboxIds = new ArrayList<>(0);
+        long promiseMs = delayedChannels.limitPromise(streamPromiseMs, delayedMailboxIds);
+        return promiseMs == 0
+                ? null
+                : new SharedPromise(
+                        promiseMs,
+                        laggingShardIds,
+                        delayedMailboxIds,
+                        clock.recordPromise(promiseMs),
+                        lastDeliveryBlockMs);
     }
 
     /** Returns an empty writer whose content is valid until the next call. */

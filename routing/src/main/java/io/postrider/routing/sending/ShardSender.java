@@ -35,8 +35,11 @@ final class ShardSender {
     private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
     private static final int MAX_PARTIAL_BATCHES_IN_FLIGHT = 8;
 
+    /** See {@link ClientTime}. */
+    long lastDeliveryBlockMs;
+
     private final SendContext context;
-    private final int shardId;
+    final int shardId;
     private final @Nullable RemoteClock remoteClock;
     private final LeaderClock leaderClock = new LeaderClock();
 
@@ -263,10 +266,7 @@ final class ShardSender {
 
     /** The messages that the loop has yet to get must follow a queued or unacknowledged one, or {@code presentMs}. */
     ClientTime createClientTime(long presentMs, List<ClientTime.Block> blocks) {
-        long streamPromiseMs = context.isStamping() ? Math.min(presentMs, minReadyStampMs) : 0;
-        for (AppendBatch batch : bytesByBatch.keySet()) {
-            streamPromiseMs = Math.min(streamPromiseMs, batch.minStampMs);
-        }
+        long streamPromiseMs = context.isStamping() ? Math.min(presentMs, findMinStampMs()) : 0;
         List<Long> delayedMailboxIds = new ArrayList<>(0);
         long promiseMs = context.delayedChannels.limitPromise(streamPromiseMs, delayedMailboxIds);
         ClientId client = context.reporter.getId();
@@ -277,8 +277,21 @@ final class ShardSender {
                 promiseMs,
                 delayedMailboxIds,
                 context.clock.recordPromise(promiseMs),
+                lastDeliveryBlockMs,
                 blocks,
-                false);
+                false,
+                context.getSharedPromise());
+    }
+
+    /** No queued or unacknowledged message has an earlier stamp. */
+    long findMinStampMs() {
+        long stampMs = minReadyStampMs;
+        if (!bytesByBatch.isEmpty()) {
+            for (AppendBatch batch : bytesByBatch.keySet()) {
+                stampMs = Math.min(stampMs, batch.minStampMs);
+            }
+        }
+        return stampMs;
     }
 
     private void prefetchChannels() {

@@ -182,6 +182,12 @@ class PlantedBugTest {
     }
 
     @Test
+    void sharedPromiseWithoutItsLaggingStreamsIsAFalseAlarm() throws Exception {
+        Patch patch = new Patch("routing.sending.SendContext", "laggingShardIds.add(sender.shardId);", "");
+        assertThat(findViolation("idle client resumes", "P3", List.of(patch))).contains("false alarm");
+    }
+
+    @Test
     void relayThatPromisesBeyondItsInputsCausesAFalseAlarm() throws Exception {
         Patch patch = new Patch("core.shard.timer.OutboxPromises", "Math.min(pendingMs, frontier.timeMs)", "pendingMs");
         assertThat(Probe.findViolation("delayed heartbeats through a relay", "P3"))

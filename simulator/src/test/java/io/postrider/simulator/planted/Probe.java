@@ -24,6 +24,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.runner.Simulation;
+import io.postrider.simulator.scenario.IdleClients;
 import io.postrider.simulator.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,6 +60,11 @@ public final class Probe {
                             new Scenario(1, ClusterSpec.ofMachines(3), properties),
                             script.endsWith("console"),
                             script.endsWith("relay"));
+                case "idle client resumes" -> {
+                    Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(4), properties);
+                    new IdleClients(scenario, 8).resumeBehindLostLink(() -> {});
+                    scenario.finishAndCheck();
+                }
                 case "blocked device" -> blockDevice(new Scenario(1, ClusterSpec.ofMachines(3), properties));
                 case "history" -> readHistoryAfterMoveAndReboot(new Scenario(1, Scenario.createSpec(3), properties));
                 case "old disk" -> restoreOldDisk(new Scenario(1, Scenario.createSpec(3), properties));

@@ -98,7 +98,10 @@ record GenerationVerifier(Leadership leadership, OperationAdmission admission) {
         query.setStep(leadership.callShard(
                 client.shardId(),
                 new DataRequest.QueryClient(
-                        client.key(), leadership.context.shardId(), List.of(new ChannelKey(mailboxId, channel.id))),
+                        client.key(),
+                        leadership.context.shardId(),
+                        List.of(new ChannelKey(mailboxId, channel.id)),
+                        false),
                 response -> {
                     timeout.cancel();
                     callback.accept(

@@ -13,6 +13,7 @@ import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.ClientTime;
+import io.postrider.protocol.rpc.SharedPromise;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,11 @@ final class ClientPromises {
     /** A message whose time follows the mailbox's arrival by this much was not accepted by an earlier shard. */
     private static final int ARRIVAL_MARGIN_MS = 30;
 
+    /** The part of a tolerance that remains for a query and its entry. */
+    private static final int ANSWER_RESERVE_MS = 250;
+
+    final SharedPromises shared;
+
     private final Leadership leadership;
     private final InputQueries queries;
     private final ClientQueryBatcher batcher;
@@ -54,6 +60,9 @@ final class ClientPromises {
 
         @Nullable
         Reading reading;
+
+        /** The client's clock at its latest batch or answer. */
+        long lastContactMs;
 
         long lastBatchMs;
         long lastUseMs;
@@ -75,7 +84,8 @@ final class ClientPromises {
         this.leadership = leadership;
         this.queries = queries;
         maxLagMs = leadership.context.settings().time().maxLagMs();
-        batcher = new ClientQueryBatcher(leadership, this::recordAnswer);
+        shared = new SharedPromises(leadership);
+        batcher = new ClientQueryBatcher(leadership, shared, this::recordAnswer);
     }
 
     /** Takes the promise of a batch that has just arrived. {@code device} is the name of a device's token, or empty. */
@@ -86,13 +96,16 @@ final class ClientPromises {
                 (Math.min(nowMs - stream.lastBatchMs, MAX_BATCH_INTERVAL_MS) - stream.meanIntervalMs) / SMOOTHING_COUNT;
         stream.lastBatchMs = nowMs;
         stream.absence = null;
+        stream.lastContactMs = Math.max(stream.lastContactMs, time.nowMs());
         // A batch that follows no response of this leader may precede the client's knowledge that a mailbox is here.
         if (clock.hasExactBound()) {
-            recordTime(stream, time, new Reading(time.nowMs(), clock.minShardClockMs(), nowMs), device);
+            recordTime(
+                    time.clientKey(), stream, time, new Reading(time.nowMs(), clock.minShardClockMs(), nowMs), device);
         }
     }
 
-    private static void recordTime(Stream stream, ClientTime time, Reading reading, String device) {
+    private void recordTime(long clientKey, Stream stream, ClientTime time, Reading reading, String device) {
+        shared.recordTime(clientKey, device, time, reading);
         if (stream.time == null || time.nowMs() >= stream.time.nowMs()) {
             stream.time = time;
             stream.reading = reading;
@@ -106,7 +119,8 @@ final class ClientPromises {
         ClientTime time = answer.time();
         if (time != null) {
             stream.absence = null;
-            recordTime(stream, time, new Reading(time.nowMs(), answer.startMs(), answer.endMs()), "");
+            stream.lastContactMs = Math.max(stream.lastContactMs, time.nowMs());
+            recordTime(client.key(), stream, time, new Reading(time.nowMs(), answer.startMs(), answer.endMs()), "");
         } else {
             stream.absentSinceMs = stream.absence == null ? nowMs : stream.absentSinceMs;
             stream.absence = answer.absence();
@@ -175,17 +189,17 @@ final class ClientPromises {
         ClientTime time = stream.time;
         boolean isCovered = time != null
                 && isCovered(stream, time, mailbox, channel)
-                && (!mayHaveTimers
-                        || time.lastBlockMs()
-                                <= Math.max(
-                                        channel.getLastStampMs(),
-                                        progress != null && progress.isPresent ? answeredMs : 0));
-        long promiseMs = Math.max(answeredMs, time != null && isCovered ? time.promiseMs() : 0);
+                && !(mayHaveTimers && mayHaveNewBlock(channel, time.lastBlockMs(), time.lastDeliveryBlockMs()));
+        long sharedMs =
+                findSharedPromiseMs(shared.findEntry(client.key(), nowMs), stream, mailbox, channel, mayHaveTimers);
+        long promiseMs = Math.max(Math.max(answeredMs, sharedMs), time != null && isCovered ? time.promiseMs() : 0);
         long stampMs = Math.max(channel.getLastStampMs(), promiseMs - blockedMs);
         long timeMs = convertTime(stream, mailbox, channel, stampMs);
         frontier.blockedMs = mailbox.isMerging() ? 0 : blockedMs;
         alignClock(frontier, stream, mailbox, channel, blockedMs);
-        if (timeMs < frontier.targetMs && !(isCovered && expectsBatch(stream, frontier.graceMs, nowMs))) {
+        if (timeMs < frontier.targetMs
+                && !(isCovered && expectsBatch(stream, frontier.graceMs, nowMs))
+                && !(frontier.graceMs > 0 && defersQuery(mailbox, nowMs + mailbox.clockOffsetMs - timeMs, nowMs))) {
             if (time != null && isCovered && convertTime(stream, mailbox, channel, time.nowMs()) < frontier.targetMs) {
                 queryStream(client, stream, mailbox);
             } else if (convertTime(stream, mailbox, channel, answeredMs) < frontier.targetMs || blockedMs > 0) {
@@ -209,15 +223,59 @@ final class ClientPromises {
         return timeMs;
     }
 
-    /** A stream covers a channel once its client has sent a message to the mailbox here, or has answered about it. */
+    /** Returns 0 unless {@code entry} covers the channel. One that contradicts the channel's offset leaves the alignment to a query. */
+    private long findSharedPromiseMs(
+            SharedPromises.@Nullable Entry entry,
+            Stream stream,
+            Mailbox mailbox,
+            Channel channel,
+            boolean mayHaveTimers) {
+        if (entry == null || !channel.isBound()) {
+            return 0;
+        }
+        SharedPromise promise = entry.promise();
+        // The channel may be in a lagging stream, unless the client knew then that the mailbox is here.
+        boolean mayBeLagging = !promise.laggingShardIds().isEmpty()
+                && (promise.laggingShardIds().contains(leadership.context.shardId())
+                        || !isKnownHere(mailbox, channel)
+                        || promise.promiseMs() <= stream.lastContactMs);
+        return mayBeLagging
+                        || (mayHaveTimers
+                                && mayHaveNewBlock(channel, promise.lastBlockMs(), promise.lastDeliveryBlockMs()))
+                        || promise.delayedMailboxIds().contains(mailbox.id)
+                        || !isOwner(entry.device(), channel)
+                        || InputQueries.isMisaligned(mailbox, channel, entry.reading())
+                ? 0
+                : promise.promiseMs();
+    }
+
+    /** Once a client has answered that a channel has nothing to deliver, no acknowledgement can block it before its next message. */
+    private static boolean mayHaveNewBlock(Channel channel, long lastBlockMs, long lastDeliveryBlockMs) {
+        InputProgress progress = channel.progress;
+        long idleAtMs = progress != null && progress.isPresent && progress.sequence == channel.getLastSequence()
+                ? progress.promiseMs
+                : 0;
+        return idleAtMs > channel.getLastStampMs()
+                ? lastBlockMs > idleAtMs
+                : Math.max(lastBlockMs, lastDeliveryBlockMs) > channel.getLastStampMs();
+    }
+
     private static boolean isCovered(Stream stream, ClientTime time, Mailbox mailbox, Channel channel) {
-        boolean isKnownHere = (channel.progress != null && channel.progress.isCovered)
-                || (channel.isBound()
-                        && channel.getLastStampMs() + channel.getOffsetMs() > mailbox.arrivalMs + ARRIVAL_MARGIN_MS);
-        return isKnownHere
+        return isKnownHere(mailbox, channel)
                 && time.promiseMs() != 0
                 && !time.delayedMailboxIds().contains(mailbox.id)
-                && (stream.device.isEmpty() || stream.device.equals(channel.sender.owner()));
+                && isOwner(stream.device, channel);
+    }
+
+    /** A stream covers a channel once its client has sent a message to the mailbox here, or has answered about it. */
+    private static boolean isKnownHere(Mailbox mailbox, Channel channel) {
+        return (channel.progress != null && channel.progress.isCovered)
+                || (channel.isBound()
+                        && channel.getLastStampMs() + channel.getOffsetMs() > mailbox.arrivalMs + ARRIVAL_MARGIN_MS);
+    }
+
+    private static boolean isOwner(String device, Channel channel) {
+        return device.isEmpty() || device.equals(channel.sender.owner());
     }
 
     /** Returns a lower bound for the event time of {@code stampMs}, or 0. */
@@ -239,10 +297,19 @@ final class ClientPromises {
                 && nowMs - stream.lastBatchMs <= 2 * stream.meanIntervalMs + BATCH_JITTER_MS;
     }
 
+    /** While an input's promise is only {@code ageMs} old, the answers of other clients may renew it. One query at a time fetches those. */
+    private boolean defersQuery(Mailbox mailbox, long ageMs, long nowMs) {
+        int toleranceMs = mailbox.getToleranceMs();
+        if (!mailbox.isMerging() || ageMs >= toleranceMs - ANSWER_RESERVE_MS) {
+            return false;
+        }
+        return ageMs <= toleranceMs / 2 || !shared.tryReserveRequest(nowMs);
+    }
+
     private void alignClock(Frontier frontier, Stream stream, Mailbox mailbox, Channel channel, long blockedMs) {
         Reading reading = stream.reading;
         InputProgress progress = channel.progress;
-        if (reading == null || !(stream.device.isEmpty() || stream.device.equals(channel.sender.owner()))) {
+        if (reading == null || !isOwner(stream.device, channel)) {
             return;
         }
         if (progress != null && blockedMs > 0 && progress.isPresent && InputQueries.mustLogBlocks(mailbox)) {

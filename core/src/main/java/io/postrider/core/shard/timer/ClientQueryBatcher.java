@@ -31,6 +31,7 @@ final class ClientQueryBatcher {
 
     private final Leadership leadership;
     private final TimeSettings settings;
+    private final SharedPromises sharedPromises;
     private final BiConsumer<ClientId, Answer> listener;
 
     /** Each client that has a request in flight, or has had one within the interval. */
@@ -54,9 +55,10 @@ final class ClientQueryBatcher {
     }
 
     /** {@code listener} gets each answer before the callbacks do. */
-    ClientQueryBatcher(Leadership leadership, BiConsumer<ClientId, Answer> listener) {
+    ClientQueryBatcher(Leadership leadership, SharedPromises sharedPromises, BiConsumer<ClientId, Answer> listener) {
         this.leadership = leadership;
         this.listener = listener;
+        this.sharedPromises = sharedPromises;
         settings = leadership.context.settings().time();
     }
 
@@ -118,8 +120,8 @@ final class ClientQueryBatcher {
         void sendRequest() {
             List<ChannelKey> channels =
                     items.stream().map(Item::channel).filter(Objects::nonNull).toList();
-            DataRequest.QueryClient query =
-                    new DataRequest.QueryClient(client.key(), leadership.context.shardId(), channels);
+            DataRequest.QueryClient query = new DataRequest.QueryClient(
+                    client.key(), leadership.context.shardId(), channels, sharedPromises.tryBeginRequest());
             call = leadership.track(complete -> leadership
                     .context
                     .cluster()
@@ -131,6 +133,7 @@ final class ClientQueryBatcher {
                 call = leadership.schedule(settings.maxQueryIntervalMs(), this::sendRequest);
                 return;
             }
+            sharedPromises.recordRelayed(answer.relayedPromises(), startMs, leadership.clock.getNowMs());
             if (answer.time() == null) {
                 boolean isIrrelevant = client.isGateway() && answer.absentMs() >= MAX_GATEWAY_ABSENCE_MS;
                 failRequest(answer.hasTimedOut() && !isIrrelevant ? Uncertainty.CLIENT_TIMEOUT : Uncertainty.NONE);

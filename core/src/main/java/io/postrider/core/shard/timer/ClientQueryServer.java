@@ -34,8 +34,8 @@ public final class ClientQueryServer {
     private static final int MAX_IGNORED_QUERY_MS = 30_000;
     private static final int MAX_CLOSED_CLIENTS = 16_384;
 
-    private static final Response CLIENT_CLOSED = new DataResponse.ClientAnswer(List.of(), null, false, 0);
-    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientAnswer(List.of(), null, true, 0);
+    private static final Response CLIENT_CLOSED = new DataResponse.ClientAnswer(List.of(), null, false, 0, List.of());
+    private static final Response CLIENT_TIMED_OUT = new DataResponse.ClientAnswer(List.of(), null, true, 0, List.of());
 
     private final EventLoop loop;
     private final BiConsumer<Integer, Runnable> scheduler;
@@ -117,7 +117,8 @@ public final class ClientQueryServer {
                     return;
                 }
                 client.queries.remove(answer.queryId());
-                query.responder().accept(new DataResponse.ClientAnswer(answer.promises(), answer.time(), false, 0));
+                query.responder()
+                        .accept(new DataResponse.ClientAnswer(answer.promises(), answer.time(), false, 0, List.of()));
             }
         }
         client.answerPoll();
@@ -173,7 +174,8 @@ public final class ClientQueryServer {
             responder.accept(
                     isClosed
                             ? CLIENT_CLOSED
-                            : new DataResponse.ClientAnswer(List.of(), null, true, loop.getMonotonicMs() - timeoutMs));
+                            : new DataResponse.ClientAnswer(
+                                    List.of(), null, true, loop.getMonotonicMs() - timeoutMs, List.of()));
             return;
         }
         // An answer to another leader must not match.

@@ -115,7 +115,7 @@ public final class StageDriver {
         }
     }
 
-    /** Asks the idle inputs when half of the limit's lead is used up, so that their answers precede its end. */
+    /** Asks the idle inputs when half of the tolerance is used up, so that their answers precede its end. */
     private void prepareMessages(Merge merge, long nowMs) {
         Mailbox mailbox = merge.mailbox;
         int toleranceMs = mailbox.getToleranceMs();
@@ -125,9 +125,10 @@ public final class StageDriver {
         if (mailbox.getExpectedLimitMs() < presentMs + (mailbox.moves.isEmpty() ? LIMIT_MARGIN_MS : toleranceMs / 2)) {
             raiseLimit(merge, frontier);
         }
-        long leadMs = mailbox.getExpectedLimitMs() - presentMs;
-        merge.nextPreparationMs =
-                nowMs + Math.max(1, leadMs > toleranceMs / 2 ? leadMs - toleranceMs / 2 : leadMs - LIMIT_MARGIN_MS + 1);
+        long raiseDelayMs = mailbox.getExpectedLimitMs() - presentMs - Math.min(LIMIT_MARGIN_MS - 1, toleranceMs / 2);
+        long queryDelayMs = Math.max(
+                frontier.timeMs + toleranceMs / 2 + 1 - presentMs, Math.max(toleranceMs / 16, LIMIT_MARGIN_MS));
+        merge.nextPreparationMs = nowMs + Math.clamp(raiseDelayMs, 1, queryDelayMs);
     }
 
     /**
