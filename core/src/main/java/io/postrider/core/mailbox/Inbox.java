@@ -17,6 +17,10 @@ import java.util.Arrays;
 public class Inbox {
     private static final long[] EMPTY = new long[1];
     private static final int MIN_CAPACITY = 8;
+
+    /** Only a backlog, or a mailbox that commits many times a second, needs such a ring. */
+    private static final int MIN_BUSY_CAPACITY = 2048;
+
     private static final int MAX_SAMPLED_EVENTS = 256;
 
     final MessageStore store;
@@ -93,11 +97,13 @@ public class Inbox {
 
     public void addMessage(
             EventTimes times, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
-        addReference(store.addEvent(Handler.MESSAGE, times, sequence, sender, body, bodyOffset, bodyLength));
+        addReference(
+                store.addEvent(getLifetime(), Handler.MESSAGE, times, sequence, sender, body, bodyOffset, bodyLength));
     }
 
     void addPrediction(EventTimes times, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
-        long reference = store.addEvent(Handler.MESSAGE, times, sequence, sender, body, bodyOffset, bodyLength);
+        long reference =
+                store.addEvent(getLifetime(), Handler.MESSAGE, times, sequence, sender, body, bodyOffset, bodyLength);
         putLastReference(reference);
         predictedCount++;
         predictedBytes += store.getLength(reference);
@@ -126,7 +132,8 @@ public class Inbox {
         byte[] body = uncertainty == Uncertainty.NONE ? Slice.EMPTY.array() : new byte[] {(byte) uncertainty.ordinal()};
         // The sequence 0 denotes a postponement, and a device can supply any time.
         long sequence = tickMs == 0 ? 1 : tickMs;
-        addReference(store.addEvent(Handler.TIMER, times, sequence, Slice.EMPTY.array(), body, 0, body.length));
+        addReference(store.addEvent(
+                getLifetime(), Handler.TIMER, times, sequence, Slice.EMPTY.array(), body, 0, body.length));
     }
 
     /** Adds a tick without a time, at which the groups postpone the timers of {@code senderHash}. */
@@ -205,7 +212,7 @@ public class Inbox {
         int end = records.offset() + records.length();
         for (int position = records.offset(); position < end; ) {
             int length = LittleEndian.getInt(records.array(), position + EventRecord.LENGTH);
-            addReference(store.addRecord(records.array(), position, length));
+            addReference(store.addRecord(getLifetime(), records.array(), position, length));
             position += length;
         }
     }
@@ -351,6 +358,7 @@ public class Inbox {
 
     private long storeEvent(Event event, byte[] body) {
         return store.addEvent(
+                getLifetime(),
                 event.kind(),
                 EventTimes.createUnstamped(event.acceptedAtMs()),
                 event.sequence(),
@@ -393,6 +401,10 @@ public class Inbox {
         }
         ring = resized;
         indexMask = capacity - 1;
+    }
+
+    private MessageStore.Lifetime getLifetime() {
+        return indexMask + 1 >= MIN_BUSY_CAPACITY ? MessageStore.Lifetime.BUSY : MessageStore.Lifetime.ORDINARY;
     }
 
     private int getIndex(long offset) {

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -28,13 +29,18 @@ public final class MessageStore {
     private static final long NOT_MESSAGE = Long.MIN_VALUE;
     private static final int MIN_SPARSE_PAGES = 8;
 
+    // The sweeps after which a page is old. The larger number outlasts the messages of postponed commits.
+    private static final int MIN_OLD_AGE = 2;
+    private static final int MAX_OLD_AGE = 4;
+
     private final PageAllocator allocator;
     private final int pageBytes;
     private final List<@Nullable Page> pages = new ArrayList<>();
     private final IntArrayList freeIndexes = new IntArrayList();
     private final PageWriteBuffer writes = new PageWriteBuffer();
-    private @Nullable Page appendPage;
-    private @Nullable Page compactionPage;
+    /** By {@link Lifetime}. */
+    private final @Nullable Page[] openPages = new Page[Lifetime.values().length];
+
     private long liveBytes;
     private long recordCount;
     private long chargedRecordCount;
@@ -45,9 +51,18 @@ public final class MessageStore {
     private @Nullable ByteBuffer[] pageBuffers = new ByteBuffer[1];
 
     private boolean pinned;
+    private int oldAge = MAX_OLD_AGE;
 
     /** Keeps the compiler from removing the prefetching loads. */
     long checksum;
+
+    /** A page has records of one kind, because its last record keeps all of it. */
+    enum Lifetime {
+        ORDINARY,
+        /** Of a long inbox. A hot mailbox thus reuses a few pages, which stay in the cache and need no page fault. */
+        BUSY,
+        COMPACTED
+    }
 
     private static final class Page {
         final int index;
@@ -59,6 +74,7 @@ public final class MessageStore {
         int age;
         boolean pinned;
         boolean sparse;
+        boolean isOpen;
 
         Page(int index, ByteBuffer buffer, boolean isFileBacked) {
             checksumBytes = isFileBacked ? Integer.BYTES : 0;
@@ -85,10 +101,17 @@ public final class MessageStore {
     }
 
     long addEvent(
-            Handler kind, EventTimes times, long sequence, byte[] sender, byte[] body, int bodyOffset, int bodyLength) {
+            Lifetime lifetime,
+            Handler kind,
+            EventTimes times,
+            long sequence,
+            byte[] sender,
+            byte[] body,
+            int bodyOffset,
+            int bodyLength) {
         int extensionLength = times.getExtensionLength();
         int length = EventRecord.HEADER_BYTES + extensionLength + sender.length + bodyLength;
-        Page page = selectPage(length, false);
+        Page page = selectPage(length, lifetime);
         int position = page.usedBytes;
         long reference = allocateRecord(page, length);
         int index = writes.reserve(page.buffer, position, length - bodyLength);
@@ -115,8 +138,8 @@ public final class MessageStore {
         return kind == Handler.MESSAGE ? reference : reference | NOT_MESSAGE;
     }
 
-    long addRecord(byte[] source, int offset, int length) {
-        Page page = selectPage(length, false);
+    long addRecord(Lifetime lifetime, byte[] source, int offset, int length) {
+        Page page = selectPage(length, lifetime);
         long reference = allocateRecord(page, length);
         writes.write(page.buffer, getPosition(reference), source, offset, length);
         writeChecksum(page, reference);
@@ -261,16 +284,16 @@ public final class MessageStore {
      */
     public boolean markSparsePages() {
         boolean vacatesFiles = allocator.hasMemoryForFilePages();
+        oldAge = allocator.isMemoryScarce() ? MIN_OLD_AGE : MAX_OLD_AGE;
         int sparseCount = 0;
         for (Page page : pages) {
             if (vacatesFiles && page != null && page.checksumBytes > 0) {
-                appendPage = page == appendPage ? null : appendPage;
-                compactionPage = page == compactionPage ? null : compactionPage;
-                page.sparse = ++page.age > 1;
+                closePage(page);
+                page.sparse = ++page.age >= MIN_OLD_AGE;
                 sparseCount += MIN_SPARSE_PAGES;
                 releaseIfUnused(page);
-            } else if (page != null && page != appendPage && page != compactionPage) {
-                page.sparse = ++page.age > 1 && pageLiveBytes[page.index] < page.usedBytes / 3;
+            } else if (page != null && !page.isOpen) {
+                page.sparse = ++page.age >= oldAge && pageLiveBytes[page.index] < page.usedBytes / 3;
                 sparseCount += page.sparse ? 1 : 0;
             }
         }
@@ -279,7 +302,7 @@ public final class MessageStore {
 
     boolean isOld(long reference) {
         Page page = getPage(reference);
-        return page.age > 1;
+        return page.sparse || page.age >= oldAge;
     }
 
     /** Copies a record out of a sparse page and returns its reference. */
@@ -289,7 +312,7 @@ public final class MessageStore {
             return reference;
         }
         int length = getLength(reference);
-        Page destination = selectPage(length, true);
+        Page destination = selectPage(length, Lifetime.COMPACTED);
         long copy = allocateRecord(destination, length);
         getBuffer(copy).put(getPosition(copy), source.buffer, getPosition(reference), length);
         verifyChecksum(reference);
@@ -309,8 +332,7 @@ public final class MessageStore {
         freeIndexes.clear();
         pageLiveBytes = new int[1];
         pageBuffers = new ByteBuffer[1];
-        appendPage = null;
-        compactionPage = null;
+        Arrays.fill(openPages, null);
         liveBytes = 0;
         recordCount = 0;
         chargeRecords();
@@ -323,13 +345,13 @@ public final class MessageStore {
     }
 
     /** Returns a page with space for {@code length} bytes. */
-    private Page selectPage(int length, boolean forCompaction) {
+    private Page selectPage(int length, Lifetime lifetime) {
         if (needsOwnPage(length)) {
             return addPage(length + Integer.BYTES);
         }
-        Page page = forCompaction ? compactionPage : appendPage;
+        Page page = openPages[lifetime.ordinal()];
         return page == null || page.usedBytes + length + page.checksumBytes > pageBytes
-                ? replaceOpenPage(page, forCompaction)
+                ? replaceOpenPage(page, lifetime)
                 : page;
     }
 
@@ -348,15 +370,13 @@ public final class MessageStore {
         return reference;
     }
 
-    private Page replaceOpenPage(@Nullable Page previous, boolean forCompaction) {
+    private Page replaceOpenPage(@Nullable Page previous, Lifetime lifetime) {
         Page page = addPage(pageBytes);
-        if (forCompaction) {
-            compactionPage = page;
-            page.age = 2;
-        } else {
-            appendPage = page;
-        }
+        openPages[lifetime.ordinal()] = page;
+        page.isOpen = true;
+        page.age = lifetime == Lifetime.COMPACTED ? MAX_OLD_AGE : 0;
         if (previous != null) {
+            previous.isOpen = false;
             releaseIfUnused(previous);
         }
         return page;
@@ -377,8 +397,19 @@ public final class MessageStore {
         return page;
     }
 
+    private void closePage(Page page) {
+        Arrays.setAll(openPages, index -> openPages[index] == page ? null : openPages[index]);
+        page.isOpen = false;
+    }
+
     private void releaseIfUnused(Page page) {
-        if (pageLiveBytes[page.index] == 0 && !page.pinned && page != appendPage && page != compactionPage) {
+        if (pageLiveBytes[page.index] != 0 || page.pinned) {
+            return;
+        }
+        if (page == openPages[Lifetime.BUSY.ordinal()]) {
+            closePage(page);
+        }
+        if (!page.isOpen) {
             pages.set(page.index, null);
             pageBuffers[page.index] = null;
             freeIndexes.add(page.index);

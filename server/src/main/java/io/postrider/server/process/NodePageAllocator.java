@@ -150,8 +150,13 @@ public final class NodePageAllocator implements PageAllocator {
     }
 
     @Override
-    public synchronized boolean hasMemoryForFilePages() {
-        return usedMemoryBytes + usedFileBytes < budgetBytes / 2;
+    public boolean hasMemoryForFilePages() {
+        return !isMemoryScarce();
+    }
+
+    @Override
+    public synchronized boolean isMemoryScarce() {
+        return usedMemoryBytes + usedFileBytes >= budgetBytes / 2;
     }
 
     @Override

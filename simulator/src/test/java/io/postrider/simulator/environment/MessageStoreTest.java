@@ -12,6 +12,7 @@ import io.postrider.protocol.model.Handler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +48,23 @@ class MessageStoreTest {
                         .isEqualTo(expected.toByteArray());
             }
         }
+    }
+
+    @Test
+    void theMessagesOfAQuietMailboxRetainNoPageOfAHotOne() {
+        SimulatedPages pages = new SimulatedPages(64 << 10);
+        MessageStore store = new MessageStore(pages);
+        Inbox hot = new Mailbox(1, "hot", store).inbox;
+        Inbox quiet = new Mailbox(2, "quiet", store).inbox;
+        byte[] body = new byte[100];
+        for (int batch = 0; batch < 100; batch++) {
+            for (int count = 0; count < 1500; count++) {
+                hot.addMessage(EventTimes.createUnstamped(7), 0, new byte[0], body, 0, body.length);
+            }
+            quiet.addMessage(EventTimes.createUnstamped(7), 0, new byte[0], body, 0, body.length);
+            hot.clear();
+        }
+        assertThat(pages.getAllocatedCount()).isEqualTo(1);
     }
 
     /** Returns the record that the message must have. */
