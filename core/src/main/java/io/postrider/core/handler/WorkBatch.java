@@ -139,6 +139,16 @@ public final class WorkBatch {
         return tasks.get(taskIndex);
     }
 
+    /** Returns the result of each task, or null if it has none. */
+    public @Nullable TaskResult[] indexResults() {
+        @Nullable TaskResult[] resultsByTask = new TaskResult[tasks.size()];
+        for (int index = 0; index < results.size(); index++) {
+            TaskResult result = results.get(index);
+            resultsByTask[result.taskIndex()] = result;
+        }
+        return resultsByTask;
+    }
+
     public void clear() {
         unloads.clear();
         loads.clear();

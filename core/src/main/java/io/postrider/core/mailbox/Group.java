@@ -288,6 +288,7 @@ public final class Group extends GroupExecution {
             return List.of();
         }
         applyRepeatedEffect(live);
+        hasUncommittedRunTimer = false;
         return live.takeChanges(mailbox.clockJumpMs);
     }
 
@@ -322,6 +323,7 @@ public final class Group extends GroupExecution {
             Effect.SetTimer effect, long dueMs, int senderHash, boolean isEventBased, boolean isMessageRun) {
         getLiveTimers().setTimer(effect, dueMs, senderHash, isEventBased);
         minTimerDueMs = Math.min(minTimerDueMs, dueMs);
+        hasUncommittedRunTimer |= !isEventBased;
         lastEventTimerDueMs = dueMs;
         lastTimerSenderHash = senderHash;
         // Storing even the same reference would make the collector scan this object.

@@ -203,7 +203,7 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    private void prefetchGroupFields(Object[] groups) {
+    public void prefetchGroupFields(Object[] groups) {
         long sum = 0;
         for (Object group : groups) {
             sum += ((Group) group).prefetchFields();
