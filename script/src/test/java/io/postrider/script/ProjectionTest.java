@@ -37,6 +37,22 @@ class ProjectionTest {
                 "({ body }, ctx) { ctx.briefcase = body.at(-1); }");
     }
 
+    @Test
+    void aMethodThatGetsTheMessageSeesItsSender() {
+        String reader = "read({ sender }, ctx) { ctx.briefcase = sender === 'sonde-é' ? 'ok' : sender; }";
+        checkResults(
+                Map.of("text", "ok"),
+                "(message, ctx) { this.read(message, ctx); }, " + reader,
+                "(message, ctx) { this.pass(message, ctx); }, pass(m, ctx) { this.read(m, ctx); }, " + reader,
+                "(message, ctx) { this.read(this.pass(message), ctx); }, pass(m) { return m; }, " + reader,
+                "(message, ctx) { this.skip(message, this.read(message, ctx)); }, skip(m) {}, " + reader,
+                "(message, ctx) { this.pass(message, ctx); }, pass(m, ctx, n = 5) { if (n) this.pass(m, ctx, n - 1); else this.read(m, ctx); }, "
+                        + reader,
+                "(message, ctx) { ({ run() { this.read(message, ctx); }, " + reader + " }).run(); }, read(m) {}",
+                "(message, ctx) { ({ this: { " + reader + " } }). this.read(message, ctx); }, read(m) {}",
+                "(message, ctx) { this.read(message, ctx); }, read({ body }, ctx) { ctx.briefcase = body.text; }");
+    }
+
     private static void checkResults(Object body, String... handlers) {
         for (String handler : handlers) {
             try (TestGroup group = new TestGroup("{ onMessage" + handler + " }")) {

@@ -12,6 +12,14 @@ const MAX_SAMPLE_BYTES = 64 << 10;
 const ABSENT_KEY = Symbol('absent');
 const createFunction = Function;
 
+/** @type {(value: unknown, slot: Slot) => boolean} Returns false for a constant. */
+const isPlainObject = (value, slot) =>
+  typeof value === 'object' &&
+  value !== null &&
+  !Array.isArray(value) &&
+  Object.getPrototypeOf(value) === Object.prototype &&
+  !slot.definition.findTableOfObject(value);
+
 /** Prints the statements that add the bound of a value to `byteCount`, if that value has the layout of a sample. */
 class BoundPrinter {
   valueCount = 0;
@@ -25,11 +33,9 @@ class BoundPrinter {
   /** @param {any} sample @param {string} expression @returns {string} */
   printValue(sample, expression) {
     const name = `value${this.valueCount++}`;
-    const isObject = typeof sample === 'object' && sample !== null && !this.slot.definition.findTableOfObject(sample);
     let statements;
-    if (isObject && Array.isArray(sample)) statements = printArray(name);
-    else if (isObject && Object.getPrototypeOf(sample) === Object.prototype)
-      statements = this.printObject(sample, name);
+    if (isPlainObject(sample, this.slot)) statements = this.printObject(sample, name);
+    else if (Array.isArray(sample) && !this.slot.definition.findTableOfObject(sample)) statements = printArray(name);
     else statements = printLeaf(name);
     return `const ${name} = ${expression}; ${statements}`;
   }
@@ -86,6 +92,10 @@ function compileBound(slot) {
 export class BriefcaseLayout {
   /** @type {LayoutBound} */
   boundBytes = () => Number.POSITIVE_INFINITY;
+  /** Whether `boundBytes` verifies that the briefcase has the prototype of a plain object. */
+  checksPrototype = false;
+  /** Whether the briefcase had this layout after the last run of the current task. */
+  hasMatched = false;
   missCount = 0;
   /** Doubles, so that compiling takes a vanishing share of the time of code whose layouts keep changing. */
   missLimit = MISSES_BEFORE_FIRST_COMPILATION;
@@ -95,7 +105,11 @@ export class BriefcaseLayout {
     const byteCount = boundBriefcaseBytes(slot);
     if (slot.store === null && byteCount <= MAX_SAMPLE_BYTES && ++this.missCount >= this.missLimit) {
       this.missLimit *= 2;
-      this.boundBytes = compileBound(slot);
+      const boundBytes = compileBound(slot);
+      const checksPrototype = isPlainObject(slot.briefcase, slot);
+      // A termination cannot separate these statements.
+      this.boundBytes = boundBytes;
+      this.checksPrototype = checksPrototype;
     }
     return byteCount;
   }

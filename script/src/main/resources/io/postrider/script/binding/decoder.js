@@ -124,7 +124,7 @@ export class Decoder extends ByteReader {
     if (tag === LATIN1) return this.readLatin1();
     const start = this.position - 1;
     if (tag === OBJECT) return this.readObject(this.readShape(depth + 1), start, depth + 1);
-    if (tag === ARRAY) return this.readElements(this.addTarget(start, []), this.readCount(), depth + 1);
+    if (tag === ARRAY) return this.readArray(start, this.readCount(), depth + 1);
     return tag === BYTES ? this.addTarget(start, this.readUint8Array()) : this.readRareValue(tag, start, depth);
   }
 
@@ -233,6 +233,30 @@ export class Decoder extends ByteReader {
   /** @param {object} object @param {string[]} keys @param {number} index @param {number} hiddenKeyMask @param {number} depth */
   defineProperty(object, keys, index, hiddenKeyMask, depth) {
     defineValue(object, keys[index], this.readValue(depth), index > 30 || ((hiddenKeyMask >> index) & 1) === 0);
+  }
+
+  /** @param {number} start @param {number} count @param {number} depth */
+  readArray(start, count, depth) {
+    if (count === 0 || !this.hasNumbers(count)) return this.readElements(this.addTarget(start, []), count, depth);
+    this.checkDepth(depth);
+    // V8 would box each number of an array whose allocation site has ever created one with another value.
+    const numbers = new Array(count);
+    for (let index = 0; index < count; index++) {
+      const tag = this.readByte();
+      numbers[index] = tag >= SMALL_INTEGER ? tag - SMALL_INTEGER : tag === INT32 ? this.readInt() : this.readFloat();
+    }
+    return this.addTarget(start, numbers);
+  }
+
+  /** Returns whether the next `count` values are numbers. @param {number} count */
+  hasNumbers(count) {
+    for (let { position } = this; count > 0; count--) {
+      const tag = this.bytes[position];
+      if (tag >= SMALL_INTEGER) position += 1;
+      else if (tag === INT32 || tag === FLOAT64) position += tag === INT32 ? 5 : 9;
+      else return false;
+    }
+    return true;
   }
 
   /** @param {unknown[]} array @param {number} count @param {number} depth */

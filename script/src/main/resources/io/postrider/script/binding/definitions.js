@@ -144,7 +144,9 @@ export class Code {
       hasPackage && mutableObjects.length > 0 ? callUntimed(() => new PackageSnapshot(mutableObjects)) : null;
     this.handlers = this.isController ? [undefined, callHook] : HANDLER_NAMES.map((name) => Reflect.get(object, name));
     const onMessage = this.handlers[Handler.MESSAGE];
-    const { readsSender, bodyKeys } = onMessage === undefined ? WHOLE_MESSAGE : findProjection(onMessage);
+    const frozenObject = this.moduleObjects === undefined ? object : {};
+    const { readsSender, bodyKeys } =
+      onMessage === undefined ? WHOLE_MESSAGE : callUntimed(() => findProjection(onMessage, frozenObject));
     this.readsSender = readsSender;
     this.bodyReader = new BodyReader(bodyKeys);
     this.object = object;

@@ -140,6 +140,19 @@ class FunctionText {
   }
 }
 
+/** Returns whether each `this` in the method `source` is the keyword, and stands for that method's receiver. @param {string} source */
+export function hasOneReceiver(source) {
+  const text = new FunctionText(source, CONSUMERS);
+  const { tokens, bodyIndex } = text;
+  return (
+    tokens[bodyIndex] === '{' &&
+    tokens.every((token, index) => {
+      const startsFunction = token === '{' && index !== bodyIndex && text.findFunctionStart(index) >= 0;
+      return !startsFunction && token !== 'class' && token !== '`' && (token !== 'this' || tokens[index - 1] !== '.');
+    })
+  );
+}
+
 /** @type {(source: string, constants: Iterable<unknown>) => boolean} `constants` has all functions that a run can call. */
 export function mayCreateUnstorableValue(source, constants) {
   const functions = [...constants].filter((constant) => typeof constant === 'function');

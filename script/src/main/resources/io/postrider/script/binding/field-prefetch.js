@@ -3,6 +3,7 @@
 import { isObject } from './format.js';
 import { hasBecomeIrregular } from './irregular-objects.js';
 
+/** @import { BriefcaseLayout } from './briefcase-layout.js' */
 /** @import { Definition } from './definitions.js' */
 /** @typedef {(briefcase: any) => boolean} FieldLoader Its result has no meaning. */
 
@@ -42,7 +43,9 @@ export function findFieldLoader(definition, briefcase) {
   return keys.length > 0 && keys[keys.length - 1] in briefcase ? loadFields : null;
 }
 
-/** Returns whether the runs of a task may have added a getter to a briefcase with a loader. @param {object} briefcase */
-export function mayHaveNewGetter(briefcase) {
-  return Object.getPrototypeOf(briefcase) !== Object.prototype || hasBecomeIrregular(briefcase);
+/** Returns whether the runs of a task may have added a getter to a briefcase with a loader. @param {object} briefcase @param {BriefcaseLayout} layout */
+export function mayHaveNewGetter(briefcase, { hasMatched, checksPrototype }) {
+  // Here getPrototypeOf is a call to V8's runtime.
+  const isPlain = (hasMatched && checksPrototype) || Object.getPrototypeOf(briefcase) === Object.prototype;
+  return !isPlain || hasBecomeIrregular(briefcase);
 }

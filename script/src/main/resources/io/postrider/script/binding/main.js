@@ -136,6 +136,7 @@ function runTask(slot, taskPosition) {
     const position = view.getInt32(taskPosition + 12, true);
     const offsetOrTime = view.getFloat64(taskPosition + 16, true);
     const endTick = words[TICK_COUNT] + batch.taskTicks;
+    code.layout.hasMatched = false;
     if (handlerIndex === MESSAGE)
       runMessages(
         slot,
@@ -151,7 +152,7 @@ function runTask(slot, taskPosition) {
       if (handlerIndex === TIMER) runExpirations(slot, readExpirations(position, runCount), endTick);
       else runEvent(slot, handlerIndex);
     }
-    if (slot.loadFields !== null && mayHaveNewGetter(slot.briefcase)) slot.loadFields = null;
+    if (slot.loadFields !== null && mayHaveNewGetter(slot.briefcase, code.layout)) slot.loadFields = null;
     code.runCount = (code.runCount + words[COMPLETED_COUNT]) & 0x3fffffff;
   }
   output.position = task.effectsEnd;
@@ -159,7 +160,9 @@ function runTask(slot, taskPosition) {
     beginStep(COMMIT);
     task.isEncoding = true;
     writeResult(Item.COMMITTED);
+    const start = output.position;
     slot.commitBriefcase();
+    if (handlerIndex === ATTACH) slot.compactBriefcase(start);
   } else if (task.effectBytes > 0) writeResult(Item.UNCOMMITTED);
   if (output.position - batch.resultsEnd > largeResultBytes) admitResult();
 }

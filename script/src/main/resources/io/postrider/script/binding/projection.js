@@ -1,5 +1,6 @@
 // Finds the parts of a message that a handler can read, so that no other strings or byte arrays are created. Every
 // occurrence of a name counts, also in a comment or a string, and an unknown use gives no projection.
+import { hasOneReceiver } from './escape-analysis.js';
 
 /** @typedef {{readsSender: boolean, bodyKeys: Set<string> | null}} Projection A null set stands for the whole body. */
 
@@ -10,6 +11,7 @@ const FIRST_PARAMETER = /^[\w ]*\((?:(\w+)|\{([\w, ]*)\}) *[,)]/;
 const HIDDEN_USE = /arguments|\\u/;
 /** What may follow a property that is called, and so gets its whole object as `this`. */
 const CALL = /^[\s)]*(?:[(`]|\/[/*]|\?\.(?![\w$[]))/;
+const MAX_CALL_DEPTH = 2;
 const { toString: printFunction } = Function.prototype;
 
 /** @type {(list: string) => string[]} */
@@ -41,9 +43,28 @@ function listReadKeys(text, expressionPattern, followsAliases) {
   return keys;
 }
 
-/** @type {(handler: Function) => Projection} */
-export function findProjection(handler) {
+/**
+ * Follows the calls that pass the message to another method of the frozen `object`. The body then stays whole.
+ * @type {(handler: Function, object: object, depth?: number) => Projection}
+ */
+export function findProjection(handler, object, depth = 0) {
   const source = printFunction.call(handler);
+  const name = FIRST_PARAMETER.exec(source)?.[1];
+  if (name === undefined || depth === MAX_CALL_DEPTH) return findOwnProjection(source);
+  const call = new RegExp(`(?<=[\\s{;(])this\\.(\\w+)\\(${name}(?=[,)])`, 'g');
+  const methodNames = new Set([...source.matchAll(call)].map((match) => match[1]));
+  if (methodNames.size === 0 || !hasOneReceiver(source)) return findOwnProjection(source);
+  const readsSender =
+    findOwnProjection(source.replace(call, 'this.$1(0')).readsSender ||
+    [...methodNames].some((methodName) => {
+      const method = Object.getOwnPropertyDescriptor(object, methodName)?.value;
+      return typeof method !== 'function' || findProjection(method, object, depth + 1).readsSender;
+    });
+  return { readsSender, bodyKeys: null };
+}
+
+/** @type {(source: string) => Projection} */
+function findOwnProjection(source) {
   const parameter = FIRST_PARAMETER.exec(source);
   if (parameter === null || HIDDEN_USE.test(source)) return WHOLE_MESSAGE;
   const [head, name, pattern] = parameter;

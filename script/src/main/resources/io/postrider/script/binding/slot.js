@@ -22,6 +22,8 @@ let decodedBytes = 0;
 /** A layout takes a constant for an ordinary object. The other half is for the ids that are stored with constants. */
 const MAX_LAYOUT_BYTES = limits.maxBriefcaseBytes >> 1;
 
+export const WHOLE_HEADER_BYTES = 5;
+
 const TOO_LARGE = Symbol('too large');
 
 /** Stops as soon as the briefcase proves too large or too deep for one value. */
@@ -100,9 +102,10 @@ export class Slot {
 
   /** Returns whether the run that has just ended needs `checkBriefcase`. */
   mayExceedSizeLimit() {
-    if (!this.hasFewValues) return false;
     const { layout } = this.definition.code;
-    if (this.store === null && layout.boundBytes(this.briefcase, this) <= MAX_LAYOUT_BYTES) return false;
+    layout.hasMatched =
+      this.hasFewValues && this.store === null && layout.boundBytes(this.briefcase, this) <= MAX_LAYOUT_BYTES;
+    if (layout.hasMatched || !this.hasFewValues) return false;
     const byteCount = layout.boundOtherBriefcase(this);
     this.hasFewValues = Number.isFinite(byteCount);
     return byteCount > limits.maxBriefcaseBytes;
@@ -126,6 +129,17 @@ export class Slot {
     output.writeVarInt(store.valueBytes);
   }
 
+  /**
+   * Replaces a briefcase that `commitBriefcase` has just written at `start` by its decoded copy. A handler can build one in many ways,
+   * but the copies have one hidden class and keep their fields in the object.
+   * @param {number} start
+   */
+  compactBriefcase(start) {
+    if (!this.isOpen || output.bytes[start] !== BriefcaseForm.WHOLE) return;
+    const decoder = new BriefcaseDecoder(output.bytes, this.definition, null);
+    this.briefcase = decoder.decode(start + WHOLE_HEADER_BYTES, output.position);
+  }
+
   /** Throws what a commit would throw. */
   checkBriefcase() {
     const { position } = output;
@@ -142,7 +156,7 @@ export class Slot {
   }
 
   tryCommitWhole() {
-    const start = output.reserve(5);
+    const start = output.reserve(WHOLE_HEADER_BYTES);
     wholeEncoder.definition = this.definition;
     wholeEncoder.start = output.position;
     wholeEncoder.hasPooledBytes = false;

@@ -7,9 +7,8 @@ import { Encoder } from './encoder.js';
 import { MAX_DEPTH } from './format.js';
 import { MAX_INLINE_BYTES } from './page-encoder.js';
 import { output } from './protocol.js';
-import { Slot } from './slot.js';
+import { Slot, WHOLE_HEADER_BYTES } from './slot.js';
 
-const WHOLE_HEADER_BYTES = 5;
 /** Above 256 bytes, and with more values than the size check visits. */
 const MID_SIZED_COUNT = 64;
 
