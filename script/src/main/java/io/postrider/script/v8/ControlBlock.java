@@ -1,5 +1,6 @@
 package io.postrider.script.v8;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
@@ -62,6 +63,10 @@ final class ControlBlock {
 
     ControlBlock(ByteBuffer buffer) {
         words = buffer.order(ByteOrder.nativeOrder()).asIntBuffer();
+    }
+
+    long getAddress() {
+        return MemorySegment.ofBuffer(words).address();
     }
 
     int getWord(int index) {

@@ -110,6 +110,11 @@ final class RunSupervisor {
                 && (!isPreemptive || stop != null || lastTick.measureCpuMs(stepStart) >= WorkerProtocol.TICK_MS / 2);
     }
 
+    /** Returns the address of a buffer of the isolate. */
+    long getBufferAddress() {
+        return isolate.control.getAddress();
+    }
+
     synchronized void beginRequest(int flags) {
         control.setWord(ControlBlock.TASK_INDEX, -1);
         control.setWord(ControlBlock.COMPLETED_COUNT, 0);

@@ -25,6 +25,7 @@ final class SessionWatchdog implements Runnable {
     final SessionStarter sessions;
 
     private final WorkerOptions options;
+    private final HeapPages heapPages = new HeapPages();
     private final List<RunSupervisor> supervisors = new CopyOnWriteArrayList<>();
     /** Set by each request. While requests keep arriving, the thread keeps polling and none has to wake it. */
     private volatile boolean hasNewRequest;
@@ -143,16 +144,26 @@ final class SessionWatchdog implements Runnable {
             System.out.println(WorkerProtocol.WARNING_PREFIX.concat(Integer.toString(supervisors.size())));
             sessions.ensureSpareSessions(ignoredStopCount - previousIgnoredStopCount);
         }
-        if ((hasLongStep || (isBusy && ++tickCount % TICKS_PER_MEMORY_CHECK == 0))
-                && readResidentMib() > options.maxResidentMib()) {
+        if (hasLongStep || (isBusy && ++tickCount % TICKS_PER_MEMORY_CHECK == 0)) {
+            checkMemory(hasLongStep);
+        }
+        return isBusy;
+    }
+
+    private void checkMemory(boolean hasLongStep) {
+        long residentMib = readResidentMib();
+        if (residentMib > options.maxResidentMib()) {
             String reason =
                     "run is out of memory: the limit of its worker process is " + options.maxResidentMib() + " MiB";
             supervisors.stream()
                     .filter(RunSupervisor::hasLongStep)
                     .forEach(supervisor -> supervisor.abortSession(reason));
             WorkerMain.exitProcess(options, 1);
+        } else if (!hasLongStep && residentMib < options.maxResidentMib() / 2 && heapPages.isCollapseDue(residentMib)) {
+            heapPages.startCollapsing(
+                    residentMib,
+                    supervisors.stream().map(RunSupervisor::getBufferAddress).toList());
         }
-        return isBusy;
     }
 
     /** Returns 0 on a system without {@code /proc}. */
