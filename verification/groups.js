@@ -102,15 +102,19 @@ export function defineRecorder(name) {
   return defineGroup(name, {
     createBriefcase: () => ({ events: [] }),
     onAttach(ctx) {
-      if (ctx.params.periodMs) ctx.setTimer('periodic', ctx.params.periodMs, { repeat: true });
+      if (ctx.params.periodMs) {
+        ctx.briefcase.dueTimesMs = [];
+        ctx.setTimer('periodic', ctx.params.periodMs, { repeat: true });
+      }
       if (ctx.params.delayMs) ctx.setTimer('delayed', ctx.params.delayMs);
     },
     onMessage({ body }, { briefcase, params }) {
       briefcase.events.push(body);
       if (body === params.failsOn) throw new Error('permanent failure');
     },
-    onTimer(timer, { briefcase }) {
+    onTimer(timer, { briefcase, nowMs }) {
       briefcase.events.push(timer);
+      briefcase.dueTimesMs?.push(nowMs);
     },
     onDetach(ctx) {
       if (ctx.params.collector) ctx.send(ctx.params.collector, ctx.briefcase.events);

@@ -16,6 +16,9 @@ HOOKS_BY_OPERATION = {
 FORWARDED_COPY_COUNT = 4
 DELETE_EFFECT_TIMEOUT_MS = 30_000
 EXPECTED_EFFECT_EVENTS = [[1, 2, 3, 4], [2, 3], [5], "end"]
+SUSPENDED_PERIOD_MS = 50
+# In 600 ms, a late group has six periods of 100 ms. Each end can cost one.
+MIN_SUSPENDED_PERIOD_COUNT = 4
 MAX_ENVELOPE_BYTES = 256
 MIN_TRAFFIC_AGE_MS = 60_000
 # Two minutes, and one for each sweep that coincides with a move or failover.
@@ -125,8 +128,13 @@ def check_suspension(history):
         prefix, result, events = call["prefix"], call["result"], call["result"]["events"]
         if [event for event in events if event != "periodic"] != [result["value"], "first", "marker"]:
             yield f"{prefix}: sent {result['value']}, but the briefcase has {events}"
-        elif events.index("marker") - events.index("first") > 2:
-            yield f"{prefix}: several expirations of one timer were waiting: {events}"
+        elif events.index("marker") - events.index("first") <= MIN_SUSPENDED_PERIOD_COUNT:
+            # A timer that counts from a run stands still while all replicas are down.
+            if compute_overlap_ms(call, history.calls["fault"]) == 0:
+                yield f"{prefix}: the periods of a suspension of 600 ms did not run: {events}"
+        due_times_ms = [] if history.calls["clockSkew"] else result["dueTimesMs"]
+        if any(third - first < SUSPENDED_PERIOD_MS for first, third in zip(due_times_ms, due_times_ms[2:])):
+            yield f"{prefix}: three expirations within one period: {due_times_ms}"
         is_refused = is_refusal(result["refusal"], "GROUP_SUSPENDED", "recorder")
         if result["suspended"] != ["recorder"] * 2 or not is_refused:
             yield f"{prefix}: a suspension was not reported: {result['suspended']}, {result['refusal']}"

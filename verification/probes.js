@@ -163,7 +163,9 @@ function probeSuspension(round) {
   const refusal = round.getRefusal('detach', () => detachGroup(mailbox, recorder, CALL_OPTIONS));
   const result = round.retry('detach', () => detachGroup(mailbox, recorder, { ...CALL_OPTIONS, force: true }));
   const events = result[mailbox].events.map((event) => (Array.isArray(event) ? serializeValue(event) : event));
-  return { value: serializeValue(value), suspended, refusal, events, unhandledCount: result.unhandledCount };
+  const { dueTimesMs } = result[mailbox];
+  const { unhandledCount } = result;
+  return { value: serializeValue(value), suspended, refusal, events, dueTimesMs, unhandledCount };
 }
 
 /** Sends from two sites, moves the mailbox once and then until `planAtMs`, and plans its next move. */

@@ -1,7 +1,8 @@
 """Shows that every check accepts a recorded history and rejects a copy with a planted violation.
 
 The fixture is the JSON of `read_history` for a run of local_run.py with the faults `recover`, `drain` and `drain_node`.
-The records of rule_probes.js, `listSuspended` and the watchdogs without a relay are from a second run.
+The records of rule_probes.js, `listSuspended` and the watchdogs without a relay are from a second run,
+and those of `probeSuspension` from a third.
 """
 
 import json
@@ -245,9 +246,10 @@ class CheckTest(unittest.TestCase):
 
     def test_rejects_a_wrong_suspension(self):
         result = self.find_result("probeSuspension")
-        result["events"][-1:] = ["periodic", "periodic", "marker"]
+        result["events"] = [result["value"], "first", "periodic", "marker"]
+        result["dueTimesMs"] = [1000, 1000, 1000]
         result.update(suspended=[], unhandledCount=3)
-        for expected_text in ("several expirations", "not reported", "unhandledCount"):
+        for expected_text in ("did not run", "three expirations", "not reported", "unhandledCount"):
             self.assert_violation(probe_checks.check_suspension, expected_text)
         result["value"] = result["value"].replace("bigint", "number")
         self.assert_violation(probe_checks.check_suspension, "the briefcase has")
