@@ -48,6 +48,9 @@ public final class Channel {
     /** When such a sender last delivered a message or a promise, on the mailbox's clock. */
     public long suppliedAtMs;
 
+    /** Whether it got its offset while the mailbox's clock may have been behind, so that it must follow a step of that clock. */
+    public boolean isProvisional;
+
     /** Null unless the leader has asked the sender. Not replicated. */
     public @Nullable InputProgress progress;
 
@@ -104,7 +107,8 @@ public final class Channel {
             long blockSequence,
             int mark,
             boolean hasSuppliedTimes,
-            long suppliedAtMs) {}
+            long suppliedAtMs,
+            boolean isProvisional) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -137,6 +141,7 @@ public final class Channel {
             mark = clock.mark();
             hasSuppliedTimes = clock.hasSuppliedTimes();
             suppliedAtMs = clock.suppliedAtMs();
+            isProvisional = clock.isProvisional();
         }
         claims = image.claims();
         if (claims != null && claims.getLastSequence() == 0) {
@@ -265,7 +270,14 @@ public final class Channel {
                 lastRepeatSequence,
                 isBound() || hasSuppliedTimes
                         ? new ClockImage(
-                                offsetMs, getLastStampMs(), lagMs, blockSequence, mark, hasSuppliedTimes, suppliedAtMs)
+                                offsetMs,
+                                getLastStampMs(),
+                                lagMs,
+                                blockSequence,
+                                mark,
+                                hasSuppliedTimes,
+                                suppliedAtMs,
+                                isProvisional)
                         : null);
     }
 

@@ -126,6 +126,7 @@ public final class MailboxAssembler {
         mailbox.releaseMark = times.releaseMark();
         mailbox.blockedUntilMs = times.blockedUntilMs();
         mailbox.hasHadSuppliedTimes = times.hasHadSuppliedTimes();
+        mailbox.provisionalSinceMs = times.provisionalSinceMs();
     }
 
     private Group restoreGroup(Mailbox mailbox, MailboxPart.GroupImage image) {

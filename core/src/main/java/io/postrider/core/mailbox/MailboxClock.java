@@ -24,6 +24,9 @@ public abstract class MailboxClock extends MailboxExecution {
     /** The shortest timeout in the mailboxes that its sends can reach, or 0 if none of them has timers. */
     public long downstreamTimeoutMs;
 
+    /** When the first of the channels that are {@link Channel#isProvisional} got its offset, or 0 if there is none. */
+    public long provisionalSinceMs;
+
     /** Null unless events wait for the promises of other inputs. */
     public @Nullable Stage stage;
 

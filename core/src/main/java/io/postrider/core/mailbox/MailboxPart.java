@@ -116,8 +116,9 @@ public sealed interface MailboxPart {
             long releaseLimitMs,
             int releaseMark,
             long blockedUntilMs,
-            boolean hasHadSuppliedTimes) {
-        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false);
+            boolean hasHadSuppliedTimes,
+            long provisionalSinceMs) {
+        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false, 0);
     }
 
     @Tag(190)

@@ -284,7 +284,8 @@ public final class MailboxWriter {
                 mailbox.releaseLimitMs,
                 mailbox.releaseMark,
                 mailbox.blockedUntilMs,
-                mailbox.hasHadSuppliedTimes);
+                mailbox.hasHadSuppliedTimes,
+                mailbox.provisionalSinceMs);
         return times.equals(MailboxPart.Times.NONE) ? null : times;
     }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 
 /** The events of a mailbox that wait until no input can deliver a much earlier one. Equal times keep their order of acceptance. */
 public final class Stage {
@@ -36,6 +37,13 @@ public final class Stage {
         lastItemsBySender.remove(item.event.sender(), item);
         byteCount -= item.event.getByteCount();
         return item.event;
+    }
+
+    /** Returns a copy in which the events of {@code senders} are later by {@code delayMs}. */
+    public Stage delayEvents(Set<String> senders, long delayMs) {
+        Stage delayed = new Stage();
+        listEvents().forEach(event -> delayed.addEvent(event.addDelay(senders.contains(event.sender()) ? delayMs : 0)));
+        return delayed;
     }
 
     /** Returns the time of the last event of {@code sender}, or 0 if it has none here. */

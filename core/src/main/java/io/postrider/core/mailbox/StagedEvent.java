@@ -22,6 +22,10 @@ public record StagedEvent(
         return postponementMs == 0;
     }
 
+    StagedEvent addDelay(long delayMs) {
+        return new StagedEvent(timeMs + delayMs, sender, acceptedAtMs, sequence, flags, body, postponementMs, sentAtMs);
+    }
+
     /** Returns the approximate heap use. */
     public long getByteCount() {
         return OVERHEAD_BYTES + (long) body.length;

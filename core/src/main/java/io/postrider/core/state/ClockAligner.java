@@ -53,6 +53,13 @@ public final class ClockAligner {
         if (mailbox.lastEventTimeMs == 0 || mustSetWallOffset(errorMs, isClockCurrent)) {
             mailbox.wallOffsetMs += errorMs;
         }
+        if (mailbox.provisionalSinceMs != 0 && !mayBeBehind(mailbox, state.clockMs, state.timeMs)) {
+            ProvisionalOffsets.confirmChannels(state, mailbox);
+        }
+    }
+
+    static boolean mayBeBehind(Mailbox mailbox, long shardClockMs, long wallClockMs) {
+        return measureWallErrorMs(mailbox, shardClockMs, wallClockMs) > MAX_WALL_ERROR_MS;
     }
 
     /** Precedes the run at {@code position} of the selected channel. */
@@ -62,7 +69,10 @@ public final class ClockAligner {
         if (channel.hasSuppliedTimes()) {
             alignWallClock(state, mailbox);
         } else if (channel.isLink()) {
-            alignLink(state, mailbox, array, RunStamper.findLastStamp(array, position));
+            int stampPosition = RunStamper.findLastStamp(array, position);
+            if (stampPosition >= 0) {
+                alignLink(state, mailbox, array, stampPosition);
+            }
         } else if (clock == null) {
             updateWallOffset(state, mailbox, true);
         } else {
@@ -148,11 +158,14 @@ public final class ClockAligner {
         if (!channel.isBound()) {
             updateWallOffset(state, mailbox, mailbox.hasOneInput());
             mailbox.setChannelOffset(channel, maxShardClockMs + mailbox.clockOffsetMs - senderNowMs);
+            if (mayBeBehind(mailbox, state.clockMs, state.timeMs)) {
+                ProvisionalOffsets.addChannel(state, mailbox, channel);
+            }
             return;
         }
         long errorMs = measureErrorMs(mailbox, senderNowMs + channel.getOffsetMs(), minShardClockMs, maxShardClockMs);
         if (errorMs > 0) {
-            errorMs -= stepClock(state, mailbox, errorMs, mailbox.hasOneInput() && !channel.isLink());
+            errorMs -= stepClock(state, mailbox, channel, errorMs);
         } else if (-errorMs > mailbox.getToleranceMs() / 2) {
             // The sender's clock has stood still.
             long untilMs = state.clockMs + mailbox.clockOffsetMs + mailbox.getLongestKnownTimeoutMs();
@@ -160,17 +173,17 @@ public final class ClockAligner {
         }
         mailbox.setChannelOffset(channel, channel.getOffsetMs() - errorMs);
         // A wide interval from a relay means that its clock may yet step.
-        updateWallOffset(
-                state,
-                mailbox,
-                minShardClockMs != 0 && (!channel.isLink() || maxShardClockMs - minShardClockMs <= MAX_WALL_ERROR_MS));
+        boolean isExact =
+                minShardClockMs != 0 && (!channel.isLink() || maxShardClockMs - minShardClockMs <= MAX_WALL_ERROR_MS);
+        updateWallOffset(state, mailbox, isExact && (!channel.isProvisional || mailbox.hasOneInput()));
     }
 
     /**
      * Makes up for time in which the mailbox's clock has stood still, and returns the step. Unless an only client has the lead, the
      * wall clock must confirm it, or the errors of many offsets would add up, and mailboxes in a cycle would chase each other.
      */
-    private static long stepClock(ShardState state, Mailbox mailbox, long leadMs, boolean isTrusted) {
+    private static long stepClock(ShardState state, Mailbox mailbox, Channel channel, long leadMs) {
+        boolean isTrusted = mailbox.hasOneInput() && !channel.isLink();
         long stepMs = isTrusted ? leadMs : Math.min(leadMs, measureWallErrorMs(mailbox, state.clockMs, state.timeMs));
         if (stepMs <= 0 || stepMs > MAX_STEP_MS) {
             return 0;
@@ -180,6 +193,7 @@ public final class ClockAligner {
         }
         mailbox.clockJumpMs += stepMs;
         mailbox.clockOffsetMs += stepMs;
+        ProvisionalOffsets.applyStep(state, mailbox, channel, stepMs);
         state.listener.onClockStepped(mailbox);
         return stepMs;
     }

@@ -88,6 +88,9 @@ public final class RunStamper {
         if (getMode(mailbox) == Mode.UNTIMED) {
             return false;
         }
+        if (mailbox.provisionalSinceMs != 0 || needsCurrentReading(mailbox, shardClockMs, wallMs)) {
+            return true;
+        }
         long offsetMs = mailbox.getSelectedOffsetMs();
         long wallErrorMs = ClockAligner.measureWallErrorMs(mailbox, shardClockMs, wallMs);
         if (mailbox.isSelectedChannelLink()) {
@@ -109,6 +112,16 @@ public final class RunStamper {
                                 mailbox, clock.nowMs() + offsetMs, clock.getExactMinShardClockMs(), shardClockMs)
                         != 0
                 || ClockAligner.mustSetWallOffset(wallErrorMs, clock.hasExactBound());
+    }
+
+    /**
+     * Returns whether the batch was created for an earlier leader, and cannot show how long the mailbox's clock has stood still. Its
+     * messages could follow the timers of later runs, so the client must repeat them in a new batch.
+     */
+    boolean needsCurrentReading(Mailbox mailbox, long shardClockMs, long wallMs) {
+        return senderClock != null
+                && senderClock.isForEarlierLeader()
+                && ClockAligner.mayBeBehind(mailbox, shardClockMs, wallMs);
     }
 
     boolean hasSuppliedTimes() {
@@ -159,6 +172,9 @@ public final class RunStamper {
         }
         if (mode == Mode.MERGING || (times.flags & TimeFlags.FROM_RUN) != 0) {
             times.eventTimeMs = Math.max(times.eventTimeMs, lastEventTimeMs);
+        }
+        if (mode == Mode.MERGING && mailbox.provisionalSinceMs != 0 && mailbox.getSelectedChannel().isProvisional) {
+            times.eventTimeMs = Math.max(times.eventTimeMs, mailbox.provisionalSinceMs);
         }
         times.eventTimeMs = Math.max(times.eventTimeMs, MIN_TIME_MS);
         return true;

@@ -40,6 +40,10 @@ public record SenderClock(
         return index < 0 ? 0 : blocks.get(index).blockedMs();
     }
 
+    boolean isForEarlierLeader() {
+        return !hasExactBound && minShardClockMs != 0;
+    }
+
     /** Returns 0 unless the bound holds. */
     public long getExactMinShardClockMs() {
         return hasExactBound ? minShardClockMs : 0;

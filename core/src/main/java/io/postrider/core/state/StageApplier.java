@@ -21,8 +21,8 @@ final class StageApplier {
 
     /** Returns whether a message of the selected channel with {@code eventTimeMs} must wait. */
     static boolean mustStage(Mailbox mailbox, long eventTimeMs, long lastEventTimeMs) {
-        return (eventTimeMs > Math.max(mailbox.releaseLimitMs, Math.max(lastEventTimeMs, RunStamper.MIN_TIME_MS))
-                        && !mailbox.deleting)
+        long limitMs = Math.max(mailbox.releaseLimitMs, Math.max(lastEventTimeMs, RunStamper.MIN_TIME_MS));
+        return (eventTimeMs > ProvisionalOffsets.restrictLimit(mailbox, limitMs) && !mailbox.deleting)
                 || hasStagedEvent(mailbox, mailbox.getSelectedChannel());
     }
 
@@ -76,7 +76,15 @@ final class StageApplier {
         Mailbox mailbox = state.findForUpdate(command.mailboxId());
         if (mailbox != null) {
             mailbox.releaseMark = command.mark();
-            if (releaseEvents(state, mailbox, command.limitMs(), TimeFlags.NO_MARK)) {
+            mailbox.releaseLimitMs = Math.max(mailbox.releaseLimitMs, command.limitMs());
+            // Each awaited input has then given a promise since the outage, and with it a reading of its clock.
+            boolean isConfirmed = mailbox.provisionalSinceMs != 0
+                    && command.limitMs() - mailbox.getToleranceMs() >= mailbox.provisionalSinceMs;
+            if (isConfirmed) {
+                ClockAligner.updateWallOffset(state, mailbox, true);
+            }
+            long limitMs = ProvisionalOffsets.restrictLimit(mailbox, command.limitMs());
+            if (releaseEvents(state, mailbox, limitMs, TimeFlags.NO_MARK) || isConfirmed) {
                 state.finishUpdate(mailbox);
             }
         }

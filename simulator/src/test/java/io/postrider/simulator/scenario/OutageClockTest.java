@@ -20,7 +20,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After an outage of all replicas, a mailbox's clock is behind while a device's message from that outage is still in flight. */
 class OutageClockTest {
@@ -30,7 +31,6 @@ class OutageClockTest {
     private Predicate<Object> dropsDeviceRequest = _ -> false;
 
     @Test
-    @ExpectedToFail(value = "N162", withExceptions = AssertionError.class)
     void timerOfOnFailoverFollowsAMessageFromTheOutage() {
         SendStream device = startDevice(run -> {
             if (run.getInvocation().handler() == Handler.FAILOVER) {
@@ -47,7 +47,6 @@ class OutageClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N163", withExceptions = AssertionError.class)
     void silenceInAnOutageRaisesAnAlarmIfANewSenderArrivesFirst() {
         SendStream device = startDevice(run -> {
             ReceivedMessage received = run.getInvocation().message();
@@ -62,6 +61,42 @@ class OutageClockTest {
         dropsDeviceRequest = _ -> false;
 
         assertThat(countExpirationsBefore(message)).isOne();
+    }
+
+    @Test
+    void messageOfANewSenderFollowsATimerThatWasDueInTheOutage() {
+        SendStream device = startDevice(run -> {
+            ReceivedMessage received = run.getInvocation().message();
+            if (received != null && received.offset() == 0) {
+                run.emitEffect(new Effect.SetTimer("silence", 7000, false));
+            }
+        });
+        sendDuringOutage(device, 8000, 7800);
+
+        SentMessage message = scenario.openStream("rig").messages.getFirst();
+        dropsDeviceRequest = _ -> false;
+
+        assertThat(countExpirationsBefore(message)).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60_000})
+    void timerOfANewSenderFollowsAMessageFromTheOutage(int wallClockJumpMs) {
+        SendStream device = startDevice(run -> {
+            ReceivedMessage received = run.getInvocation().message();
+            if (received != null && received.offset() > 0 && received.sequence() == 1) {
+                run.emitEffect(new Effect.SetTimer("silence", 3000, false));
+            }
+        });
+        scenario.cluster.getMachines().forEach(machine -> machine.getHost().setWallClockOffsetMs(wallClockJumpMs));
+        SentMessage message = sendDuringOutage(device, 8000, 7800);
+
+        scenario.openStream("rig");
+        dropsDeviceRequest = _ -> false;
+
+        assertThat(countExpirationsBefore(message)).isZero();
+        scheduler.runFor(3500);
+        assertThat(invocations).anyMatch(invocation -> invocation.handler() == Handler.TIMER);
     }
 
     private SendStream startDevice(Consumer<Run> behavior) {

@@ -171,10 +171,11 @@ public final class StageDriver {
         int toleranceMs = mailbox.getToleranceMs();
         long presentMs = leadership.clock.getNowMs() + mailbox.clockOffsetMs;
         long waitedMs = presentMs - Math.max(stage.getFirstTimeMs(), mailbox.getExpectedLimitMs());
-        Frontier frontier = inputs.computeFrontier(
-                mailbox,
-                Math.min(presentMs, stage.getMaxTimeMs()) - toleranceMs / 4,
-                waitedMs < toleranceMs ? toleranceMs / 2 : 0);
+        // Only a new limit from current promises confirms provisional channels.
+        long targetMs = mailbox.provisionalSinceMs != 0
+                ? presentMs
+                : Math.min(presentMs, stage.getMaxTimeMs()) - toleranceMs / 4;
+        Frontier frontier = inputs.computeFrontier(mailbox, targetMs, waitedMs < toleranceMs ? toleranceMs / 2 : 0);
         if (!mailbox.affectsTimers()) {
             // Its timers are gone, so relays need not answer it.
             frontier = new Frontier(Math.max(presentMs, stage.getMaxTimeMs()), 0, 0, 0);
