@@ -57,7 +57,7 @@ at 1,500 messages/s gave exact verdicts for a region's cut, the loss of two mach
 These give an alarm without a mark:
 
 - A thread keeps sending for over 15 s beside an overdue acknowledgement, and then waits for it in a listener. Its other channels may get no credit.
-- A thread waits in a call that the manual does not list, such as `getBriefcases`.
+- A thread waits in a call that can wait by design, such as `drain`. The list of calls that block was inverted, because a slow `getBriefcases` raised an alarm.
 - A thread waits for the handlers of other devices, after it has skipped this one in a whole round.
 - A reply that passes through a further mailbox is delayed there.
 - One thread awaits a reply behind a backlog, without blocking, while it sends for other devices.

@@ -20,26 +20,9 @@ import java.util.function.Supplier;
 public final class CallRunner {
     private static final Failure CLOSED = new Failure(ErrorCode.CANCELLED, "the client is closed");
 
-    /** Only a delay of the cluster makes these slow, so they block their thread. Other calls can wait by design. */
-    private static final Set<String> PROMPT_CALLS = Set.of(
-            "openSender",
-            "openChannel",
-            "openChannels",
-            "sendMessage",
-            "flush",
-            "promiseTime",
-            "close",
-            "getLastSequence",
-            "getBriefcase",
-            "createMailboxes",
-            "moveMailbox",
-            "moveMailboxes",
-            "deleteMailbox",
-            "attachGroup",
-            "replaceGroup",
-            "detachGroup",
-            "setParams",
-            "describeMailbox");
+    /** These can wait by design. Only the cluster makes any other call slow, so that one blocks its thread. */
+    private static final Set<String> WAITING_CALLS =
+            Set.of("waitUntilHandled", "poll", "readLog", "readLogs", "drain", "recover", "abandonSite");
 
     final ReplyWaits replyWaits;
 
@@ -60,7 +43,7 @@ public final class CallRunner {
 
     /** Runs {@code body} on the loop. An exception that it throws fails the call. */
     public <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {
-        if (!PROMPT_CALLS.contains(name)) {
+        if (WAITING_CALLS.contains(name)) {
             return runCall(name, options, new CompletableFuture<>(), body);
         }
         Producer producer = clock.getProducer();

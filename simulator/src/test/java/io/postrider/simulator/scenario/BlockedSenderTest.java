@@ -79,6 +79,18 @@ class BlockedSenderTest {
     }
 
     @Test
+    void slowBulkReadBlocksTheDevicesOfItsThread() {
+        second.producer = client.client.router().getSendContext().clock.getProducer();
+        scenario.sendMessages(second, 1);
+        blockShard("first", 4000);
+        scenario.cluster.await(client.client.operations().getBriefcases(Selector.of("first"), "group"));
+        scenario.sendMessages(second, 1);
+        scheduler.runFor(500);
+
+        assertThat(alarms).isEmpty();
+    }
+
+    @Test
     void waitOfAnotherThreadHidesNoSilence() {
         second.producer = new Producer();
         sendToBoth();
