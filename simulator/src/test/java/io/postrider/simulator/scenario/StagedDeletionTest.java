@@ -19,6 +19,7 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
@@ -114,6 +115,30 @@ class StagedDeletionTest {
         for (int index = 0; index < 10; index++) {
             startReports("rig/" + index, 3);
         }
+
+        assertDeletion(startDeletion("*"));
+    }
+
+    /** The paused timer bounds its mailbox's promise, which the later messages to the hub would await. */
+    @Test
+    void pausedTimerDoesNotStallTheMessagesThatABulkDeleteAwaits() {
+        createMailbox("hub", 0, false);
+        createMailbox("echo", 1, false);
+        startReports("rig", 3);
+        setHandler("hub", Handler.MESSAGE, run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (!message.sender().equals("rig") && message.sequence() < 100) {
+                scenario.history.emitMessage(run, "echo", 20);
+            } else if (message.sender().equals("rig")) {
+                scenario.history.emitMessage(run, "rig", 20);
+            }
+        });
+        setHandler("echo", Handler.MESSAGE, run -> {
+            run.setDurationMs(20);
+            scenario.history.emitMessage(run, "hub", 20);
+        });
+        scenario.openStream("echo");
+        scenario.scheduler.runFor(200);
 
         assertDeletion(startDeletion("*"));
     }

@@ -10,6 +10,8 @@ import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Cancellable;
@@ -176,9 +178,10 @@ public final class StageDriver {
                 ? presentMs
                 : Math.min(presentMs, stage.getMaxTimeMs()) - toleranceMs / 4;
         Frontier frontier = inputs.computeFrontier(mailbox, targetMs, waitedMs < toleranceMs ? toleranceMs / 2 : 0);
-        if (!mailbox.affectsTimers()) {
-            // Its timers are gone, so relays need not answer it.
+        if (!mailbox.affectsTimers() || mailbox.inputPauseCount != 0) {
+            // Relays need not answer a mailbox whose timers are gone. A deletion's pause stops their promises.
             frontier = new Frontier(Math.max(presentMs, stage.getMaxTimeMs()), 0, 0, 0);
+            frontier.addMark(mailbox.affectsTimers() ? TimeFlags.createMark(Uncertainty.OUTAGE) : TimeFlags.NO_MARK);
         }
         if (frontier.timeMs + toleranceMs >= stage.getFirstTimeMs()) {
             raiseLimit(merge, frontier);
