@@ -154,8 +154,8 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N152 | Open | [A forced recovery without the catalog can leave two copies of a mailbox](../../docs/known-issues.md) |
 | N160 | Open | [A new relay keeps no send times](../design/logical-time.md#open-problems) |
 | N161 | Open | [Tolerances add up along relays](../design/logical-time.md#open-problems) |
-| N162 | Open | [A timer of a run can precede an earlier message after a full outage](../design/logical-time.md#open-problems) |
-| N163 | Open | [A new sender hides a silence in a full outage](logical-time-random-seeds.md) |
+| N162 | Open | [A timer of a run can precede an earlier message after a full outage](logical-time-random-seeds.md#a-clock-that-is-behind) |
+| N163 | Fixed | [A new sender hides a silence in a full outage](logical-time-random-seeds.md) |
 | N164 | Fixed | [A cycle stalls near time 0](logical-time-random-seeds.md) |
 | N165 | Fixed | [A full stage and a control effect deadlock](logical-time-random-seeds.md) |
 | N166 | Fixed | [A first group runs retained messages unsorted](logical-time-random-seeds.md) |

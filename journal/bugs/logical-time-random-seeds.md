@@ -24,4 +24,22 @@ N163 to N165 are faults of the product. N163 has the same origin as N162, a cloc
 
 The three stalled seeds pass with the first two rules together, after 10 to 18 simulated seconds. Each test fails without its rule.
 
+**A bulk delete never ended** if a paused timer bounded its mailbox's promise, and a mailbox of that deletion had staged a later message. A tester (a model) found it by changing how often limits are raised.
+A paused mailbox now releases its stage at once, with `outage` (`StagedDeletionTest`).
+
+## A clock that is behind
+
+| Case | Rule |
+|---|---|
+| A stale batch follows the timer of a later run (N162) | If the wall clock leads by over 250 ms, a batch that was created for an earlier leader is refused once. Its repetition has an exact reading. |
+| A new channel hides the step, or overtakes timers (N163) | It is provisional (`ProvisionalOffsets`): its messages are staged until the older channels have promised, and its offset, timers and staged messages follow their step. |
+| A tick at an old frontier hides the step | Only a recent tick corrects the wall offset. `BufferedDeviceTest` found this one. |
+
+Stepping by the wall clock's lead at the start of a term was not built. It is simpler and covers every sender, but a new leader whose wall clock is ahead would expire the timers of closed channels
+early by that error, and nothing could take the step back. Here a wrong wall clock costs one round trip.
+
+**N162 remains** for a relay's batch, whose reading is as old as its message, and for Python, whose batches never have an exact reading.
+
+The first version forced an alignment for every run of such a mailbox, and read a stamp at position -1 in a run without one. Replicas diverged in 12 of about 700 seeds.
+
 Seeds 77140465 and 77140552 failed with "is not delivered" on an experimental build. They were not replayed, so they may have another cause.

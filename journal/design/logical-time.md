@@ -97,5 +97,4 @@ The first two keep their strict forms as tests of N161.
 - A hub asks each idle relay singly. With 2,000 of them and W = 100 ms, a tester (a model) measured 120 to 150 ms per message, and 15 ms with 0.6.0.
 - `blockedClient` has no start time, so a mailbox that lags also marks expirations that were due before the block.
 - A promise relies on uncommitted runs. If a handler sends only when its run is repeated, that message can be late.
-- **N162:** after a restart of all replicas, a mailbox's clock is behind until a sender shows that. If a stale batch comes first, a timer that a run has set meanwhile can precede its earlier messages. So can the timer of a channel that gets its offset meanwhile. The checker found each once in several thousand seeds, and excuses neither. The causes were read from traces. The clock could step by the wall clock's lead at the start of a term.
-- **N163 to N165:** [random seeds](../bugs/logical-time-random-seeds.md) show a missed alarm with the same origin, and two stalls of relays that last until `maxLagMs`.
+- **N162:** after a restart of all replicas, a stale batch of a relay or of a Python client can still [follow the timer of a later run](../bugs/logical-time-random-seeds.md#a-clock-that-is-behind).

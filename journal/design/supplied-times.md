@@ -25,6 +25,7 @@ A tester (a model) found these with real processes. The first three were unmarke
 |---|---|---|
 | A first upload after another sender's message raised 0 of 3 alarms. | A mailbox with several inputs gives a late message its present time. | The mailbox's order starts again at the upload (`rewindTime`). |
 | So did one through a relay. | The relay stamps its sends only after it has learnt of timers downstream. | A mailbox that has had supplied times always stamps them. |
+| Behind a second relay, or beside a live sender, it got false alarms or none. | The next mailbox kept the relay's earlier promise, or had no event times. | The stamp has the flag `SUPPLIED`, which withdraws that promise and rewinds each mailbox on the path. |
 | An alarm followed each `close`. | It released an operator's named channel. | Such a channel stays. |
 | Each move took 15 s. | It waited for a timer that was behind by design. | Such a timer is not starved, and no problem in the status. |
 | A request through another node could run backwards. | A new gateway reset the channel's last time. | Supplied times do not depend on the client. |
@@ -32,9 +33,7 @@ A tester (a model) found these with real processes. The first three were unmarke
 ## Limits
 
 - A tick that was proposed just before a first upload can follow it, and expire its timers early.
-- A link's late first messages are not rewound, so a second relay or a mailbox with other senders loses the gaps of a first upload.
-  A relay that a live device shares gives false alarms.
-- The status calls a timer behind a relay overdue while it awaits an upload.
+- A first upload follows the messages of its relay that are already staged downstream, and takes their time.
 - A sender that keeps delivering ever older times is awaited forever.
 - Subscriptions and history do not show `sentAtMs`.
 - `BufferedDeviceTest` runs ten minutes of readings through random faults and moves. The random workload has no such device.

@@ -58,6 +58,11 @@ public final class ClockAligner {
         }
     }
 
+    /** An old frontier cannot show that the clock has run since. */
+    static boolean isRecent(ShardState state, Mailbox mailbox, long frontierMs) {
+        return frontierMs >= state.clockMs + mailbox.clockOffsetMs - MAX_WALL_ERROR_MS;
+    }
+
     static boolean mayBeBehind(Mailbox mailbox, long shardClockMs, long wallClockMs) {
         return measureWallErrorMs(mailbox, shardClockMs, wallClockMs) > MAX_WALL_ERROR_MS;
     }
@@ -69,7 +74,7 @@ public final class ClockAligner {
         if (channel.hasSuppliedTimes()) {
             alignWallClock(state, mailbox);
         } else if (channel.isLink()) {
-            int stampPosition = RunStamper.findLastStamp(array, position);
+            int stampPosition = RunStamper.findLastStamp(array, position, 0);
             if (stampPosition >= 0) {
                 alignLink(state, mailbox, array, stampPosition);
             }

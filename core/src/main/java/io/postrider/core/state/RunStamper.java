@@ -82,7 +82,7 @@ public final class RunStamper {
 
     /** Returns whether the run at {@code position} may change the mailbox's clock or its channel's offset, or postpone timers. */
     public boolean needsAlignment(Mailbox mailbox, byte[] array, int position, long shardClockMs, long wallMs) {
-        if (hasSuppliedTimes() || mailbox.hasSelectedSuppliedTimes()) {
+        if (hasSuppliedTimes() || mailbox.hasSelectedSuppliedTimes() || relaysSuppliedTimes(mailbox, array, position)) {
             return true;
         }
         if (getMode(mailbox) == Mode.UNTIMED) {
@@ -94,7 +94,7 @@ public final class RunStamper {
         long offsetMs = mailbox.getSelectedOffsetMs();
         long wallErrorMs = ClockAligner.measureWallErrorMs(mailbox, shardClockMs, wallMs);
         if (mailbox.isSelectedChannelLink()) {
-            int stampPosition = findLastStamp(array, position);
+            int stampPosition = findLastStamp(array, position, 0);
             return stampPosition >= 0
                     && (offsetMs == Channel.UNBOUND
                             || SendStamp.readLagMs(array, stampPosition) - mailbox.getSelectedChannel().lagMs > 0
@@ -128,15 +128,23 @@ public final class RunStamper {
         return senderClock != null && senderClock.hasSuppliedTimes();
     }
 
-    /** Returns the position of the last stamp in an outbox's run, or -1. */
-    static int findLastStamp(byte[] array, int runPosition) {
+    boolean relaysSuppliedTimes(Mailbox mailbox, byte[] array, int runPosition) {
+        return hasStamps
+                && mailbox.isSelectedChannelLink()
+                && findLastStamp(array, runPosition, TimeFlags.SUPPLIED) >= 0;
+    }
+
+    /** Returns the position of the last stamp with all of {@code flags} in an outbox's run, or -1. */
+    static int findLastStamp(byte[] array, int runPosition, int flags) {
         int stampPosition = -1;
         int position = runPosition + MessageRun.HEADER_BYTES;
         for (int remaining = LittleEndian.getInt(array, runPosition + MessageRun.MESSAGE_COUNT);
                 remaining > 0;
                 remaining--) {
-            stampPosition =
-                    SendStamp.isPresent(array, position + Integer.BYTES) ? position + Integer.BYTES : stampPosition;
+            if (SendStamp.isPresent(array, position + Integer.BYTES)
+                    && (SendStamp.readFlags(array, position + Integer.BYTES) & flags) == flags) {
+                stampPosition = position + Integer.BYTES;
+            }
             position += Integer.BYTES + LittleEndian.getInt(array, position);
         }
         return stampPosition;
@@ -183,7 +191,7 @@ public final class RunStamper {
     /** A client that has restarted, or whose clock is wrong, cannot refuse every bad time. Its message is kept, at the nearest valid time. */
     private void readSuppliedTime(Mailbox mailbox, int stamp, long batchWallMs) {
         times.sentAtMs = SuppliedTimes.expandStamp(stamp, batchWallMs);
-        times.flags = 0;
+        times.flags = TimeFlags.SUPPLIED;
         mailbox.recordSelectedStamp(Math.min(times.sentAtMs, batchWallMs + SuppliedTimes.MAX_LEAD_MS));
         stampMs = mailbox.getSelectedChannel().getLastStampMs();
         times.eventTimeMs = Math.max(stampMs + mailbox.getSelectedOffsetMs(), MIN_TIME_MS);
@@ -210,12 +218,18 @@ public final class RunStamper {
             stampMs = SendStamp.readTimeMs(array, position);
             timeMs = stampMs + mailbox.getSelectedOffsetMs();
             timeMs = Math.max(timeMs, Math.min(presentMs, timeMs + mailbox.getLookaheadMs()));
+            if ((flags & TimeFlags.SUPPLIED) != 0) {
+                mailbox.rewindSelectedStamp(stampMs);
+                rewindTime(mailbox, timeMs);
+            }
         }
         int lateHopCount = presentMs - timeMs > mailbox.getToleranceMs() ? TimeFlags.getLateHopCount(flags) + 1 : 0;
         int mark = TimeFlags.forwardMark(flags);
-        int origin = flags & TimeFlags.FROM_RUN;
+        int origin = flags & (TimeFlags.FROM_RUN | TimeFlags.SUPPLIED);
         if (lateHopCount >= MAX_LATE_HOP_COUNT) {
-            mark = origin == 0 ? Math.max(mark, TimeFlags.createMark(Uncertainty.BUSY_CYCLE)) : mark;
+            mark = (origin & TimeFlags.FROM_RUN) == 0
+                    ? Math.max(mark, TimeFlags.createMark(Uncertainty.BUSY_CYCLE))
+                    : mark;
             timeMs = presentMs;
             lateHopCount = 0;
         }

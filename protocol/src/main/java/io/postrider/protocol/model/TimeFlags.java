@@ -12,6 +12,9 @@ public final class TimeFlags {
     /** The event time only orders the message, whose send time is unknown. Its timers count from its run. */
     public static final int FROM_RUN = 1 << 16;
 
+    /** A buffered device has supplied the event time, which can precede the promises of the relays on its path. */
+    public static final int SUPPLIED = 1 << 17;
+
     private static final int MARK_MASK = 0xff;
     private static final int HOP_BITS = 5;
     private static final int HOP_MASK = (1 << HOP_BITS) - 1;

@@ -15,9 +15,13 @@ import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import io.postrider.simulator.history.SentMessage;
 import io.postrider.simulator.workload.RandomFaults;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +35,8 @@ class BufferedDeviceTest {
     private Scheduler scheduler;
     private long lastSequence;
     private final List<Alarm> alarms = new ArrayList<>();
+
+    private final Map<SentMessage, Long> relayedSequences = new HashMap<>();
 
     private record Alarm(long afterSequence, Uncertainty uncertainty) {}
 
@@ -131,6 +137,44 @@ class BufferedDeviceTest {
         assertThat(alarms).containsExactly(new Alarm(1, Uncertainty.NONE));
     }
 
+    /** {@code livePath} names the mailbox to which a live console sends, or none. */
+    @ParameterizedTest
+    @CsvSource({"1, none", "1, relay/1", "1, rig", "2, none", "2, relay/1", "2, relay/2", "3, rig"})
+    void firstUploadThroughRelaysRaisesTheAlarmsOfLiveReadings(int relayCount, String livePath) {
+        SenderHistory device = startDevice(1, false, 15 * MINUTE_MS).sender;
+        for (int index = 1; index <= relayCount; index++) {
+            scenario.createMailbox("relay/" + index, scenario.getMachine(index / 2), "relay");
+        }
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            String mailbox = run.getInvocation().mailbox();
+            if (run.getInvocation().message() != null && !mailbox.equals("rig")) {
+                int index = Integer.parseInt(mailbox.substring("relay/".length()));
+                SentMessage next = scenario.history.emitMessage(run, index == 1 ? "rig" : "relay/" + (index - 1), 0);
+                if (isReading(run)) {
+                    relayedSequences.put(next, findReadingSequence(run));
+                }
+            } else if (isReading(run)) {
+                run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, false));
+            }
+        });
+        if (!livePath.equals("none")) {
+            scenario.startTraffic(scenario.openSender("console").getStream(livePath), 500_000);
+        }
+        scheduler.runFor(2 * MINUTE_MS);
+
+        SendStream stream = device.getStream("relay/" + relayCount);
+        for (int ageSeconds : new int[] {60, 55, 50, 40, 35, 30, 20, 15, 10, 5}) {
+            stream.sendBufferedMessage(ageSeconds * 1000L);
+            scheduler.runFor(20);
+        }
+        scheduler.runFor(MINUTE_MS);
+
+        assertThat(alarms).containsExactly(new Alarm(3, Uncertainty.NONE), new Alarm(6, Uncertainty.NONE));
+        // A live sender's messages wait, which is a problem.
+        assertThat(scenario.cluster.await(scenario.operator.getStatus()).isHealthy())
+                .isEqualTo(livePath.equals("none"));
+    }
+
     @Test
     void moveDoesNotWaitForTheDevice() {
         SendStream stream = startDevice(1, false, 15 * MINUTE_MS);
@@ -157,8 +201,8 @@ class BufferedDeviceTest {
         scenario.history.addListener(new HistoryListener() {
             @Override
             public void onRunCommitted(GroupHistory group, Run run) {
-                if (isReading(run)) {
-                    lastSequence = run.getInvocation().message().sequence();
+                if (isReading(run) && group.mailbox.name.equals("rig")) {
+                    lastSequence = findReadingSequence(run);
                 } else if (run.getInvocation().handler() == Handler.TIMER) {
                     alarms.add(new Alarm(lastSequence, run.getInvocation().uncertainty()));
                 }
@@ -170,8 +214,18 @@ class BufferedDeviceTest {
         return scenario.openSender("device").getStream("rig");
     }
 
-    private static boolean isReading(Run run) {
+    private boolean isReading(Run run) {
+        return findReadingSequence(run) != 0;
+    }
+
+    /** Returns 0 unless the run's message is a reading, or was relayed for one. */
+    private long findReadingSequence(Run run) {
         ReceivedMessage message = run.getInvocation().message();
-        return message != null && message.sender().equals("device");
+        if (message == null) {
+            return 0;
+        }
+        return message.sender().equals("device")
+                ? message.sequence()
+                : relayedSequences.getOrDefault(scenario.history.identifyMessage(message.body()), 0L);
     }
 }

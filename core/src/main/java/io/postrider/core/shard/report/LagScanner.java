@@ -140,14 +140,22 @@ final class LagScanner {
         /** Counts a group that is not lagging for another reason. */
         private void checkTimers(Group group) {
             Stage stage = group.mailbox.stage;
-            // The timers of a buffered device are behind by design.
             long dueMs = Math.min(
-                    group.mailbox.findSuppliedChannel() == null ? TimerDriver.findDueMs(group) : Long.MAX_VALUE,
+                    mayAwaitUpload(group) ? Long.MAX_VALUE : TimerDriver.findDueMs(group),
                     stage == null ? Long.MAX_VALUE : stage.getFirstTimeMs() - group.mailbox.clockOffsetMs);
             if (checksTimers && group.error == null && !group.isReplaying() && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
                 lateCount++;
                 overdueGroups.addItem(new Lag(group, clockMs - dueMs, 0));
             }
+        }
+
+        /** The timers of a buffered device are behind by design, also after a relay. */
+        private boolean mayAwaitUpload(Group group) {
+            Mailbox mailbox = group.mailbox;
+            int defaultLagMs = leadership.context.settings().time().maxLagMs();
+            return mailbox.hasHadSuppliedTimes
+                    && (mailbox.findSuppliedChannel() != null
+                            || TimerDriver.findDueMs(group) > clockMs - mailbox.getMaxLagMs(defaultLagMs));
         }
 
         /** Counts the stalled subscriptions, and returns the one with the oldest message. A reader may acknowledge as rarely as it likes. */

@@ -123,6 +123,10 @@ final class LinkPromises {
         Operation query = new Operation.GetPromise(mailbox.name, channel.id, relayTargetMs, mailbox.getMinTimeoutMs());
         leadership.callMailbox(channel.sender.identity().name(), 0, RequestId.NONE, query, (_, result) -> {
             boolean hasAdvanced = false;
+            if (channel.progress != progress) {
+                // An upload has withdrawn the relay's promises, which this answer may precede.
+                return;
+            }
             if (result instanceof OperationResult.Promised answer) {
                 hasAdvanced = recordAnswer(mailbox, channel, sequence, startMs, answer);
             } else if (!(result instanceof Failure failure) || failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
