@@ -122,3 +122,7 @@ Three one-core nodes on one host, so there is no network delay. Each figure is o
 In seed 93101, which has a chain and repeating timers, some acknowledgements took 10.0 s, the limit of a deferral. By the code, a round of queries for a later time
 waited for a deferred message, and that message's timer waited for the round. Such a round now restarts. In one pair of runs with bodies of 100 bytes, the highest latency
 fell from 10,420 to 1,724 ms. A scripted simulation with relays and pauses did not reproduce the wait, so there is no regression test.
+
+## After logical time and packing
+
+The question for the cluster: which kinds of shape are worst now? Seeds 89997716 to 89997735, recorded before the run, each on an eight-core virtual machine.
