@@ -62,5 +62,5 @@ contribute.
 
 ## Remaining fan-in
 
-Clients call the directory directly. Each destination of a move renews its controller lease at the catalog's leader, which
+Clients send other requests than [lookups](set-up-time.md) to the directory directly. Each destination of a move renews its controller lease at the catalog's leader, which
 therefore has a connection to most nodes. The move waits at most 250 ms for that.

@@ -126,3 +126,14 @@ fell from 10,420 to 1,724 ms. A scripted simulation with relays and pauses did n
 ## After logical time and packing
 
 The question for the cluster: which kinds of shape are worst now? Seeds 89997716 to 89997735, recorded before the run, each on an eight-core virtual machine.
+
+Commit 9b3a4307 was **not exact in four shapes, and three more had not ended when the machines were returned.** All seven have timers. The campaign had shown none of this.
+
+| Result | Seeds, less 89997700, with the p99 in ms. A star marks machines that shared their CPUs. |
+|---|---|
+| Within 150 | 18* (122), 23* (116), 26 (60), 32* (53) |
+| Above 150 | 16 (202), 19 (268), 24* (1,412), 27 (221), 29 (850), 30* (1,374), 35 (589) |
+| Not sustained | 21* (6,513), 28* (24,724) |
+| Timers had not expired at the check | 22, 31, 34 |
+| Outputs had not arrived at the check | 17 |
+| Unfinished | 20, 25, 33 |
