@@ -174,7 +174,9 @@ public final class ClientClock {
     /** Adds the time up to {@code nowMs} to the pending time of {@code producer}, and returns whether it is blocked. */
     boolean countBlockedTime(Producer producer, long nowMs) {
         long startMs = getBlockStartMs(producer);
-        if (!producer.isWaiting() || startMs >= nowMs) {
+        // A thread that only makes calls has no channel to block, and must not void the promises for those of other
+        // threads.
+        if (!producer.isWaiting() || !producer.hasSent() || startMs >= nowMs) {
             return false;
         }
         // A block cannot start before a promise that has not mentioned it.

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
  * not blocked so far, and that it does not depend on much older waits. Only the event loop uses the state.
  */
 public final class Producer {
-    long lastSendMs = Long.MIN_VALUE / 2;
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    long lastSendMs = NEVER;
 
     /** The total blocked time that progress of a wait has confirmed. */
     long blockedMs;
@@ -16,7 +18,7 @@ public final class Producer {
     long pendingMs;
 
     /** The time before this is counted, or was not blocked. */
-    long countedUntilMs = Long.MIN_VALUE / 2;
+    long countedUntilMs = NEVER;
 
     /** When the number of open waits last rose from 0. */
     long waitStartMs;
@@ -32,14 +34,18 @@ public final class Producer {
 
     // Open waits are counted in two generations, so that a message discards the old ones in constant time.
     private int generation;
-    private long generationStartMs = Long.MIN_VALUE / 2;
+    private long generationStartMs = NEVER;
     private int waitCount;
-    private long lastWaitStartMs = Long.MIN_VALUE / 2;
+    private long lastWaitStartMs = NEVER;
     private int previousWaitCount;
     private long previousLastWaitStartMs;
 
     public long getLastSendMs() {
         return lastSendMs;
+    }
+
+    boolean hasSent() {
+        return lastSendMs != NEVER;
     }
 
     boolean isWaiting() {

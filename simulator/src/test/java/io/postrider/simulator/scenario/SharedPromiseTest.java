@@ -3,6 +3,8 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.Handler;
+import io.postrider.routing.sending.ClientClock;
+import io.postrider.routing.sending.Producer;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.SendStream;
@@ -59,6 +61,21 @@ class SharedPromiseTest {
         }
 
         assertThat(clients.queriedChannelCount).isBetween(1, stallCount - 1);
+    }
+
+    @Test
+    void callOfAThreadThatNeverSendsCostsNoQueryForTheChannels() {
+        IdleClients clients = new IdleClients(scenario, 8);
+        scenario.scheduler.runFor(3000);
+        clients.queriedChannelCount = 0;
+        var router = clients.senders.getFirst().client.router();
+        ClientClock.Wait wait = router.getSendContext()
+                .clock
+                .startWait(new Producer(), router.getLoop().getMonotonicMs());
+        scenario.scheduler.runFor(5000);
+        wait.end();
+
+        assertThat(clients.queriedChannelCount).isLessThan(MACHINE_COUNT);
     }
 
     @Test
