@@ -17,7 +17,7 @@ public sealed interface HistoryRequest extends Request {
 
     /** Answered with {@code HistoryBytes}, or with a failure if the file no longer exists. */
     @Tag(224)
-    record ReadHistoryFile(HistoryFileName name, long position) implements HistoryRequest {}
+    record ReadHistoryFile(HistoryFileName name, long position, int length) implements HistoryRequest {}
 
     /** Answered with {@code HistoryChecked}, which is about the history up to at least {@code position}. */
     @Tag(225)

@@ -77,6 +77,11 @@ public final class BackgroundWindow {
         return Math.clamp(limitBytes / REQUESTS_PER_WINDOW, getMinBytes(), maxRequestBytes);
     }
 
+    /** Returns the size for the next request of a flow that awaits each response. */
+    public int getOnlyRequestBytes() {
+        return (int) Math.min(limitBytes, maxRequestBytes);
+    }
+
     /** Succeeds also without space, for a request that cannot wait. The others then yield to it. */
     public Permit acquirePermit(long byteCount) {
         usedBytes += byteCount;

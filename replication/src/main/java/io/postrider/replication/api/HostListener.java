@@ -28,4 +28,9 @@ public interface HostListener {
 
     /** The replica has begun to follow another leader. */
     default void onLeaderFound(Replica replica) {}
+
+    /** Is asked repeatedly about a replica that was removed in its absence. While it holds, the data stays for its return as a learner. */
+    default boolean isReplicaExpectedBack(int shardId) {
+        return false;
+    }
 }

@@ -41,6 +41,9 @@ public interface Replica extends ReplicatedLog {
     /** Returns for how long a response has been overdue from every other member, or 0 unless this replica leads. */
     long getIsolationMs();
 
+    /** Returns the time since a member announced its stop, or {@code Long.MAX_VALUE} if it did not or has been heard since. */
+    long getStopAgeMs(long nodeId);
+
     /** Adds a learner. Its node creates the replica when the leader first contacts it. */
     boolean addLearner(NodeInfo node);
 

@@ -136,6 +136,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public long getStopAgeMs(long nodeId) {
+        return replica == null ? Long.MAX_VALUE : replica.plannedStops.getAgeMs(nodeId);
+    }
+
+    @Override
     public long getIsolationMs() {
         Proposer proposer = findProposer();
         return proposer == null ? 0 : proposer.getIsolationMs();

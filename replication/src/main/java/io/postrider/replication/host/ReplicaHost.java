@@ -42,6 +42,7 @@ public final class ReplicaHost {
     private final Set<Integer> newShardIds = new HashSet<>();
 
     private Cancellable tickTimer = Cancellable.NONE;
+    private boolean isStopping;
     private boolean isClosed;
 
     private ReplicaHost(HostEnvironment environment, HostListener listener) throws IOException {
@@ -122,6 +123,12 @@ public final class ReplicaHost {
         if (replicas.containsKey(membership.shardId())) {
             environment.loop().execute(() -> adoptMembership(membership));
         }
+    }
+
+    /** Tells the other members of each shard, from now on, that this process is about to end. */
+    public void announceStop() {
+        isStopping = true;
+        replicas.values().forEach(ShardReplica::announceStop);
     }
 
     /** Stops all replicas, ending their leadership, and closes the files through the executors. */
@@ -240,7 +247,7 @@ public final class ReplicaHost {
         }
         if (log.divergesFrom(history.termStarts())) {
             Objects.requireNonNull(replicas.get(log.getShardId())).stopDivergedReplica(null);
-        } else {
+        } else if (!listener.isReplicaExpectedBack(log.getShardId())) {
             resetReplica(log, membership);
         }
     }
@@ -324,6 +331,9 @@ public final class ReplicaHost {
         tickTimer = environment.loop().schedule(environment.settings().heartbeatMs(), TimeUnit.MILLISECONDS, () -> {
             scheduleTick(tickNumber + 1);
             List.copyOf(replicas.values()).forEach(replica -> replica.onTick(tickNumber));
+            if (isStopping) {
+                announceStop();
+            }
             store.onTick();
             delayMonitor.onTick();
             listener.onTick(tickNumber);

@@ -47,6 +47,7 @@ final class ShardReplica implements ConsensusListener {
     private final Applier applier;
     private final Compactor compactor;
     private final SnapshotServer snapshotServer;
+    final PlannedStops plannedStops;
     private final LagMonitor lag = new LagMonitor();
     private final DigestHistory digests = new DigestHistory();
     private @Nullable Recovery recovery;
@@ -66,6 +67,7 @@ final class ShardReplica implements ConsensusListener {
         this.context = context;
         this.listener = listener;
         log = context.log();
+        plannedStops = new PlannedStops(context.getLoop());
         handle = new ReplicaHandle(context);
         stateMachine = listener.onReplicaCreated(handle);
         compactor = new Compactor(context, stateMachine);
@@ -172,6 +174,7 @@ final class ShardReplica implements ConsensusListener {
     }
 
     void onMessage(Peer sender, Message message, List<LogRecord> entries) {
+        plannedStops.onMessage(sender.getNodeId());
         switch (message) {
             case Message.Append append when isFromAnotherHistory(append, entries) -> stopDivergedReplica(sender);
             case Message.Diverged _ -> {
@@ -206,6 +209,7 @@ final class ShardReplica implements ConsensusListener {
             case Message.SnapshotOffer offer -> onSnapshotOffer(sender, offer.snapshot());
             case Message.SnapshotRead read -> snapshotServer.onRead(sender, read);
             case Message.SnapshotDamaged damaged -> snapshotServer.onDamaged(damaged.fileId());
+            case Message.Stopping _ -> plannedStops.onAnnouncement(sender.getNodeId());
             case Message.StateQuery _ -> {}
         }
         advanceRecovery();
@@ -239,6 +243,14 @@ final class ShardReplica implements ConsensusListener {
         compactor.onTick(
                 applier.getStateIndex(), neededIndex, listFollowers().stream().anyMatch(FollowerHealth::isPaused));
         spreadMembership();
+    }
+
+    void announceStop() {
+        for (NodeInfo node : Memberships.listMembers(log.getEffectiveMembership())) {
+            if (node.id() != context.getNodeId()) {
+                context.send(context.getPeer(node), new Message.Stopping());
+            }
+        }
     }
 
     void sampleDelays() {

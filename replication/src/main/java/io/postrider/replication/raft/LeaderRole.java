@@ -89,6 +89,15 @@ final class LeaderRole {
         return findQuorumValue(Replicator::getWindowBytes);
     }
 
+    /** Returns whether the other voters respond and have the committed entries. */
+    boolean hasQuorumWithout(Replicator excluded) {
+        return findQuorumValue(replicator ->
+                        replicator != excluded && replicator.getHealth().isResponsive()
+                                ? replicator.getHealth().getMatchIndex()
+                                : 0)
+                >= Math.max(firstIndex, log.getCommitIndex());
+    }
+
     boolean hasCommittedInTerm() {
         return log.getCommitIndex() >= firstIndex;
     }

@@ -9,6 +9,7 @@ import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.store.SnapshotInfo;
 import io.postrider.replication.wire.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a leader's log to one member, with up to a window of bytes unacknowledged. A lost frame shows as a rejection
@@ -22,6 +23,7 @@ final class Replicator {
     private final EntryIndex index;
     private final Peer peer;
     private final SendWindow window;
+    private @Nullable CatchUp catchUp;
     private long sentIndex;
     private long windowStartIndex;
     private long unlimitedIndex;
@@ -111,8 +113,11 @@ final class Replicator {
 
     void sendNewEntries() {
         EntryCache cache = context.log().getCache();
-        int frameBytes = (int) Math.min(context.getSettings().frameBytes(), getWindowBytes());
         while (canSendEntries()) {
+            int frameBytes = getFrameBytes();
+            if (frameBytes == 0) {
+                return;
+            }
             List<LogRecord> entries = cache.getEntries(sentIndex + 1, index.getLastIndex(), frameBytes);
             if (entries.isEmpty()) {
                 isLoading = true;
@@ -150,6 +155,9 @@ final class Replicator {
             health.setMatchIndex(Math.max(health.getMatchIndex(), response.index()));
             windowStartIndex = health.getMatchIndex();
             sentIndex = Math.max(sentIndex, windowStartIndex);
+            if (catchUp != null) {
+                catchUp.onEntriesSaved(windowStartIndex);
+            }
             return;
         }
         // The match index falls if the member's disk was rolled back.
@@ -157,6 +165,7 @@ final class Replicator {
         sentIndex = response.index();
         minResponseSequence = leader.allocateSequence();
         health.onEntriesRejected();
+        catchUp = null;
         if (sentIndex < getMinSentIndex()) {
             offerSnapshot();
         } else {
@@ -191,9 +200,37 @@ final class Replicator {
                 && (sentIndex < unlimitedIndex || index.countBytes(windowStartIndex, sentIndex) < getWindowBytes());
     }
 
-    /** An empty member gets the snapshot even if the log is complete. */
+    /** Returns the size for the next frame, or 0 if it must wait. Entries that a quorum has without this member are background work. */
+    private int getFrameBytes() {
+        int frameBytes = (int) Math.min(context.getSettings().frameBytes(), getWindowBytes());
+        long commitIndex = context.log().getCommitIndex();
+        if (sentIndex >= commitIndex) {
+            catchUp = null;
+        } else if (catchUp == null
+                && index.countBytes(sentIndex, commitIndex)
+                        > context.getSettings().frameBytes()) {
+            catchUp = new CatchUp(context);
+        }
+        return catchUp == null || sentIndex < unlimitedIndex || !leader.hasQuorumWithout(this)
+                ? frameBytes
+                : Math.min(frameBytes, catchUp.getFrameBytes());
+    }
+
     private long getMinSentIndex() {
-        return sentIndex == 0 ? context.log().getSnapshotPosition().index() : index.getBaseIndex();
+        return sentIndex == 0 || isSnapshotCheaper()
+                ? context.log().getSnapshotPosition().index()
+                : index.getBaseIndex();
+    }
+
+    /** The margin pays for the restore, and keeps a member that only lags on the log. */
+    private boolean isSnapshotCheaper() {
+        SnapshotInfo snapshot = context.log().getSnapshot();
+        return snapshot != null
+                && sentIndex >= index.getBaseIndex()
+                && sentIndex < snapshot.position().index()
+                && index.countBytes(sentIndex, snapshot.position().index())
+                        > snapshot.byteCount() + context.getSettings().windowBytes()
+                && !health.isDiskFull();
     }
 
     private void onLoaded(List<LogRecord> entries) {
@@ -213,6 +250,9 @@ final class Replicator {
 
     private void sendEntries(List<LogRecord> entries) {
         sendAppend(sentIndex, entries, false);
+        if (catchUp != null) {
+            catchUp.onEntriesSent(sentIndex + entries.size(), index.countBytes(sentIndex, sentIndex + entries.size()));
+        }
         sentIndex += entries.size();
         health.onEntriesSent(sentIndex);
     }

@@ -1,5 +1,6 @@
 package io.postrider.replication.snapshot;
 
+import io.postrider.protocol.runtime.BackgroundWindow;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Peer;
 import io.postrider.replication.raft.ReplicaContext;
@@ -11,11 +12,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Copies a peer's snapshot file and verifies the copy. It requests a few small ranges at a time, and the next only
- * when one is written, so the transfer never queues much ahead of heartbeats and entries.
+ * Copies a peer's snapshot file and verifies the copy. Its requests, up to their write, fill a {@link BackgroundWindow}.
  */
 public final class SnapshotDownload implements Cancellable {
-    private static final int WINDOW_RANGE_COUNT = 4;
     private static final int MIN_RETRY_TICKS = 2;
     private static final int MAX_IDLE_TICKS = 32;
 
@@ -24,13 +23,16 @@ public final class SnapshotDownload implements Cancellable {
     private final SnapshotInfo copy;
     private final SnapshotFile file;
     private final Predicate<SnapshotInfo> installer;
-    private final Map<Long, Message.SnapshotRead> requests = new LinkedHashMap<>();
+    private final Map<Long, Request> requests = new LinkedHashMap<>();
+    private final BackgroundWindow window;
     private Peer source;
     private long requestedBytes;
     private long writtenBytes;
     private int idleTickCount;
     private Cancellable verification = Cancellable.NONE;
     private boolean isFinished;
+
+    private record Request(Message.SnapshotRead read, BackgroundWindow.Permit permit) {}
 
     /** Starts the download. {@code installer} gets the durable copy, and returns whether it has adopted the file. */
     public SnapshotDownload(
@@ -49,6 +51,7 @@ public final class SnapshotDownload implements Cancellable {
                 snapshot.termStarts(),
                 snapshot.samples());
         file = new SnapshotFile(context, copy.fileId());
+        window = new BackgroundWindow(context.getLoop(), context.getSettings().frameBytes() / 2);
         onWritten(0);
     }
 
@@ -62,11 +65,11 @@ public final class SnapshotDownload implements Cancellable {
     }
 
     public void onData(Message.SnapshotData data) {
-        Message.SnapshotRead request = data.fileId() == sourceFileId ? requests.remove(data.position()) : null;
+        Request request = data.fileId() == sourceFileId ? requests.remove(data.position()) : null;
         if (request == null || isFinished) {
             return;
         }
-        if (data.bytes().length() != request.length()
+        if (data.bytes().length() != request.read().length()
                 || !context.store().hasSpaceForDownload(copy.byteCount() - writtenBytes)) {
             cancel();
             return;
@@ -76,7 +79,10 @@ public final class SnapshotDownload implements Cancellable {
                 .getBulkQueue()
                 .submitUpdate(
                         () -> file.write(data.position(), List.of(data.bytes())),
-                        () -> onWritten(request.length()),
+                        () -> {
+                            request.permit().complete();
+                            onWritten(data.bytes().length());
+                        },
                         this::cancel);
     }
 
@@ -93,7 +99,7 @@ public final class SnapshotDownload implements Cancellable {
         if (idleTickCount >= MAX_IDLE_TICKS) {
             cancel();
         } else if (idleTickCount >= MIN_RETRY_TICKS && Integer.bitCount(idleTickCount) == 1) {
-            requests.values().forEach(request -> context.send(source, request));
+            requests.values().forEach(request -> context.send(source, request.read()));
         }
     }
 
@@ -111,11 +117,10 @@ public final class SnapshotDownload implements Cancellable {
             return;
         }
         writtenBytes += byteCount;
-        long rangeBytes = context.getSettings().frameBytes() / 2;
-        while (requestedBytes < Math.min(copy.byteCount(), writtenBytes + WINDOW_RANGE_COUNT * rangeBytes)) {
-            int length = (int) Math.min(rangeBytes, copy.byteCount() - requestedBytes);
+        while (requestedBytes < copy.byteCount() && window.hasSpace()) {
+            int length = (int) Math.min(window.getRequestBytes(), copy.byteCount() - requestedBytes);
             Message.SnapshotRead request = new Message.SnapshotRead(sourceFileId, requestedBytes, length);
-            requests.put(requestedBytes, request);
+            requests.put(requestedBytes, new Request(request, window.acquirePermit(length)));
             requestedBytes += length;
             context.send(source, request);
         }

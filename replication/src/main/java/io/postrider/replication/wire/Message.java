@@ -107,6 +107,10 @@ public sealed interface Message {
     @Tag(12)
     record Diverged() implements Message {}
 
+    /** Announces that the sender's process is about to end on its operator's request. */
+    @Tag(21)
+    record Stopping() implements Message {}
+
     /**
      * The condition of a follower.
      *

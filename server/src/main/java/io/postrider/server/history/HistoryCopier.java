@@ -8,6 +8,7 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.HistoryRequest;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.BackgroundWindow;
 import io.postrider.replication.disk.DamagedFileException;
 import io.postrider.replication.disk.DiskQueue;
 import java.io.IOException;
@@ -41,6 +42,7 @@ final class HistoryCopier {
     private final FileSet fileSet;
     private final HistoryPeers peers;
     private final HistoryReplica replica;
+    private final BackgroundWindow window;
 
     /** The peers' files that have turned out to be damaged. */
     private final Set<HistoryFileName> damagedNames = new HashSet<>();
@@ -68,6 +70,7 @@ final class HistoryCopier {
         this.fileSet = fileSet;
         this.peers = peers;
         this.replica = replica;
+        window = new BackgroundWindow(volume.loop, volume.settings.stepBytes());
         nextRoundMs = volume.loop.getMonotonicMs();
     }
 
@@ -199,14 +202,18 @@ final class HistoryCopier {
                 verifyFile();
                 return;
             }
-            HistoryRequest request = new HistoryRequest.ReadHistoryFile(source.file.name(), position);
+            int length = (int) Math.min(window.getOnlyRequestBytes(), source.file.byteCount() - position);
+            HistoryRequest request = new HistoryRequest.ReadHistoryFile(source.file.name(), position, length);
+            BackgroundWindow.Permit permit = window.acquirePermit(length);
             peers.callPeer(source.peer, request, CALL_TIMEOUT_MS, response -> {
                 if (response instanceof DataResponse.HistoryBytes(byte[] bytes) && !replica.isClosed()) {
+                    permit.complete();
                     copiedBytes += bytes.length;
                     // A file that ends early fails its verification.
                     submitStep(
                             () -> appendBytes(bytes), size -> requestBytes(bytes.length == 0 ? Long.MAX_VALUE : size));
                 } else {
+                    permit.cancel();
                     finish(() -> onEnded.accept(Outcome.INTERRUPTED));
                 }
             });

@@ -333,7 +333,8 @@ public final class HistoryReplica implements HistoryArchive {
             return createFailure(request.name().format() + " no longer exists");
         }
         try (DiskFile file = fileSet.disk.openFile(request.name().format())) {
-            return new DataResponse.HistoryBytes(file.read(request.position(), volume.settings.stepBytes()));
+            return new DataResponse.HistoryBytes(
+                    file.read(request.position(), Math.clamp(request.length(), 1, volume.settings.stepBytes())));
         }
     }
 

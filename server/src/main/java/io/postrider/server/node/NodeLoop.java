@@ -262,6 +262,7 @@ final class NodeLoop implements HostListener, LoopContext {
 
     void handOver(Runnable onDone) {
         isStopping = true;
+        getHost().announceStop();
         pollHandover(new Stopwatch(environment.loop()), onDone);
     }
 
@@ -356,7 +357,12 @@ final class NodeLoop implements HostListener, LoopContext {
 
     @Override
     public void onMembershipChanged(Replica replica) {
-        Objects.requireNonNull(supervisors.get(replica.getShardId())).scheduleCheck();
+        Objects.requireNonNull(supervisors.get(replica.getShardId())).onMembershipChanged();
+    }
+
+    @Override
+    public boolean isReplicaExpectedBack(int shardId) {
+        return Objects.requireNonNull(supervisors.get(shardId)).isExpectedBack();
     }
 
     @Override

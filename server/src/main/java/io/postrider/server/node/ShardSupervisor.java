@@ -51,6 +51,7 @@ final class ShardSupervisor {
     private static final int MAX_SKIPPED_CHECK_COUNT = 10;
     private static final int MAX_POSTPONED_OFFER_COUNT = 50;
     private static final int PLAN_QUERY_INTERVAL_MS = 5000;
+    private static final int RETURN_TIMEOUT_MS = 30_000;
     private static final int MIN_ISOLATION_MS = 50;
     private static final int PEER_TIMEOUT_MS = 2000;
     private static final Backoff REPORT_BACKOFF = new Backoff(100, 8000);
@@ -69,6 +70,7 @@ final class ShardSupervisor {
     private final Stopwatch planAge;
     private final Stopwatch leaderlessAge;
     private @Nullable ShardPlan plan;
+    private @Nullable Stopwatch removalAge;
 
     /** Non-null exactly while this replica leads. */
     private @Nullable MembershipReconciler reconciler;
@@ -127,6 +129,21 @@ final class ShardSupervisor {
         timer.cancel();
         leaderWatches.releaseWatches(new Response.NotLeader(0, null));
         service.close();
+    }
+
+    void onMembershipChanged() {
+        removalAge = null;
+        scheduleCheck();
+    }
+
+    /** Returns whether the leader should soon add this removed replica again, which then needs only what it has missed. */
+    boolean isExpectedBack() {
+        if (removalAge == null) {
+            removalAge = new Stopwatch(eventLoop);
+        }
+        return plan != null
+                && agent.getConfig().node().isIn(plan.desired())
+                && removalAge.getElapsedMs() < RETURN_TIMEOUT_MS;
     }
 
     /** Checks at once, and then at growing intervals, because one event usually leads to the next. */
@@ -405,10 +422,11 @@ final class ShardSupervisor {
 
     private void checkPeers(ReplicaStatus status) {
         String reason = status.waitReason();
-        boolean isIrrelevant = plan != null && !plan.isEstablished();
+        boolean isIrrelevant = (plan != null && !plan.isEstablished()) || removalAge != null;
         String shownReason = reason == null && status.isLagging() ? "catching up with the leader" : reason;
         waitReason = shownReason == null || isIrrelevant ? "" : "shard " + replica.getShardId() + ": " + shownReason;
-        isVoter = agent.getConfig().node().isIn(replica.getMembership().voters());
+        isVoter = removalAge == null
+                && agent.getConfig().node().isIn(replica.getMembership().voters());
         if (reason == null) {
             leaderlessAge.restart();
         }

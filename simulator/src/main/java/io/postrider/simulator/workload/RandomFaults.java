@@ -271,7 +271,7 @@ public final class RandomFaults implements ClusterObserver {
     private void terminateNode(SimulatedMachine machine) {
         SimulatedNode node = scheduler.drawElement(machine.getNodes());
         if (node.isRunning()) {
-            node.terminate(() -> scheduler.scheduleMs(scheduler.drawLogUniform(20, 2000), machine::start));
+            node.terminate(() -> scheduler.scheduleMs(scheduler.drawLogUniform(20, 15_000), machine::start));
         }
     }
 

@@ -15,7 +15,6 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RepairTest {
@@ -125,14 +124,7 @@ class RepairTest {
     void machinesThatStartAtDifferentTimesAreNotReplaced() {
         ClusterFixture fixture = ClusterFixture.startMachines(1, 5);
         fixture.assertThreeReplicasPerShard();
-        Supplier<List<Long>> listVersions = () -> fixture.cluster.groupReplicasByShard().keySet().stream()
-                .map(shardId -> fixture.cluster
-                        .findLeader(shardId)
-                        .getReplica()
-                        .getMembership()
-                        .version())
-                .toList();
-        List<Long> initialVersions = listVersions.get();
+        List<Long> initialVersions = listMembershipVersions(fixture);
 
         fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
         for (SimulatedMachine machine : fixture.cluster.getMachines()) {
@@ -141,7 +133,7 @@ class RepairTest {
         }
 
         fixture.waitUntilSettled();
-        assertThat(listVersions.get()).isEqualTo(initialVersions);
+        assertThat(listMembershipVersions(fixture)).isEqualTo(initialVersions);
     }
 
     @Test
@@ -186,6 +178,80 @@ class RepairTest {
         assertThat(fixture.cluster.groupReplicasByShard().keySet())
                 .hasSize(15)
                 .allMatch(shardId -> fixture.cluster.findLeader(shardId) != null);
+    }
+
+    @Test
+    void plannedRestartReplacesNoReplica() {
+        ClusterFixture fixture = startWarmCluster();
+        List<Long> versions = listMembershipVersions(fixture);
+        fixture.getMachine(1).getNodes().getFirst().terminate(() -> {});
+        fixture.runFor(50_000);
+        fixture.sendToMailboxes();
+        fixture.getMachine(1).start();
+        fixture.waitUntilSettled();
+        assertThat(listMembershipVersions(fixture)).isEqualTo(versions);
+
+        fixture.runFor(2000);
+        fixture.getMachine(1).destroy();
+        assertThat(fixture.measureSimulatedMs(fixture::waitUntilSettled))
+                .as("the repair after a later crash")
+                .isLessThan(15_000);
+        fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void stoppedMachineIsReplacedAfterAMinute() {
+        ClusterFixture fixture = startWarmCluster();
+        fixture.getMachine(1).getNodes().getFirst().terminate(() -> {});
+        fixture.runFor(1000);
+        assertThat(fixture.measureSimulatedMs(fixture::waitUntilSettled)).isBetween(55_000L, 70_000L);
+        fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void drainEndsTheWaitForAStoppedMachine() {
+        ClusterFixture fixture = startWarmCluster();
+        fixture.getMachine(1).getNodes().getFirst().terminate(() -> {});
+        fixture.runFor(1000);
+        assertThat(fixture.measureSimulatedMs(
+                        () -> fixture.await(fixture.getOperator().drain(Target.ofMachine("machine-1")))))
+                .isLessThan(15_000);
+        fixture.assertMessagesRetained();
+    }
+
+    @Test
+    void replacedReplicaKeepsItsDataWhenItReturns() {
+        ClusterFixture fixture = startWarmCluster();
+        fixture.getMachine(1).cutPower();
+        fixture.runFor(3000);
+        fixture.waitUntilSettled();
+        fixture.sendToMailboxes();
+        fixture.getMachine(1).start();
+        SimulatedNode node = fixture.getMachine(1).getNodes().getFirst();
+        fixture.runFor(1);
+        var storedReplicas = List.copyOf(node.getReplicas());
+        fixture.waitUntilSettled();
+        assertThat(node.getReplicas()).isNotEmpty().containsExactlyInAnyOrderElementsOf(storedReplicas);
+        fixture.assertThreeReplicasPerShard();
+        fixture.assertMessagesRetained();
+    }
+
+    /** The nodes have run for long enough to replace a replica. */
+    private static ClusterFixture startWarmCluster() {
+        ClusterFixture fixture = ClusterFixture.startMachines(1, 4);
+        fixture.createMailboxes(fixture.cluster.getMachines());
+        fixture.runFor(30_000);
+        return fixture;
+    }
+
+    private static List<Long> listMembershipVersions(ClusterFixture fixture) {
+        return fixture.cluster.groupReplicasByShard().keySet().stream()
+                .map(shardId -> fixture.cluster
+                        .findLeader(shardId)
+                        .getReplica()
+                        .getMembership()
+                        .version())
+                .toList();
     }
 
     @Test

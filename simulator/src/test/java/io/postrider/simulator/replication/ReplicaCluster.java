@@ -26,6 +26,7 @@ final class ReplicaCluster {
     final ReplicationSettings settings;
     final List<ReplicaNode> nodes = new ArrayList<>();
     final List<LogHistory> histories = new ArrayList<>();
+    boolean isConverging;
 
     ReplicaCluster(long seed, int shardCount, ReplicationSettings settings) {
         this.settings = settings;
@@ -105,6 +106,7 @@ final class ReplicaCluster {
 
     /** Ends all faults, and waits until exactly the members have replicas and all of them have a new entry. */
     void waitForConvergence() {
+        isConverging = true;
         network.healPartitions();
         network.setFaults(NetworkFaults.NONE);
         for (ReplicaNode node : nodes) {
@@ -115,6 +117,7 @@ final class ReplicaCluster {
         }
         IntStream.range(0, histories.size()).forEach(shardId -> commitEntries(shardId, 1));
         waitUntil("convergence", () -> IntStream.range(0, histories.size()).allMatch(this::hasConverged));
+        isConverging = false;
     }
 
     private boolean hasConverged(int shardId) {

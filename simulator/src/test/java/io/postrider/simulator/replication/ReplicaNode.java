@@ -136,6 +136,10 @@ final class ReplicaNode implements HostListener {
             throw new UncheckedIOException(cause);
         }
         kill();
+        if (cause instanceof SupersededException && cluster.isConverging) {
+            // An old directory may learn of its successor only when the partitions end. A service manager restarts it.
+            cluster.scheduler.scheduleMs(1000, this::start);
+        }
     }
 
     @Override

@@ -7,10 +7,6 @@ import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,13 +31,14 @@ class CongestedLinkTest {
         }
         scenario.scheduler.runFor(1000);
 
-        limitBandwidth(machine.getNodes().getFirst().getInfo().id());
+        BandwidthLimit link = new BandwidthLimit(scenario, machine, LINK_BYTES_PER_MS);
 
         boolean hasResigned = scenario.scheduler.runUntil(
                 () -> scenario.cluster.findLeader(shardId) != null && scenario.getLeaderMachine(shardId) != machine,
                 5000);
         assertThat(hasResigned).isTrue();
         isFaultActive = false;
+        link.removeLimit();
         scenario.finishAndCheck();
     }
 
@@ -50,21 +47,5 @@ class CongestedLinkTest {
             stream.sendIncompressibleMessage(MESSAGE_BYTES);
             scenario.scheduler.scheduleMs(10, () -> sendRepeatedly(stream));
         }
-    }
-
-    private void limitBandwidth(long nodeId) {
-        Map<List<Long>, Long> queueEndsMicros = new HashMap<>();
-        scenario.cluster.getNetwork().addFilter((source, destination, _, frame, delivery) -> {
-            List<Long> link = List.of(source.getNodeId(), destination.getNodeId());
-            if (!isFaultActive || link.contains(0L) || Collections.frequency(link, nodeId) != 1) {
-                return true;
-            }
-            long nowMicros = scenario.scheduler.getNowNanos() / 1000;
-            long endMicros = Math.max(nowMicros, queueEndsMicros.getOrDefault(link, 0L))
-                    + 1000L * frame.length() / LINK_BYTES_PER_MS;
-            queueEndsMicros.put(link, endMicros);
-            scenario.scheduler.scheduleMicros(endMicros - nowMicros, delivery);
-            return false;
-        });
     }
 }

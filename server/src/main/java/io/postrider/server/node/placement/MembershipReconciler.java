@@ -35,6 +35,9 @@ public final class MembershipReconciler {
     /** Machines that are started together come up at different times, so a new process waits this many repair delays. */
     private static final int START_UP_DELAY_COUNT = 6;
 
+    /** A voter that has announced its stop gets this many repair delays for a restart or reboot. */
+    private static final int RESTART_DELAY_COUNT = 12;
+
     private final LoopContext loop;
     private final NodeConfig config;
     private final Replica replica;
@@ -364,6 +367,14 @@ public final class MembershipReconciler {
                 .orElse(null);
     }
 
+    /** The wait ends early if the operator drains the node, or another member is silent too. */
+    private boolean isRestarting(ShardPlan plan, ReplicaStatus status, NodeInfo node) {
+        return replica.getStopAgeMs(node.id())
+                        < (long) RESTART_DELAY_COUNT * config.settings().repairDelayMs()
+                && !plan.leavingIds().contains(node.id())
+                && listSilentNodes(status).stream().allMatch(silent -> silent.id() == node.id());
+    }
+
     private Fitness getFitness(ShardPlan plan, ReplicaStatus status, NodeInfo node) {
         int delayMs = config.settings().repairDelayMs();
         // A write can take seconds on a disk that is only busy.
@@ -372,6 +383,7 @@ public final class MembershipReconciler {
                         && (follower.silenceMs() >= delayMs || follower.stallMs() >= 2L * delayMs));
         // The previous leader's silence counts from its last append, so it includes a partition that has just ended.
         if (isLost
+                && !isRestarting(plan, status, node)
                 && leadershipAge.getElapsedMs() >= Math.min(delayMs, ReplicaStatus.SILENCE_TIMEOUT_MS)
                 && loop.getUptimeMs() >= (long) START_UP_DELAY_COUNT * delayMs) {
             return Fitness.LOST;
