@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** A local cluster that a scenario started in a temporary directory, and may therefore measure and damage. */
 public final class OwnedCluster {
@@ -67,6 +68,26 @@ public final class OwnedCluster {
                 .findFirst()
                 .orElseThrow()
                 .machineIndex();
+    }
+
+    public long countElections() {
+        return countLogLines("elected leader");
+    }
+
+    public long countAddedReplicas() {
+        return countLogLines(": adding ");
+    }
+
+    private long countLogLines(String text) {
+        long count = 0;
+        for (LocalNode node : processes.listNodes()) {
+            try (Stream<String> lines = Files.lines(processes.getLogFile(node))) {
+                count += lines.filter(line -> line.contains(text)).count();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+        return count;
     }
 
     /** Reports each node that is not running. A scenario restarts what it killed before it ends. */

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             IdleScenario.class,
             FaultsScenario.class,
             BacklogScenario.class,
+            BackgroundScenario.class,
             LocalityScenario.class,
             MqttScenario.class,
             MachineCommand.class,

@@ -18,17 +18,13 @@ import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Target;
-import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
-import io.postrider.server.local.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -169,7 +165,7 @@ final class FailoverScenario extends Scenario {
         PhaseRecord record = campaign.runPhase(phase, observer, running -> {
             long faultMicros = running.getWindowStartMicros() + BASELINE_MICROS;
             long endMicros = faultMicros + getFaultSeconds(kind) * RunClock.SECOND;
-            long initialElectionCount = countElections(owned.getProcesses());
+            long initialElectionCount = owned.countElections();
             observer.scheduleFault(faultMicros);
             observer.scheduleFaultEnd(endMicros);
             try {
@@ -181,7 +177,7 @@ final class FailoverScenario extends Scenario {
                 report.addFigure("returnMoveMs", RunClock.toMillis(RunClock.getMicros() - endMicros));
                 cluster.waitUntilRecovered(true);
                 RunClock.sleepFor(SETTLED_MICROS);
-                report.addFigure("electionCount", countElections(owned.getProcesses()) - initialElectionCount);
+                report.addFigure("electionCount", owned.countElections() - initialElectionCount);
             } finally {
                 running.endWindow();
             }
@@ -211,17 +207,5 @@ final class FailoverScenario extends Scenario {
 
     private static Target getTarget(int machineIndex) {
         return Target.ofMachine("machine-" + machineIndex);
-    }
-
-    private static long countElections(LocalCluster processes) {
-        long count = 0;
-        for (LocalNode node : processes.listNodes()) {
-            try (Stream<String> lines = Files.lines(processes.getLogFile(node))) {
-                count += lines.filter(line -> line.contains("elected leader")).count();
-            } catch (IOException exception) {
-                throw new UncheckedIOException(exception);
-            }
-        }
-        return count;
     }
 }

@@ -89,9 +89,7 @@ public final class MachineFaults implements AutoCloseable {
                                 Kind.SLOW_NETWORK,
                                 Kind.LOW_BANDWIDTH,
                                 Kind.REGION_CUT))) {
-            settings.setLinkRouter((source, destination) -> proxy.openRoute(
-                    new PartitionProxy.Direction(source.machineIndex(), destination.machineIndex()),
-                    destination.port()));
+            proxy.routeLinks(settings);
         }
     }
 

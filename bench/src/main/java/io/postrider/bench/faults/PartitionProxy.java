@@ -1,6 +1,7 @@
 package io.postrider.bench.faults;
 
 import io.postrider.bench.load.RunClock;
+import io.postrider.server.local.LocalClusterOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,8 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +37,7 @@ public final class PartitionProxy implements AutoCloseable {
     private volatile Predicate<Direction> delayed = _ -> false;
     private volatile ToLongFunction<Direction> baseDelayMicros = _ -> 0;
     private volatile Predicate<Direction> throttled = _ -> false;
+    private volatile @Nullable Uplink uplink;
 
     /** The traffic from one machine to another, on connections opened by either. */
     public record Direction(int sourceMachine, int destinationMachine) {
@@ -44,6 +48,29 @@ public final class PartitionProxy implements AutoCloseable {
     }
 
     private record Route(Direction direction, int destinationPort) {}
+
+    /** The link that all connections of one machine share, with the time at which each of its two directions is free. */
+    private record Uplink(int machineIndex, int bytesPerSecond, AtomicLongArray freeTimesMicros) {
+        void transmitBytes(Direction direction, int byteCount) {
+            if (direction.crossesBoundaryOf(machineIndex)) {
+                long nowMicros = RunClock.getMicros();
+                RunClock.sleepUntil(freeTimesMicros.updateAndGet(
+                        direction.sourceMachine() == machineIndex ? 0 : 1,
+                        freeMicros -> Math.max(freeMicros, nowMicros) + byteCount * RunClock.SECOND / bytesPerSecond));
+            }
+        }
+    }
+
+    /** Makes the nodes of a new cluster reach each other through this proxy. */
+    public void routeLinks(LocalClusterOptions settings) {
+        settings.setLinkRouter((source, destination) ->
+                openRoute(new Direction(source.machineIndex(), destination.machineIndex()), destination.port()));
+    }
+
+    /** Limits the traffic to and from one machine, each to {@code bytesPerSecond}. The sockets' buffers are the queue. */
+    public void limitBandwidth(int machineIndex, int bytesPerSecond) {
+        uplink = new Uplink(machineIndex, bytesPerSecond, new AtomicLongArray(2));
+    }
 
     /** Returns the port through which a machine reaches {@code destinationPort} on another. */
     public synchronized int openRoute(Direction direction, int destinationPort) {
@@ -138,6 +165,10 @@ public final class PartitionProxy implements AutoCloseable {
                 }
                 long delayMicros =
                         baseDelayMicros.applyAsLong(direction) + (delayed.test(direction) ? DELAY_MICROS : 0);
+                Uplink limitedLink = uplink;
+                if (limitedLink != null) {
+                    limitedLink.transmitBytes(direction, length);
+                }
                 if (delayMicros == 0 && lastDelayedWrite.isDone()) {
                     output.write(buffer, 0, length);
                 } else {
