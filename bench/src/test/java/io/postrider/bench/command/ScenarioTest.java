@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -58,6 +59,14 @@ class ScenarioTest {
                 .isEqualTo(result.get("messageCount").asLong());
         assertThat(result.get("promises").toString())
                 .isEqualTo("{\"P1\":true,\"P2\":true,\"P3\":true,\"P4\":true,\"P5\":true}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"crash", "link --archive-mib 1"})
+    void measuresBackgroundWork(String variant) throws IOException {
+        JsonNode result = runScenario("background --variant " + variant + SMALL_LOAD);
+        assertThat(result.get("workMs").asDouble()).isPositive();
+        assertThat(result.get("latencySampleCount").asInt()).isPositive();
     }
 
     @Test

@@ -72,9 +72,9 @@ public final class BackgroundWindow {
         return usedBytes == 0;
     }
 
-    /** Returns the size for the next request, which occupies the link only briefly. */
+    /** Returns the size for the next request, which occupies the link only briefly. Two fit the least limit, one on each hop. */
     public int getRequestBytes() {
-        return Math.clamp(limitBytes / REQUESTS_PER_WINDOW, getMinBytes(), maxRequestBytes);
+        return Math.clamp(limitBytes / REQUESTS_PER_WINDOW, Math.ceilDiv(getMinBytes(), 2), maxRequestBytes);
     }
 
     /** Returns the size for the next request of a flow that awaits each response. */
