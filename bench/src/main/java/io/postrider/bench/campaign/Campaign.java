@@ -96,6 +96,11 @@ public final class Campaign implements AutoCloseable {
         return new CampaignResult(record, checkVerdicts(), listTallies(true));
     }
 
+    /** Checks a group that has replayed {@code verdict.js}. */
+    void checkReplayedVerdicts(String group) {
+        new VerdictChecker(plan, maxLatencyMicros).checkReplayedRigs(reader, listTallies(false), group);
+    }
+
     /** Checks a further group that runs {@code audit.js}. */
     public void checkDigests(String group) {
         new VerdictChecker(plan, maxLatencyMicros).checkDigests(reader, listTallies(false), group);

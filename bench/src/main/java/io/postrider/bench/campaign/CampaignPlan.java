@@ -69,22 +69,8 @@ public record CampaignPlan(
     /** Creates the campaign's mailboxes with its groups and {@code additionalGroups}. */
     public void createMailboxes(PostriderClient client, List<GroupSpec> additionalGroups) {
         List<GroupSpec> groups = new ArrayList<>();
-        groups.add(Groups.defineGroup(
-                "verdict",
-                Map.of(
-                        "maxCelsius",
-                        DeviceModel.MAX_CELSIUS,
-                        "watchdogMs",
-                        lab.watchdogMs(),
-                        "mailboxCount",
-                        layout.mailboxCount(),
-                        "siteCount",
-                        layout.siteCount(),
-                        "outputCount",
-                        layout.outputCount(),
-                        "outputPrefix",
-                        layout.getOutputPrefix())));
-        listAuditGroupNames().forEach(name -> groups.add(defineAuditGroup(name)));
+        groups.add(defineVerdictGroup("verdict"));
+listAuditGroupNames().forEach(name -> groups.add(defineAuditGroup(name)));
         groups.addAll(additionalGroups);
         layout.createMailboxes(
                 client,
@@ -108,6 +94,24 @@ public record CampaignPlan(
                 .count();
         return (double) remoteCount / deviceLocations.size();
     }
+
+    GroupSpec defineVerdictGroup(String name) {
+ return Groups.defineGroup(
+                name, "verdict.js",
+                Map.of(
+                        "maxCelsius",
+                        DeviceModel.MAX_CELSIUS,
+                        "watchdogMs",
+                        lab.watchdogMs(),
+                        "mailboxCount",
+                        layout.mailboxCount(),
+                        "siteCount",
+                        layout.siteCount(),
+                        "outputCount",
+                        layout.outputCount(),
+                        "outputPrefix",
+                        layout.getOutputPrefix()));
+}
 
     public GroupSpec defineAuditGroup(String name) {
         return Groups.defineGroup(

@@ -44,6 +44,19 @@ final class VerdictChecker {
                 rigs.size(), failedRigCount, silentRigCount, lateDeviceAlarmCount, tickCount, lastVerdictMs);
     }
 
+    /** The wall clock of a replay says nothing about the periods, but their number must match the due time of the last. */
+    void checkReplayedRigs(BriefcaseReader reader, List<DeviceTally> tallies, String group) {
+        Map<Integer, List<DeviceTally>> rigs = groupByRig(tallies);
+        reader.checkBriefcases(listIndexes(rigs), group, (index, briefcase) -> {
+            Optional<String> mismatch = findVerdictMismatch(Objects.requireNonNull(rigs.get(index)), briefcase);
+            if (mismatch.isPresent() || plan.lab().watchdogMs() == 0) {
+                return mismatch;
+            }
+            long count = Math.round((double) readNumber(briefcase, "lastDueMs") / computePeriodMs(index));
+            return readNumber(briefcase, "tickCount") == count ? Optional.empty() : Optional.of("tickCount " + count);
+        });
+    }
+
     void checkDigests(BriefcaseReader reader, List<DeviceTally> tallies, String group) {
         Map<Integer, List<DeviceTally>> rigs = groupByRig(tallies);
         reader.compareBriefcases(
@@ -52,10 +65,30 @@ final class VerdictChecker {
 
     /** Returns what was expected instead, unless {@code briefcase} of {@code verdict.js} is right for {@code devices}. */
     Optional<String> findMismatch(List<DeviceTally> devices, Map<?, ?> briefcase) {
+        Optional<String> mismatch = findVerdictMismatch(devices, briefcase);
+        int silenceCount = countSilences(devices);
+        if (mismatch.isPresent() || plan.lab().watchdogMs() == 0 || readNumber(briefcase, "silenceCount") > silenceCount) {
+            return mismatch;
+        }
+        long receivedCount = sumField(devices, DeviceTally::silenceAlarmCount);
+        return receivedCount == silenceCount
+                ? findTickMismatch(devices.getFirst().mailboxIndex(), briefcase)
+                : Optional.of(silenceCount + " silence alarms at the subscriber, which received " + receivedCount);
+    }
+
+    private int countSilences(List<DeviceTally> devices) {
+        return plan.isSilent(devices.getFirst().mailboxIndex()) && sumField(devices, DeviceTally::messageCount) > 0 ? 1 : 0;
+    }
+
+    private long computePeriodMs(int mailboxIndex) {
+        return plan.lab().watchdogMs() + mailboxIndex * 7919L % plan.lab().watchdogMs();
+    }
+
+    private Optional<String> findVerdictMismatch(List<DeviceTally> devices, Map<?, ?> briefcase) {
         int mailboxIndex = devices.getFirst().mailboxIndex();
         long messageCount = sumField(devices, DeviceTally::messageCount);
         long violationCount = sumField(devices, DeviceTally::violationCount);
-        int silenceCount = plan.isSilent(mailboxIndex) && messageCount > 0 ? 1 : 0;
+        int silenceCount = countSilences(devices);
         // The alarm of a device that the generator delayed is correct. It makes the run unsustained instead.
         long lateCount = devices.stream().anyMatch(DeviceTally::late)
                 ? Math.max(0, readNumber(briefcase, "silenceCount") - silenceCount)
@@ -77,21 +110,12 @@ final class VerdictChecker {
         expected.put("done", !plan.isSilent(mailboxIndex));
         expected.put("silenceCount", silenceCount + lateCount);
         TIMING_KEYS.forEach(key -> expected.put(key, readNumber(briefcase, key)));
-        Optional<String> mismatch = BriefcaseReader.compareBriefcase(briefcase, expected);
-        if (mismatch.isPresent() || lateCount > 0) {
-            return mismatch;
-        }
-        long receivedCount = sumField(devices, DeviceTally::silenceAlarmCount);
-        return receivedCount == silenceCount
-                ? findTickMismatch(mailboxIndex, briefcase)
-                : Optional.of(silenceCount + " silence alarms at the subscriber, which received " + receivedCount);
+        return BriefcaseReader.compareBriefcase(briefcase, expected);
     }
 
     /** Periods merge while a timer is delayed, so the number of expirations has a range. */
     private Optional<String> findTickMismatch(int mailboxIndex, Map<?, ?> briefcase) {
-        long periodMs =
-                plan.lab().watchdogMs() + mailboxIndex * 7919L % plan.lab().watchdogMs();
-        long maxGapMs = periodMs + timerToleranceMs;
+        long periodMs = computePeriodMs(mailboxIndex); long maxGapMs = periodMs + timerToleranceMs;
         long lastTickMs = readNumber(briefcase, "lastTickMs");
         long minLastTickMs = readNumber(briefcase, "durationMs") - maxGapMs;
         long minCount = lastTickMs / maxGapMs;

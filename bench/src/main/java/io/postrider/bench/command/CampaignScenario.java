@@ -1,5 +1,6 @@
 package io.postrider.bench.command;
 
+import io.postrider.bench.campaign.ReplayCheck;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
 import io.postrider.bench.campaign.CampaignResult;
@@ -128,6 +129,7 @@ final class CampaignScenario extends Scenario {
         checkUsage(messageBytes <= maxBytes, "--message-bytes is " + messageBytes + "; the limit is " + maxBytes);
         checkUsage(fleetName == null || clusterOptions.isExternal(), "--remote-devices needs --cluster");
         checkUsage(fleetName == null || !churn, "--churn cannot be used with --remote-devices");
+        checkUsage(fleetName == null || labOptions.replaySecond == null, "--replay-at cannot be used with --remote-devices");
         clusterOptions.mayBeForming = fleetName != null;
         if (crashCount > 0) {
             requireOwnCluster("--crashes");
@@ -202,15 +204,24 @@ final class CampaignScenario extends Scenario {
             report.addFigure("setupMs", RunClock.toMillis(RunClock.getMicros() - startMicros));
             beforeLoad.run();
             CpuMeter cpuMeter = new CpuMeter(cluster::readServerCpuSeconds);
-            PhaseRecord record = campaign.runPhase(phase, LoadObserver.NONE, running -> {
+            ReplayCheck replay = new ReplayCheck(campaign, report);
+            Integer replaySecond = labOptions.replaySecond;
+            PhaseRecord record = campaign.runPhase(phase, replaySecond == null ? LoadObserver.NONE : replay, running -> {
                 List<BackgroundTask> tasks = startActivities(cluster, campaign, running, report);
+                if (replaySecond != null) {
+                    tasks.add(BackgroundTask.start("replay", gate, _ -> replay.replayUnderLoad(running, replaySecond)));
+                }
                 cpuMeter.measureWindow(running);
                 tasks.forEach(BackgroundTask::requestStop);
                 tasks.forEach(BackgroundTask::close);
             });
 
             cpuMeter.addFigures(record.load(), report);
-            return campaign.createResult(record);
+            CampaignResult result = campaign.createResult(record);
+            if (labOptions.hasRetention) {
+                replay.checkResults();
+            }
+            return result;
         }
     }
 

@@ -52,7 +52,7 @@ final class LabOptions {
             description = "Devices that send to each (default: ${DEFAULT-VALUE}).")
     int hotSenderCount = 100;
 
-    @Option(names = "--retention", description = "Keep the history of every rig, time reads of it, and check a sample.")
+    @Option(names = "--retention", description = "Keep the history of every rig, time reads and a replay of it, and check both.")
     boolean hasRetention;
 
     @Option(
@@ -61,7 +61,18 @@ final class LabOptions {
                     "Open the channels of relocated devices during the set-up. Otherwise one that relocates across a partition raises an alarm.")
     boolean opensAllChannels;
 
+    @Option(
+            names = "--replay-at",
+            paramLabel = "SECOND",
+            converter = PositiveInteger.class,
+            description = "Start the replay of --retention at this second of the window (default: after the load).")
+    @Nullable
+    Integer replaySecond;
+
     LabSettings createSettings(Scenario scenario, LoadPhase phase, int maxMailboxRate) {
+        scenario.checkUsage(
+                replaySecond == null || (hasRetention && replaySecond < phase.measuredSeconds()),
+                "--replay-at needs --retention, and must be below the " + phase.measuredSeconds() + " seconds of the window");
         if (baseline) {
             scenario.checkUsage(
                     watchdogSeconds == null && hotCount == null && hotRate == null && !hasRetention,
