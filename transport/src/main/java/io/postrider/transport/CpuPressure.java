@@ -28,6 +28,11 @@ final class CpuPressure {
         idleNs = idleTimeSource.getAsLong();
     }
 
+    synchronized double measureIdleCores(long nowNs) {
+        var _ = measureDelayNs(nowNs);
+        return idleCores;
+    }
+
     synchronized long measureDelayNs(long nowNs) {
         long windowNs = nowNs - sampledAtNs;
         if (windowNs >= MIN_WINDOW_NS) {

@@ -37,8 +37,8 @@ public final class Transport implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Transport.class);
 
-    final CpuPressure cpuPressure =
-            new CpuPressure(new IdleTimeReader(Path.of("/proc"))::readIdleNs, System.nanoTime());
+    final IdleTimeReader idleTime = new IdleTimeReader(Path.of("/proc"));
+    final CpuPressure cpuPressure = new CpuPressure(idleTime::readIdleNs, System.nanoTime());
     private final ClusterFile cluster;
     private volatile int maxMessageBytes;
     private final long nodeId;

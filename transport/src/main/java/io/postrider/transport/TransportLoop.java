@@ -96,6 +96,11 @@ public final class TransportLoop implements EventLoop, Network {
         return transport.cpuPressure.measureDelayNs(System.nanoTime());
     }
 
+    @Override
+    public double getIdleCpuShare() {
+        return transport.cpuPressure.measureIdleCores(System.nanoTime()) / Math.max(1, transport.idleTime.getCpuCount());
+    }
+
     /** Discards {@code task} if the transport is closed. */
     @Override
     public void execute(Runnable task) {

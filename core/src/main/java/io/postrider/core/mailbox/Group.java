@@ -169,8 +169,9 @@ public final class Group extends GroupExecution {
 
     /** Returns whether the leader has an event or lifecycle handler to run, or a commit to obtain. */
     public boolean hasWork() {
-        observedNextOffset = mailbox.inbox.getPredictedOffset();
-        return hasObservedWork();
+        Inbox events = findEvents();
+ observedNextOffset = events == null ? 0 : events.getPredictedOffset();
+ return events != null && hasObservedWork();
     }
 
     /** Like {@link #hasWork}, but ignores events added since its last call, and so reads no other object. */

@@ -22,6 +22,11 @@ public interface EventLoop {
         return 0;
     }
 
+    /** Returns the part of this machine's CPUs that was idle in the last half second. */
+    default double getIdleCpuShare() {
+        return 1;
+    }
+
     /** Runs {@code task} after the tasks already queued and the frames already read, which makes it a batching point. */
     void execute(Runnable task);
 

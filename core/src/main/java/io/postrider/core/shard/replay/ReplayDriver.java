@@ -1,5 +1,6 @@
 package io.postrider.core.shard.replay;
 
+import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.core.context.ReplaySettings;
 import io.postrider.core.history.RetainedHistory;
 import io.postrider.core.mailbox.Group;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * archive's files, a cohort at a time, within a fixed amount of memory. See journal/design/replay.md.
  */
 public final class ReplayDriver {
-    private static final int CHECK_INTERVAL_MS = 200;
+    private static final int CHECK_INTERVAL_MS = 1000;
 
     /** A group that commits nothing for this long, for example because its outbox is full, gives up its window. */
     private static final int MAX_IDLE_MS = 5000;
@@ -41,11 +42,11 @@ public final class ReplayDriver {
     /** A fraction of the heap that allows for two cohorts in each of many shards. */
     private static final int HEAP_DIVISOR = 128;
 
-    /** Bounds a cohort of tiny windows. */
-    private static final int MIN_WINDOW_COST_BYTES = 1024;
+    /** Bounds the commands and tasks that a cohort of tiny windows causes at once. */
+    private static final int MIN_WINDOW_COST_BYTES = 16 << 10;
 
-    /** Relates the pause between two cohorts to the delay that a shortage of CPU time causes for batches. */
-    private static final int PRESSURE_PAUSE_FACTOR = 16;
+    /** The windows that one task of the event loop loads. */
+    private static final int STEP_BYTES = 512 << 10;
 
     private final Leadership leadership;
     private final HandlerScheduler scheduler;
@@ -53,7 +54,7 @@ public final class ReplayDriver {
     private final CohortReader reader;
     private final MessageStore store;
     private final long cohortBytes;
-    private final DeferredTask advance;
+    private final CoalescedTask advance;
     private final DeferredTask check;
     private final Map<Group, Job> jobs = new LinkedHashMap<>();
     private final TreeSet<Job> waitingJobs = new TreeSet<>(
@@ -69,10 +70,7 @@ public final class ReplayDriver {
     /** The windows that are being read, or are in memory. */
     private long reservedBytes;
 
-    /** The windows that handlers have received lately. Older ones belong to slow groups, for which the others must not wait. */
-    private long runningBytes;
-
-    private long nextCohortMs = Long.MIN_VALUE;
+    
 
     private static final class Job {
         final Group group;
@@ -82,7 +80,7 @@ public final class ReplayDriver {
         WindowRead read;
 
         long reservedBytes;
-        long runningBytes;
+        
 
         /** When the last event of its previous window was accepted, or 0. Earlier files rarely have later events. */
         long minMs;
@@ -104,7 +102,7 @@ public final class ReplayDriver {
         store = new MessageStore(leadership.context.pages());
         cohortBytes =
                 Math.clamp(leadership.growth.budget.getUsage().maxBytes() / HEAP_DIVISOR, 1, settings.cohortBytes());
-        advance = new DeferredTask(leadership, 0, this::advanceJobs);
+        advance = new CoalescedTask(leadership.context.loop()::executeInBackground, this::advanceJobs);
         check = new DeferredTask(leadership, CHECK_INTERVAL_MS, this::checkJobs);
     }
 
@@ -137,10 +135,7 @@ public final class ReplayDriver {
             return;
         }
         Job job = jobs.get(group);
-        if (job == null) {
-            job = new Job(group, replay);
-            jobs.put(group, job);
-            scheduler.setReplaying(true);
+        if (job == null) { job = new Job(group, replay); jobs.put(group, job); scheduler.setReplaying(true);
             check.request();
             enqueueJob(job);
         } else if (replay.window != null && group.cursor >= replay.window.getNextOffset()) {
@@ -169,21 +164,21 @@ public final class ReplayDriver {
         job.read = null;
         loadedJobs.remove(job);
         reservedBytes -= job.reservedBytes;
-        runningBytes -= job.runningBytes;
         job.reservedBytes = 0;
-        job.runningBytes = 0;
         advance.request();
     }
 
-    private void advanceJobs() {
-        while (!readJobs.isEmpty() && runningBytes < settings.runningBytes()) {
+    private void advanceJobs() { if (leadership.hasEnded()) { return; }
+        for (long byteCount = 0; !readJobs.isEmpty() && byteCount < STEP_BYTES; ) {
             Job job = readJobs.removeFirst();
+            byteCount += job.reservedBytes;
+            advance.request();
             if (isCurrent(job)) {
                 loadWindow(job, Objects.requireNonNull(job.read));
             }
         }
         boolean hasWaitingJob = !holdingJobs.isEmpty() || !waitingJobs.isEmpty();
-        if (hasWaitingJob && reservedBytes <= cohortBytes && leadership.getMonotonicMs() >= nextCohortMs) {
+        if (hasWaitingJob && reservedBytes <= cohortBytes ) {
             startCohort();
         }
     }
@@ -192,16 +187,12 @@ public final class ReplayDriver {
         long nowMs = leadership.getMonotonicMs();
         for (Job job : List.copyOf(loadedJobs)) {
             Group group = job.group;
-            if (nowMs - job.progressMs >= CHECK_INTERVAL_MS) {
-                runningBytes -= job.runningBytes;
-                job.runningBytes = 0;
-            }
-            if (group.version != job.progressVersion && job.runningBytes == 0) {
+            if (group.version != job.progressVersion) {
                 job.progressVersion = group.version;
                 job.progressMs = nowMs;
             } else if (nowMs - job.progressMs >= MAX_IDLE_MS
                     && !waitingJobs.isEmpty()
-                    && group.runningLaneIndex == Group.NONE
+                    && group.runningLaneIndex == Group.NONE && group.queuedLaneIndex == Group.NONE
                     && group.isSettled()
                     && !group.hasUncommittedRuns()) {
                 job.minMs = 0;
@@ -214,7 +205,6 @@ public final class ReplayDriver {
             scheduler.setReplaying(false);
         } else {
             check.request();
-            advanceJobs();
         }
     }
 
@@ -233,9 +223,7 @@ public final class ReplayDriver {
                 }
             }
         }
-        long pauseMs = TimeUnit.NANOSECONDS.toMillis(
-                PRESSURE_PAUSE_FACTOR * leadership.context.loop().getPressureDelayNs());
-        nextCohortMs = leadership.getMonotonicMs() + pauseMs;
+        
         advance.request();
         if (holds.isEmpty()) {
             startReads(cohort);
@@ -319,8 +307,7 @@ public final class ReplayDriver {
             return;
         }
         job.replay.window = window;
-        job.runningBytes = job.reservedBytes;
-        runningBytes += job.runningBytes;
+        
         job.progressMs = leadership.getMonotonicMs();
         loadedJobs.add(job);
         scheduler.schedule(group.mailbox);

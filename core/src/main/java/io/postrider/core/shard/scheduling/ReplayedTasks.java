@@ -21,6 +21,11 @@ final class ReplayedTasks {
                 : endOffset;
     }
 
+    /** Returns whether a task that ends at {@code endOffset} must commit, because nothing else lets the replay continue or finish. */
+    static boolean isCommitDue(Group group, long endOffset) {
+        return endOffset == Objects.requireNonNull(group.replay).liveOffset || endOffset >= Objects.requireNonNull(group.findEvents()).getNextOffset();
+    }
+
     /** Returns the time before which the expirations that precede the group's next event are replayed. */
     static long findReplayEndMs(Group group) {
         Replay replay = group.replay;

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Determines the next task of a group and adds it to its lane's batch. */
 final class TaskPlanner {
     private static final int MAX_TASK_BYTES = 1 << 20;
+    private static final int MIN_PROBED_COUNT = 8;
     private static final int MAX_SPECULATIVE_BRIEFCASE_BYTES = 64 << 10;
 
     private final Lane lane;
@@ -150,8 +151,7 @@ final class TaskPlanner {
     /** Returns whether a task that runs the events below {@code endOffset} must commit even without an effect. */
     private boolean isCommitDue(Group group, long endOffset) {
         return group.executedOffset < group.stepEndOffset
-                || lane.index != LanePolicy.SHARED_LANE
-                || group.isReplaying()
+                || lane.index > LanePolicy.REPLAY_LANE || (group.isReplaying() && ReplayedTasks.isCommitDue(group, endOffset))
                 || group.proposedOffset < group.commitTargetOffset
                 || commitThreshold.isReached(group, endOffset);
     }
@@ -199,6 +199,8 @@ final class TaskPlanner {
         WorkBatch.Task task =
                 addTimerTask(group, expirations, EventRecord.getNowMs(header, 0) - (timeMs - expirations.getDueMs(0)));
         task.replayedTimeMs = isReplayed ? expirations.getDueMs(0) : 0;
+        // The runs before these show that the group has yet to commit.
+        task.mustCommit = !isReplayed || !group.hasUncommittedRuns() || isCommitDue(group, offset);
         return task;
     }
 
@@ -295,7 +297,7 @@ final class TaskPlanner {
         copiedMailbox = group.mailbox;
         copiedFirstOffset = firstOffset;
         copiedPosition = records.getSize();
-        int maxCopiedCount = getEvents(group).copyConsecutiveMessages(firstOffset, maxCount, MAX_TASK_BYTES, records);
+        int maxCopiedCount = getEvents(group).copyConsecutiveMessages(firstOffset, boundCountByTimers(group, firstOffset, maxCount), MAX_TASK_BYTES, records);
         byte[] array = records.getArray();
         int position = copiedPosition;
         for (copiedCount = 0; copiedCount < maxCopiedCount; copiedCount++) {
@@ -316,6 +318,16 @@ final class TaskPlanner {
             position += LittleEndian.getInt(array, position + EventRecord.LENGTH);
         }
         records.truncate(position);
+    }
+
+    /** Returns a count that covers the events before the next timer. A backlog with many expirations would otherwise be copied for each. */
+    private static int boundCountByTimers(Group group, long firstOffset, int maxCount) {
+        for (int count = MIN_PROBED_COUNT; count < maxCount && group.hasLiveTimers(); count *= 2) {
+            if (group.hasTimerBefore(getEvents(group).readEventTimeMs(firstOffset + count))) {
+                return count;
+            }
+        }
+        return maxCount;
     }
 
     private static boolean countsFromRun(byte[] records, int position) {
