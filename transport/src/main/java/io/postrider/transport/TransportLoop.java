@@ -98,7 +98,8 @@ public final class TransportLoop implements EventLoop, Network {
 
     @Override
     public double getIdleCpuShare() {
-        return transport.cpuPressure.measureIdleCores(System.nanoTime()) / Math.max(1, transport.idleTime.getCpuCount());
+        return transport.cpuPressure.measureIdleCores(System.nanoTime())
+                / Math.max(1, transport.idleTime.getCpuCount());
     }
 
     /** Discards {@code task} if the transport is closed. */

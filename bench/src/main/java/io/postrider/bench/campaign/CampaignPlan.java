@@ -70,7 +70,7 @@ public record CampaignPlan(
     public void createMailboxes(PostriderClient client, List<GroupSpec> additionalGroups) {
         List<GroupSpec> groups = new ArrayList<>();
         groups.add(defineVerdictGroup("verdict"));
-listAuditGroupNames().forEach(name -> groups.add(defineAuditGroup(name)));
+        listAuditGroupNames().forEach(name -> groups.add(defineAuditGroup(name)));
         groups.addAll(additionalGroups);
         layout.createMailboxes(
                 client,
@@ -96,8 +96,9 @@ listAuditGroupNames().forEach(name -> groups.add(defineAuditGroup(name)));
     }
 
     GroupSpec defineVerdictGroup(String name) {
- return Groups.defineGroup(
-                name, "verdict.js",
+        return Groups.defineGroup(
+                name,
+                "verdict.js",
                 Map.of(
                         "maxCelsius",
                         DeviceModel.MAX_CELSIUS,
@@ -111,7 +112,7 @@ listAuditGroupNames().forEach(name -> groups.add(defineAuditGroup(name)));
                         layout.outputCount(),
                         "outputPrefix",
                         layout.getOutputPrefix()));
-}
+    }
 
     public GroupSpec defineAuditGroup(String name) {
         return Groups.defineGroup(

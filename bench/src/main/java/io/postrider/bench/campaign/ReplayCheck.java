@@ -1,19 +1,19 @@
 package io.postrider.bench.campaign;
 
-import org.HdrHistogram.Histogram;
+import io.postrider.bench.load.Latencies;
+import io.postrider.bench.load.LoadObserver;
+import io.postrider.bench.load.Progress;
+import io.postrider.bench.load.Report;
+import io.postrider.bench.load.RunClock;
+import io.postrider.bench.load.RunningPhase;
+import io.postrider.bench.mailbox.Layout;
+import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.Selector;
-import java.util.stream.IntStream;
 import io.postrider.protocol.history.ReplayOptions;
 import java.util.Arrays;
-import io.postrider.bench.load.Report;
-import io.postrider.bench.mailbox.Layout;
-import io.postrider.bench.load.LoadObserver;
-import io.postrider.bench.load.RunningPhase;
-import io.postrider.bench.load.RunClock;
-import io.postrider.bench.load.Latencies;
-import io.postrider.bench.load.Progress;
 import java.util.List;
-import io.postrider.client.PostriderClient;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 
 /** Judges all rigs again from their histories, times that replay, and compares the latency of the load before and during it. */
 public final class ReplayCheck implements LoadObserver {
@@ -52,15 +52,21 @@ public final class ReplayCheck implements LoadObserver {
         if (startMicros == Long.MAX_VALUE) {
             replayVerdicts();
         } else {
-            report.addFigure("p99BeforeReplayMs", Latencies.copyOf(latencyBefore).getPercentileMs(99))
-                    .addFigure("p99DuringReplayMs", Latencies.copyOf(latencyDuring).getPercentileMs(99));
+            report.addFigure(
+                            "p99BeforeReplayMs", Latencies.copyOf(latencyBefore).getPercentileMs(99))
+                    .addFigure(
+                            "p99DuringReplayMs", Latencies.copyOf(latencyDuring).getPercentileMs(99));
         }
         campaign.checkReplayedVerdicts(GROUP);
         String audit = campaign.getPlan().listAuditGroupNames().getFirst();
         long replaceMicros = RunClock.getMicros();
-        getClient().replaceGroup(selectRigs(), campaign.getPlan().defineAuditGroup(audit), ReplayOptions.FROM_START).join();
+        getClient()
+                .replaceGroup(selectRigs(), campaign.getPlan().defineAuditGroup(audit), ReplayOptions.FROM_START)
+                .join();
         getClient().waitUntilHandled(selectRigs()).join();
-        report.addFigure("replacementMessagesPerSecond", countMessages() * RunClock.SECOND / (RunClock.getMicros() - replaceMicros));
+        report.addFigure(
+                "replacementMessagesPerSecond",
+                countMessages() * RunClock.SECOND / (RunClock.getMicros() - replaceMicros));
         campaign.checkDigests(audit);
     }
 
@@ -68,7 +74,12 @@ public final class ReplayCheck implements LoadObserver {
         long messageCount = countMessages();
         Progress.printLine("replaying %d messages", messageCount);
         startMicros = RunClock.getMicros();
-        getClient().attachGroup(selectRigs(), List.of(campaign.getPlan().defineVerdictGroup(GROUP)), ReplayOptions.FROM_START.withShadow(true)).join();
+        getClient()
+                .attachGroup(
+                        selectRigs(),
+                        List.of(campaign.getPlan().defineVerdictGroup(GROUP)),
+                        ReplayOptions.FROM_START.withShadow(true))
+                .join();
         long attachMicros = RunClock.getMicros() - startMicros;
         getClient().waitUntilHandled(selectRigs()).join();
         endMicros = RunClock.getMicros();
@@ -81,13 +92,16 @@ public final class ReplayCheck implements LoadObserver {
 
     private long countMessages() {
         return Arrays.stream(campaign.getLoad().listAddressedIndexes())
-                .mapToLong(index -> DeviceChannel.countMessages(campaign.getLoad().listChannels(index)))
+                .mapToLong(
+                        index -> DeviceChannel.countMessages(campaign.getLoad().listChannels(index)))
                 .sum();
     }
 
     private Selector selectRigs() {
         Layout layout = campaign.getPlan().layout();
-        return Selector.of(IntStream.range(0, layout.mailboxCount()).mapToObj(layout::getMailbox).toList());
+        return Selector.of(IntStream.range(0, layout.mailboxCount())
+                .mapToObj(layout::getMailbox)
+                .toList());
     }
 
     private PostriderClient getClient() {

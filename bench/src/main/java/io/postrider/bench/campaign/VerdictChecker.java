@@ -67,7 +67,9 @@ final class VerdictChecker {
     Optional<String> findMismatch(List<DeviceTally> devices, Map<?, ?> briefcase) {
         Optional<String> mismatch = findVerdictMismatch(devices, briefcase);
         int silenceCount = countSilences(devices);
-        if (mismatch.isPresent() || plan.lab().watchdogMs() == 0 || readNumber(briefcase, "silenceCount") > silenceCount) {
+        if (mismatch.isPresent()
+                || plan.lab().watchdogMs() == 0
+                || readNumber(briefcase, "silenceCount") > silenceCount) {
             return mismatch;
         }
         long receivedCount = sumField(devices, DeviceTally::silenceAlarmCount);
@@ -77,7 +79,9 @@ final class VerdictChecker {
     }
 
     private int countSilences(List<DeviceTally> devices) {
-        return plan.isSilent(devices.getFirst().mailboxIndex()) && sumField(devices, DeviceTally::messageCount) > 0 ? 1 : 0;
+        return plan.isSilent(devices.getFirst().mailboxIndex()) && sumField(devices, DeviceTally::messageCount) > 0
+                ? 1
+                : 0;
     }
 
     private long computePeriodMs(int mailboxIndex) {
@@ -115,7 +119,8 @@ final class VerdictChecker {
 
     /** Periods merge while a timer is delayed, so the number of expirations has a range. */
     private Optional<String> findTickMismatch(int mailboxIndex, Map<?, ?> briefcase) {
-        long periodMs = computePeriodMs(mailboxIndex); long maxGapMs = periodMs + timerToleranceMs;
+        long periodMs = computePeriodMs(mailboxIndex);
+        long maxGapMs = periodMs + timerToleranceMs;
         long lastTickMs = readNumber(briefcase, "lastTickMs");
         long minLastTickMs = readNumber(briefcase, "durationMs") - maxGapMs;
         long minCount = lastTickMs / maxGapMs;

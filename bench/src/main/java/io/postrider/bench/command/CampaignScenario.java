@@ -1,12 +1,12 @@
 package io.postrider.bench.command;
 
-import io.postrider.bench.campaign.ReplayCheck;
 import io.postrider.bench.campaign.Campaign;
 import io.postrider.bench.campaign.CampaignPlan;
 import io.postrider.bench.campaign.CampaignResult;
 import io.postrider.bench.campaign.ChurnDriver;
 import io.postrider.bench.campaign.LabSettings;
 import io.postrider.bench.campaign.PhaseRecord;
+import io.postrider.bench.campaign.ReplayCheck;
 import io.postrider.bench.campaign.RetentionCheck;
 import io.postrider.bench.cluster.BenchCluster;
 import io.postrider.bench.cluster.CpuMeter;
@@ -129,7 +129,9 @@ final class CampaignScenario extends Scenario {
         checkUsage(messageBytes <= maxBytes, "--message-bytes is " + messageBytes + "; the limit is " + maxBytes);
         checkUsage(fleetName == null || clusterOptions.isExternal(), "--remote-devices needs --cluster");
         checkUsage(fleetName == null || !churn, "--churn cannot be used with --remote-devices");
-        checkUsage(fleetName == null || labOptions.replaySecond == null, "--replay-at cannot be used with --remote-devices");
+        checkUsage(
+                fleetName == null || labOptions.replaySecond == null,
+                "--replay-at cannot be used with --remote-devices");
         clusterOptions.mayBeForming = fleetName != null;
         if (crashCount > 0) {
             requireOwnCluster("--crashes");
@@ -206,15 +208,17 @@ final class CampaignScenario extends Scenario {
             CpuMeter cpuMeter = new CpuMeter(cluster::readServerCpuSeconds);
             ReplayCheck replay = new ReplayCheck(campaign, report);
             Integer replaySecond = labOptions.replaySecond;
-            PhaseRecord record = campaign.runPhase(phase, replaySecond == null ? LoadObserver.NONE : replay, running -> {
-                List<BackgroundTask> tasks = startActivities(cluster, campaign, running, report);
-                if (replaySecond != null) {
-                    tasks.add(BackgroundTask.start("replay", gate, _ -> replay.replayUnderLoad(running, replaySecond)));
-                }
-                cpuMeter.measureWindow(running);
-                tasks.forEach(BackgroundTask::requestStop);
-                tasks.forEach(BackgroundTask::close);
-            });
+            PhaseRecord record =
+                    campaign.runPhase(phase, replaySecond == null ? LoadObserver.NONE : replay, running -> {
+                        List<BackgroundTask> tasks = startActivities(cluster, campaign, running, report);
+                        if (replaySecond != null) {
+                            tasks.add(BackgroundTask.start(
+                                    "replay", gate, _ -> replay.replayUnderLoad(running, replaySecond)));
+                        }
+                        cpuMeter.measureWindow(running);
+                        tasks.forEach(BackgroundTask::requestStop);
+                        tasks.forEach(BackgroundTask::close);
+                    });
 
             cpuMeter.addFigures(record.load(), report);
             CampaignResult result = campaign.createResult(record);

@@ -52,7 +52,9 @@ final class LabOptions {
             description = "Devices that send to each (default: ${DEFAULT-VALUE}).")
     int hotSenderCount = 100;
 
-    @Option(names = "--retention", description = "Keep the history of every rig, time reads and a replay of it, and check both.")
+    @Option(
+            names = "--retention",
+            description = "Keep the history of every rig, time reads and a replay of it, and check both.")
     boolean hasRetention;
 
     @Option(
@@ -72,7 +74,8 @@ final class LabOptions {
     LabSettings createSettings(Scenario scenario, LoadPhase phase, int maxMailboxRate) {
         scenario.checkUsage(
                 replaySecond == null || (hasRetention && replaySecond < phase.measuredSeconds()),
-                "--replay-at needs --retention, and must be below the " + phase.measuredSeconds() + " seconds of the window");
+                "--replay-at needs --retention, and must be below the " + phase.measuredSeconds()
+                        + " seconds of the window");
         if (baseline) {
             scenario.checkUsage(
                     watchdogSeconds == null && hotCount == null && hotRate == null && !hasRetention,

@@ -170,8 +170,8 @@ public final class Group extends GroupExecution {
     /** Returns whether the leader has an event or lifecycle handler to run, or a commit to obtain. */
     public boolean hasWork() {
         Inbox events = findEvents();
- observedNextOffset = events == null ? 0 : events.getPredictedOffset();
- return events != null && hasObservedWork();
+        observedNextOffset = events == null ? 0 : events.getPredictedOffset();
+        return events != null && hasObservedWork();
     }
 
     /** Like {@link #hasWork}, but ignores events added since its last call, and so reads no other object. */

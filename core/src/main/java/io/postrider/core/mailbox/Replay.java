@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replay {
     /** Further gaps are joined with the last one. */
-    private static final int MAX_GAP_COUNT = 16;
+    public static final int MAX_GAP_COUNT = 16;
 
     private static final int OBJECT_BYTES = 320;
     private static final int GAP_BYTES = 64;

@@ -35,6 +35,7 @@ public record CheckedCluster(
                 new BlockedTimeChecker(cluster, history),
                 new LimitsChecker(cluster, history),
                 new RetentionChecker(cluster, history),
+                new ReplayChecker(cluster, history),
                 new SinkChecker(cluster, history),
                 new LeakChecker(cluster, history),
                 new AgreementChecker(cluster, history)));

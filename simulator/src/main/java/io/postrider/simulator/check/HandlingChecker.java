@@ -2,6 +2,7 @@ package io.postrider.simulator.check;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Replay;
 import io.postrider.core.mailbox.Subscription;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
@@ -97,7 +98,7 @@ final class HandlingChecker extends Checker {
 
     private static boolean hasActiveGroup(MailboxHistory mailbox) {
         for (Group group : mailbox.state.groups) {
-            if (!group.isDetaching()) {
+            if (!group.isDetaching() && !group.isShadow()) {
                 return true;
             }
         }
@@ -177,6 +178,11 @@ final class HandlingChecker extends Checker {
     @Override
     public void onGroupAttached(GroupHistory group) {
         MailboxHistory mailbox = group.mailbox;
+        if (group.state.replay != null) {
+            // ReplayChecker judges its start.
+            nextOffsets.put(group, (int) group.startOffset);
+            return;
+        }
         long expectedOffset = retainedOffsets.getOrDefault(mailbox, (long) mailbox.events.size());
         require(
                 consumedMailboxes.contains(mailbox)
@@ -273,13 +279,24 @@ final class HandlingChecker extends Checker {
             Handler kind = events.get(offset).kind();
             MailboxHistory.Replay replay = events.get(offset).replay();
             if (kind != Handler.TIMER
-                    && (kind == Handler.MESSAGE || offset >= group.attachOffset)
+                    && isInScope(group, kind, offset)
                     && (replay == null || replay.groupId() == group.state.id)
                     && group.state.definition.code().hasHandler(kind)) {
                 return offset;
             }
         }
         return -1;
+    }
+
+    private static boolean isInScope(GroupHistory group, Handler kind, long offset) {
+        Replay replay = group.state.replay;
+        if (replay == null) {
+            return kind == Handler.MESSAGE || offset >= group.attachOffset;
+        }
+        long readerOffset = group.mailbox.state.toReaderOffset(offset);
+        return offset >= replay.firstOffset
+                && (offset >= group.attachOffset || !group.mailbox.privateEventOffsets.contains(offset))
+                && replay.skippedGaps.stream().noneMatch(gap -> gap.offsets().contains(readerOffset));
     }
 
     private static String describeEvent(GroupHistory group, int offset) {
@@ -303,7 +320,7 @@ final class HandlingChecker extends Checker {
     public void onGroupRemoved(GroupHistory group) {
         int offset = findDueOffset(group);
         require(
-                group.removedByForce || offset < 0,
+                group.removedByForce || group.isSuperseded || offset < 0,
                 () -> group + " was detached before " + describeEvent(group, offset));
         nextOffsets.remove(group);
     }

@@ -67,7 +67,7 @@ final class LifecycleChecker extends Checker {
                 state.mailbox.deleting || state.isDetaching() == isDetachRequested,
                 () -> group + (isDetachRequested ? " has lost a detach" : " keeps a detach that has failed"));
         require(
-                state.isDetaching() || state.mailbox.released.equals(ReleasedMessages.NONE),
+                state.isDetaching() || state.isShadow() || state.mailbox.released.equals(ReleasedMessages.NONE),
                 () -> group + " is active, but its mailbox keeps " + state.mailbox.released + " for a first group");
         require(
                 state.briefcase == null || state.getReplacements().size() == previousReplacementCount,

@@ -91,7 +91,7 @@ public final class RetentionChecker extends Checker {
                 checked.cluster().getCoverage().count("message read from history");
             } else if (isSelected && gap != null) {
                 requireHistory(
-                        hasCause(checked, mailbox, sent, gap.reason(), isFaultFree),
+                        hasCause(checked.cluster(), checked.history(), mailbox, sent, gap.reason(), isFaultFree),
                         () -> subject.get() + " lacks " + sent + " without a cause");
                 checked.cluster().getCoverage().count("message in a gap of history: " + gap.reason());
             } else {
@@ -128,8 +128,9 @@ public final class RetentionChecker extends Checker {
         return null;
     }
 
-    private static boolean hasCause(
-            CheckedCluster checked,
+    static boolean hasCause(
+            SimulatedCluster cluster,
+            History history,
             MailboxHistory mailbox,
             SentMessage sent,
             HistoryGap.Reason reason,
@@ -137,11 +138,11 @@ public final class RetentionChecker extends Checker {
         return switch (reason) {
             case PENDING -> true;
             case UNREACHABLE -> !isFaultFree;
-            case NOT_RETAINED -> mayHaveExpired(checked.history(), mailbox, sent);
+            case NOT_RETAINED -> mayHaveExpired(history, mailbox, sent);
             case LOST ->
-                checked.cluster().getCoverage().getCount(EVICTING_FAULT) > 0
-                        || checked.cluster().getCoverage().getCount(CORRUPTING_FAULT) > 1
-                        || mayHaveExpired(checked.history(), mailbox, sent);
+                cluster.getCoverage().getCount(EVICTING_FAULT) > 0
+                        || cluster.getCoverage().getCount(CORRUPTING_FAULT) > 1
+                        || mayHaveExpired(history, mailbox, sent);
         };
     }
 

@@ -131,7 +131,8 @@ final class TimerChecker extends Checker {
             }
         } else if (received != null) {
             state.offset = group.mailbox.toInboxOffset(received.offset());
-            if (group.mailbox.events.get((int) state.offset).replay() == null
+            if (group.state.replay == null
+                    && group.mailbox.events.get((int) state.offset).replay() == null
                     && received.eventTimeMs() != EventRecord.UNSTAMPED
                     && !received.countsFromRun()) {
                 SentMessage message = history.identifyMessage(received.body());
@@ -139,12 +140,17 @@ final class TimerChecker extends Checker {
                 checkAlarms(group, state, message, times);
             }
         }
+        if (group.state.replay != null) {
+            // ReplayChecker judges its times. Here, a timer only has to be set when it expires.
+            applyEffects(state, run, null, minStepMs, -EventTimeModel.UNKNOWN);
+            return;
+        }
         if (times != null) {
             // A relay's promise relies on its uncommitted runs, whose repetition has other effects here.
             times = repeatedRuns.remove(run) ? times.awaitFrom(run.getStartMs()) : times;
             model.recordRun(run, times);
         }
-        applyEffects(state, run, times, minStepMs);
+        applyEffects(state, run, times, minStepMs, run.getStartMs());
     }
 
     private long findMinStepMs(Run expiration) {
@@ -158,7 +164,7 @@ final class TimerChecker extends Checker {
     }
 
     /** {@code times} is null if the run's timers count from the run. */
-    private static void applyEffects(GroupTimers state, Run run, @Nullable Times times, long minStepMs) {
+    private static void applyEffects(GroupTimers state, Run run, @Nullable Times times, long minStepMs, long runMs) {
         Set<String> deadlineNames = new HashSet<>();
         boolean hasSend = run.getEffects().stream().anyMatch(Effect.Send.class::isInstance);
         for (Effect effect : run.getEffects()) {
@@ -168,7 +174,7 @@ final class TimerChecker extends Checker {
                 }
                 Times start = times != null && set.origin() == TimerOrigin.EVENT && !deadlineNames.contains(set.name())
                         ? times
-                        : Times.createUnknown(run.getStartMs());
+                        : Times.createUnknown(runMs);
                 state.timers.put(
                         set.name(),
                         new PendingTimer(

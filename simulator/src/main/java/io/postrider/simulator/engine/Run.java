@@ -4,6 +4,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.model.BriefcaseChange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Run {
 
     boolean unencodable;
     private boolean isRepaired;
+    private List<Effect> recordedEffects = List.of();
 
     Run(int id, @Nullable Run parent, Invocation invocation, long startMs) {
         this.id = id;
@@ -73,6 +75,18 @@ public final class Run {
     /** Returns whether this run threw or timed out. A run whose commit fails later has still completed. */
     public boolean hasError() {
         return error != null;
+    }
+
+    /** Returns the effects that its commit has recorded. {@link #getEffects} no longer has them. */
+    public List<Effect> getRecordedEffects() {
+        return recordedEffects;
+    }
+
+    /** Notes that its commit has delivered no effect. */
+    public void recordEffects() {
+        Predicate<Effect> isTimer = effect -> effect instanceof Effect.SetTimer || effect instanceof Effect.CancelTimer;
+        recordedEffects = effects.stream().filter(isTimer.negate()).toList();
+        effects.removeIf(isTimer.negate());
     }
 
     public void emitEffect(Effect effect) {

@@ -24,6 +24,9 @@ public final class GroupHistory {
     public boolean removed;
     public boolean removedByForce;
 
+    /** Whether a replacement with a replay has taken over, or this was such a replacement and was discarded. */
+    public boolean isSuperseded;
+
     long version = -1;
 
     private final List<DefinitionChange> definitions = new ArrayList<>();

@@ -4,9 +4,12 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxLocation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ public final class MailboxHistory {
 
     /** The events by offset, including those that the mailbox has released. */
     public final List<AcceptedEvent> events = new ArrayList<>();
+
+    /** The offsets of the arrivals and failovers that no later group runs, not even in a replay. */
+    public final Set<Long> privateEventOffsets = new HashSet<>();
 
     public final RetentionModel retention = new RetentionModel();
     public final Map<Integer, GroupHistory> groups = new TreeMap<>();
@@ -49,6 +55,9 @@ public final class MailboxHistory {
 
     long lastDeadLetterId;
     long lastLogId;
+
+    /** The group whose run is being applied. It can share its name with another one. */
+    int currentGroupId;
 
     /** Where a mailbox is in its life. */
     public enum Phase {
@@ -77,7 +86,7 @@ public final class MailboxHistory {
     public GroupHistory getGroup(String groupName) {
         return groups.values().stream()
                 .filter(group -> !group.removed && group.name.equals(groupName))
-                .findFirst()
+                .min(Comparator.comparing(group -> group.state.id != currentGroupId))
                 .orElseThrow();
     }
 

@@ -40,6 +40,7 @@ public final class ShadowShard implements ShardListener {
     private long appliedIndex;
     private long appliedTerm;
     private @Nullable Operation currentOperation;
+    private Command.@Nullable Commit currentCommit;
 
     ShadowShard(History history, int shardId) {
         this.history = history;
@@ -80,6 +81,11 @@ public final class ShadowShard implements ShardListener {
             currentOperation = command instanceof Command.ApplyOperation apply
                     ? apply.group().operation()
                     : null;
+            currentCommit = command instanceof Command.Commit commit ? commit : null;
+            if (command instanceof Command.RunCommand run
+                    && state.findMailbox(run.run().mailboxId()) instanceof Mailbox mailbox) {
+                getHistory(mailbox).currentGroupId = run.run().groupId();
+            }
             applier.applyEntry(
                     new LogEntry(
                             entry.term(),
@@ -151,11 +157,23 @@ public final class ShadowShard implements ShardListener {
                 getHistory(mailbox).subscriptionStarts.putIfAbsent(subscription.name(), subscription.cursor()));
     }
 
+    /** One call can make a group and its successor each skip an event. */
+    @Override
+    public void onGroupReset(Group group) {
+        if (currentOperation instanceof Operation.ResumeGroup) {
+            getHistory(group.mailbox).currentGroupId = group.id;
+            recordDiagnostics(group.mailbox);
+        }
+    }
+
     @Override
     public void onGroupRemoved(Group removed) {
         GroupHistory group = recordRuns(removed);
         recordDiagnostics(removed.mailbox);
         group.removed = true;
+        group.isSuperseded = removed.isSuccessor()
+                || (removed.mailbox.findGroup(removed.getName()) instanceof Group successor
+                        && !successor.isSuccessor());
         group.removedByForce = currentOperation instanceof Operation.DetachGroup detach && detach.force();
         history.publish(listener -> listener.onGroupRemoved(group));
     }
@@ -186,6 +204,9 @@ public final class ShadowShard implements ShardListener {
             ReceivedMessage record = ReceivedMessage.readEvent(new ByteReader(bytes), offset);
             if (record == null) {
                 Event event = changed.inbox.readEvent(offset);
+                if (event.kind() != Handler.TIMER && event.kind() != Handler.MESSAGE && event.sequence() != 0) {
+                    mailbox.privateEventOffsets.add(offset);
+                }
                 mailbox.lastTickMs = Math.max(mailbox.lastTickMs, changed.inbox.readEventTimeMs(offset));
                 mailbox.lastPostponementOffset = event.isPostponement() ? offset : mailbox.lastPostponementOffset;
                 mailbox.events.add(new MailboxHistory.AcceptedEvent(
@@ -241,6 +262,10 @@ public final class ShadowShard implements ShardListener {
                 newRuns.addFirst(run);
             }
             for (Run run : newRuns) {
+                if (currentCommit != null
+                        && currentCommit.effects().stream().anyMatch(Effect.Recorded.class::isInstance)) {
+                    run.recordEffects();
+                }
                 history.recordCommit(group, run);
             }
         }

@@ -11,10 +11,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Waits for client calls, and checks that each error has a documented cause. */
 final class CallTracker {
+    private static final Pattern HISTORY_REFUSAL =
+            Pattern.compile("has no retention|is replaying its history|cannot replay from");
+
     private final CheckedCluster checked;
     private final Scheduler scheduler;
     private final Set<String> pendingCalls = new LinkedHashSet<>();
@@ -71,8 +75,11 @@ final class CallTracker {
         boolean isJustified = switch (code) {
             case MAILBOX_NOT_FOUND, NO_MATCH -> expected == null || expected.isDeletionStarted();
             case INVALID_ARGUMENT ->
-                String.valueOf(error.getMessage())
-                        .contains(expectedCodes.contains(code) ? "has no retention" : RandomHandlers.COMPILE_ERROR);
+                String.valueOf(error.getMessage()).contains(RandomHandlers.COMPILE_ERROR)
+                        || (expectedCodes.contains(code)
+                                && HISTORY_REFUSAL
+                                        .matcher(String.valueOf(error.getMessage()))
+                                        .find());
             case LIMIT_EXCEEDED ->
                 expectedCodes.contains(code)
                         || (String.valueOf(error.getMessage()).contains("MiB of live data")

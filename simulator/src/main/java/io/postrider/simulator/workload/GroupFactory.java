@@ -10,6 +10,7 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.simulator.check.CheckedCluster;
+import io.postrider.simulator.check.ReplayChecker;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.Property;
@@ -56,7 +57,10 @@ final class GroupFactory implements HistoryListener {
         int handlerMask = switch (name) {
             case "messages" -> Handler.MESSAGE.getMask();
             case "timers" -> Handler.ATTACH.getMask() | Handler.TIMER.getMask() | Handler.ARRIVAL.getMask();
-            default -> Handler.ALL_MASK;
+            default ->
+                name.startsWith(ReplayChecker.TWIN)
+                        ? Handler.ATTACH.getMask() | Handler.MESSAGE.getMask() | Handler.TIMER.getMask()
+                        : Handler.ALL_MASK;
         };
         origins.add(new Origin(run, isCreation, history.getNowMs(), new ArrayList<>(), new HashSet<>()));
         GroupSpec.ErrorPolicy onError = cluster.getScheduler().drawElement(List.of(GroupSpec.ErrorPolicy.values()));

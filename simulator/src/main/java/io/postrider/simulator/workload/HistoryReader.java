@@ -49,7 +49,11 @@ final class HistoryReader {
 
     void setRetention(ClusterClient client, String selector) {
         Retention retention = scheduler.drawChance(0.2) ? null : drawRetention();
-        calls.trackCall("setRetention", selector, client.setRetention(Selector.of(selector), retention));
+        calls.trackCall(
+                "setRetention",
+                selector,
+                client.setRetention(Selector.of(selector), retention),
+                ErrorCode.INVALID_ARGUMENT);
     }
 
     void readRandomRange(ClusterClient client, String name) {

@@ -152,7 +152,8 @@ final class Operator {
                 "setParams " + group,
                 selector,
                 client.setParams(Selector.of(selector), group, _ -> params, immediate),
-                ErrorCode.GROUP_NOT_FOUND);
+                ErrorCode.GROUP_NOT_FOUND,
+                ErrorCode.GROUP_CONFLICT);
     }
 
     /** A replay of all letters fails if one has no message, which a list can omit. */
@@ -275,6 +276,7 @@ final class Operator {
                     ? null
                     : message.origin.getInvocation().message();
             if (message.origin != null
+                    && message.origin.getRecordedEffects().isEmpty()
                     && cause != null
                     && group.mailbox.toInboxOffset(cause.offset()) < endOffset
                     && history.findCommittingGroup(message.origin) == group) {

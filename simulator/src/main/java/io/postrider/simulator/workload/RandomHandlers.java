@@ -5,6 +5,7 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.TimerOrigin;
+import io.postrider.simulator.check.ReplayChecker;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.ReceivedMessage;
@@ -95,6 +96,10 @@ final class RandomHandlers implements HandlerBehavior {
 
     @Override
     public void executeRun(Run run) {
+        if (run.getInvocation().definition().name().startsWith(ReplayChecker.TWIN)) {
+            ReplayActions.executeTwinRun(run);
+            return;
+        }
         currentRun = run;
         if (scheduler.drawChance(0.1)) {
             run.writeField(profile.drawSize(scheduler));

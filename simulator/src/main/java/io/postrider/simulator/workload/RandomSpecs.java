@@ -93,7 +93,8 @@ public final class RandomSpecs {
                 new ReplaySettings(
                         (int) scheduler.drawLogUniform(1, 64 << 10),
                         (int) scheduler.drawLogUniform(1, 1 << 20),
-                        scheduler.drawElement(List.of(30, 30, 100)), (int) scheduler.drawLogUniform(50, 2000)));
+                        scheduler.drawElement(List.of(30, 30, 100)),
+                        (int) scheduler.drawLogUniform(50, 2000)));
     }
 
     /** The workload has few messages, so only a high cost for each makes a leader shed mailboxes. */

@@ -11,6 +11,7 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.MailboxHistory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -40,6 +41,7 @@ public final class RandomWorkload {
     private final RandomHandlers handlers;
     private final List<Operator> operators;
     private final HistoryReader historyReader;
+    private final ReplayActions replays;
     private final SinkActions sinks;
     private final List<Subscriber> subscribers = new ArrayList<>();
 
@@ -62,6 +64,7 @@ public final class RandomWorkload {
         cleanupCalls = new CallTracker(checked);
         cleanupOperator = new Operator(checked, cleanupCalls, groups);
         historyReader = new HistoryReader(checked, calls);
+        replays = new ReplayActions(checked, calls, groups);
         sinks = new SinkActions(checked, calls);
         actions = new ActionMix(cluster);
         devices = new Devices(checked, profile);
@@ -141,6 +144,12 @@ public final class RandomWorkload {
 
     private void addReadActions() {
         if (historyReader.isEnabled()) {
+            actions.addOptionalAction(
+                    "attachGroup with a replay", 6, () -> replays.attachGroup(drawOperator().client, drawSelector()));
+            actions.addOptionalAction(
+                    "replaceGroup with a replay", 4, () -> replays.replaceGroup(drawOperator().client, drawSelector()));
+            actions.addOptionalAction(
+                    "listRecordedEffects", 1, () -> replays.listRecordedEffects(drawOperator().client, drawSelector()));
             actions.addAction(
                     "readMessages", 8, () -> historyReader.readRandomRange(drawOperator().client, drawMailbox()));
             actions.addOptionalAction(
@@ -208,6 +217,12 @@ public final class RandomWorkload {
         if (profile.deletesMailboxes()) {
             mix.addOptionalAction("deleteMailbox", 1, () -> drawOperator().deleteMailbox(name, false));
         }
+        if (historyReader.isEnabled()) {
+            mix.addOptionalAction(
+                    "attachGroup with a replay", 2, () -> replays.attachGroup(drawOperator().client, name));
+            mix.addOptionalAction(
+                    "replaceGroup with a replay", 4, () -> replays.replaceGroup(drawOperator().client, name));
+        }
         handlers.degradeMailbox(name);
         for (int remaining = LIFECYCLE_ACTION_COUNT; remaining > 0; remaining--) {
             for (long stepCount = scheduler.drawLogUniform(1, 20); stepCount > 0; stepCount--) {
@@ -257,13 +272,16 @@ public final class RandomWorkload {
         Mailbox state = mailbox.state;
         for (Group group : state.groups) {
             if (group.error != null) {
-                cleanupOperator.resumeGroup(mailbox.name, group.getName(), false);
+                cleanupOperator.resumeGroup(
+                        mailbox.name, group.getName(), group.replay != null && group.replay.blockingGap != null);
             }
         }
         if (!state.getDeadLetters().isEmpty()) {
             cleanupOperator.deleteDeadLetters(mailbox.name);
         }
-        boolean needsGroup = state.groups.length == 0 && !state.deleting && state.inbox.getByteCount() > 0;
+        boolean needsGroup = Arrays.stream(state.groups).allMatch(Group::isShadow)
+                && !state.deleting
+                && state.inbox.getByteCount() > 0;
         List<Subscription> unread = state.subscriptions.stream()
                 .filter(subscription -> subscription.webhook() == null)
                 .toList();
@@ -284,7 +302,9 @@ public final class RandomWorkload {
     }
 
     private void createMailbox(String name) {
-        drawOperator().createMailbox(groups.defineMailbox(name, null).withRetention(historyReader.drawRetention()));
+        drawOperator()
+                .createMailbox(
+                        replays.addTwin(groups.defineMailbox(name, null).withRetention(historyReader.drawRetention())));
     }
 
     private Operator drawOperator() {

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An exception on any simulated node fails the test. {@code -DseedCount=N} runs more seeds. */
@@ -84,7 +85,11 @@ class ExtremeRequestsTest {
         cluster.getHandlers().setBehavior(run -> {
             executedHandlers.add(run.getInvocation().handler());
             if (random.nextInt(3) == 0) {
-                run.emitEffect(requests.createValue(Effect.class));
+                // No worker can encode a Recorded effect, which only a leader creates.
+                run.emitEffect(Stream.generate(() -> requests.createValue(Effect.class))
+                        .filter(effect -> !(effect instanceof Effect.Recorded))
+                        .findFirst()
+                        .orElseThrow());
             }
             if (random.nextInt(3) == 0) {
                 run.throwError(requests.createValue(String.class));

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.replay;
 
-import io.postrider.protocol.runtime.CoalescedTask;
 import io.postrider.core.context.ReplaySettings;
 import io.postrider.core.history.RetainedHistory;
 import io.postrider.core.mailbox.Group;
@@ -16,6 +15,7 @@ import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.OffsetRange;
+import io.postrider.protocol.runtime.CoalescedTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +69,6 @@ public final class ReplayDriver {
     /** The windows that are being read, or are in memory. */
     private long reservedBytes;
 
-    
-
     private static final class Job {
         final Group group;
         final Replay replay;
@@ -80,7 +77,6 @@ public final class ReplayDriver {
         WindowRead read;
 
         long reservedBytes;
-        
 
         /** When the last event of its previous window was accepted, or 0. Earlier files rarely have later events. */
         long minMs;
@@ -135,7 +131,10 @@ public final class ReplayDriver {
             return;
         }
         Job job = jobs.get(group);
-        if (job == null) { job = new Job(group, replay); jobs.put(group, job); scheduler.setReplaying(true);
+        if (job == null) {
+            job = new Job(group, replay);
+            jobs.put(group, job);
+            scheduler.setReplaying(true);
             check.request();
             enqueueJob(job);
         } else if (replay.window != null && group.cursor >= replay.window.getNextOffset()) {
@@ -168,7 +167,10 @@ public final class ReplayDriver {
         advance.request();
     }
 
-    private void advanceJobs() { if (leadership.hasEnded()) { return; }
+    private void advanceJobs() {
+        if (leadership.hasEnded()) {
+            return;
+        }
         for (long byteCount = 0; !readJobs.isEmpty() && byteCount < STEP_BYTES; ) {
             Job job = readJobs.removeFirst();
             byteCount += job.reservedBytes;
@@ -178,7 +180,7 @@ public final class ReplayDriver {
             }
         }
         boolean hasWaitingJob = !holdingJobs.isEmpty() || !waitingJobs.isEmpty();
-        if (hasWaitingJob && reservedBytes <= cohortBytes ) {
+        if (hasWaitingJob && reservedBytes <= cohortBytes) {
             startCohort();
         }
     }
@@ -192,7 +194,8 @@ public final class ReplayDriver {
                 job.progressMs = nowMs;
             } else if (nowMs - job.progressMs >= MAX_IDLE_MS
                     && !waitingJobs.isEmpty()
-                    && group.runningLaneIndex == Group.NONE && group.queuedLaneIndex == Group.NONE
+                    && group.runningLaneIndex == Group.NONE
+                    && group.queuedLaneIndex == Group.NONE
                     && group.isSettled()
                     && !group.hasUncommittedRuns()) {
                 job.minMs = 0;
@@ -223,7 +226,7 @@ public final class ReplayDriver {
                 }
             }
         }
-        
+
         advance.request();
         if (holds.isEmpty()) {
             startReads(cohort);
@@ -307,7 +310,7 @@ public final class ReplayDriver {
             return;
         }
         job.replay.window = window;
-        
+
         job.progressMs = leadership.getMonotonicMs();
         loadedJobs.add(job);
         scheduler.schedule(group.mailbox);

@@ -1,7 +1,7 @@
 package io.postrider.core.shard.scheduling;
 
-import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.core.context.ReplaySettings;
+import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
 /** Limits the time for which the lane of replays runs, so that a part of the machine stays idle (R8). See journal/design/replay.md. */

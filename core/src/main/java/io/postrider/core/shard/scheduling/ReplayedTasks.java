@@ -23,7 +23,8 @@ final class ReplayedTasks {
 
     /** Returns whether a task that ends at {@code endOffset} must commit, because nothing else lets the replay continue or finish. */
     static boolean isCommitDue(Group group, long endOffset) {
-        return endOffset == Objects.requireNonNull(group.replay).liveOffset || endOffset >= Objects.requireNonNull(group.findEvents()).getNextOffset();
+        return endOffset == Objects.requireNonNull(group.replay).liveOffset
+                || endOffset >= Objects.requireNonNull(group.findEvents()).getNextOffset();
     }
 
     /** Returns the time before which the expirations that precede the group's next event are replayed. */

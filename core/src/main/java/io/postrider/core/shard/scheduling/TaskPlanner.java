@@ -151,7 +151,8 @@ final class TaskPlanner {
     /** Returns whether a task that runs the events below {@code endOffset} must commit even without an effect. */
     private boolean isCommitDue(Group group, long endOffset) {
         return group.executedOffset < group.stepEndOffset
-                || lane.index > LanePolicy.REPLAY_LANE || (group.isReplaying() && ReplayedTasks.isCommitDue(group, endOffset))
+                || lane.index > LanePolicy.REPLAY_LANE
+                || (group.isReplaying() && ReplayedTasks.isCommitDue(group, endOffset))
                 || group.proposedOffset < group.commitTargetOffset
                 || commitThreshold.isReached(group, endOffset);
     }
@@ -297,7 +298,9 @@ final class TaskPlanner {
         copiedMailbox = group.mailbox;
         copiedFirstOffset = firstOffset;
         copiedPosition = records.getSize();
-        int maxCopiedCount = getEvents(group).copyConsecutiveMessages(firstOffset, boundCountByTimers(group, firstOffset, maxCount), MAX_TASK_BYTES, records);
+        int maxCopiedCount = getEvents(group)
+                .copyConsecutiveMessages(
+                        firstOffset, boundCountByTimers(group, firstOffset, maxCount), MAX_TASK_BYTES, records);
         byte[] array = records.getArray();
         int position = copiedPosition;
         for (copiedCount = 0; copiedCount < maxCopiedCount; copiedCount++) {
