@@ -78,6 +78,28 @@ class PlantedBugTest {
     }
 
     @Test
+    void replayWhoseTimersCountFromItsRunsDiffersFromItsTwin() throws Exception {
+        Patch patch = new Patch(
+                "core.shard.timer.TaskEffects",
+                "boolean isEventBased =",
+                "boolean isEventBased = isReplayed ? false :");
+        assertThat(findViolation("random seeds", "HISTORY", List.of(patch)))
+                .startsWith("HISTORY")
+                .contains("but its twin ran");
+    }
+
+    @Test
+    void replacementThatDeliversReplayedEffectsIsFound() throws Exception {
+        Patch patch = new Patch(
+                "core.mailbox.Replay",
+                "return isTrial() || (isReplayed &&",
+                "return options.isShadow() || (isReplayed && predecessorId == 0 &&");
+        assertThat(findViolation("random seeds", "HISTORY", List.of(patch)))
+                .startsWith("HISTORY")
+                .contains("delivered the effects");
+    }
+
+    @Test
     void votingBeforeRecoveryViolatesP1() throws Exception {
         Patch patch = new Patch(
                 "replication.host.ShardReplica",
