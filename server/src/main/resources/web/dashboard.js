@@ -88,10 +88,11 @@ async function addContents(mailbox) {
   const log = await fetchPage({ path: 'log', query });
   if (log.status === 401 || log.status === 403) return;
   /** @param {any} group */
-  const fetchBriefcase = (group) =>
-    group.briefcaseBytes > MAX_BRIEFCASE_BYTES
-      ? { failure: 'Too large for this page; use getBriefcase.' }
-      : fetchPage({ path: 'briefcase', query: { ...query, group: group.name } });
+  const fetchBriefcase = (group) => {
+    if (group.state === 'replaying') return { failure: 'Incomplete until the replay has finished.' };
+    if (group.briefcaseBytes > MAX_BRIEFCASE_BYTES) return { failure: 'Too large for this page; use getBriefcase.' };
+    return fetchPage({ path: 'briefcase', query: { ...query, group: group.name } });
+  };
   const [history, ...briefcases] = await Promise.all([
     mailbox.retention
       ? fetchPage({ path: 'history', query: { ...query, limit: LATEST_MESSAGE_COUNT } })

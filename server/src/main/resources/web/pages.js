@@ -146,6 +146,15 @@ function formatValue(value) {
   return text.length > MAX_VALUE_LENGTH ? `${text.slice(0, MAX_VALUE_LENGTH)}…` : text;
 }
 
+/** @param {any} replay */
+function formatReplay({ fromOffset, nextOffset, liveOffset, finished, gaps, error }) {
+  return [
+    finished ? `from offset ${fromOffset}` : `at offset ${nextOffset} of ${liveOffset}`,
+    ...gaps.map((gap) => `offsets ${gap.fromOffset} to ${gap.beforeOffset - 1} are ${gap.reason}`),
+    ...(error ? [`suspended: ${error.message}`] : []),
+  ].join('; ');
+}
+
 /** @param {any[]} groups @param {any} contents the responses that need the operator's token */
 function renderContents(groups, { log, history, briefcases }) {
   /** @param {string} text */
@@ -214,8 +223,9 @@ export function renderMailbox(mailbox) {
       'Groups',
       mailbox.groups,
       {
-        Name: (group) => group.name,
+        Name: (group) => (group.shadow ? `${group.name} (shadow)` : group.name),
         State: ({ state }) => createState(state, state === 'suspended' ? 'bad' : 'good'),
+        Replay: ({ replay }) => (replay ? formatReplay(replay) : ''),
         Backlog: (group) => formatCount(group.backlog),
         'Oldest unhandled': (group) => (group.backlog ? formatDuration(group.oldestUnhandledAgeMs) : ''),
         'Handler time': (group) => `${formatDuration(group.handlerTimeMs)} in ${formatCount(group.runCount)} runs`,

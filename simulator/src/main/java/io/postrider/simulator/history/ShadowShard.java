@@ -83,8 +83,9 @@ public final class ShadowShard implements ShardListener {
                     : null;
             currentCommit = command instanceof Command.Commit commit ? commit : null;
             if (command instanceof Command.RunCommand run
-                    && state.findMailbox(run.run().mailboxId()) instanceof Mailbox mailbox) {
-                getHistory(mailbox).currentGroupId = run.run().groupId();
+                    && state.findMailbox(run.run().mailboxId()) != null) {
+                Objects.requireNonNull(history.mailboxes.get(run.run().mailboxId())).currentGroupId =
+                        run.run().groupId();
             }
             applier.applyEntry(
                     new LogEntry(
@@ -171,9 +172,8 @@ public final class ShadowShard implements ShardListener {
         GroupHistory group = recordRuns(removed);
         recordDiagnostics(removed.mailbox);
         group.removed = true;
-        group.isSuperseded = removed.isSuccessor()
-                || (removed.mailbox.findGroup(removed.getName()) instanceof Group successor
-                        && !successor.isSuccessor());
+        Group namesake = removed.mailbox.findGroup(removed.getName());
+        group.isSuperseded = removed.isSuccessor() || (namesake != null && !namesake.isSuccessor());
         group.removedByForce = currentOperation instanceof Operation.DetachGroup detach && detach.force();
         history.publish(listener -> listener.onGroupRemoved(group));
     }

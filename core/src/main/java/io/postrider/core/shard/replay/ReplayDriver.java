@@ -19,11 +19,13 @@ import io.postrider.protocol.runtime.CoalescedTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,14 @@ public final class ReplayDriver {
     /** Bounds the commands and tasks that a cohort of tiny windows causes at once. */
     private static final int MIN_WINDOW_COST_BYTES = 16 << 10;
 
+    /** The long histories that are read ahead at one time. One window for each round of all groups would leave them as a long tail. */
+    private static final int MAX_STREAM_COUNT = 4;
+
+    private static final int MAX_STREAM_WINDOW_COUNT = 4;
+
+    /** A history is long if it has more events than a window of records of this size. Real records are several times larger. */
+    private static final int LONG_HISTORY_EVENT_BYTES = 16;
+
     /** The windows that one task of the event loop loads. */
     private static final int STEP_BYTES = 512 << 10;
 
@@ -53,16 +63,19 @@ public final class ReplayDriver {
     private final CohortReader reader;
     private final MessageStore store;
     private final long cohortBytes;
+    private final int windowBytes;
     private final CoalescedTask advance;
     private final DeferredTask check;
     private final Map<Group, Job> jobs = new LinkedHashMap<>();
     private final TreeSet<Job> waitingJobs = new TreeSet<>(
             Comparator.comparingLong((Job job) -> job.group.mailbox.id).thenComparingInt(job -> job.group.id));
 
-    /** Their inboxes are waiting for them, so they do not wait for their turns. */
-    private final Set<Job> holdingJobs = new LinkedHashSet<>();
+    /** Streams, and jobs for which their inboxes wait. They do not wait for their turns. */
+    private final SequencedSet<Job> urgentJobs = new LinkedHashSet<>();
 
-    private final ArrayDeque<Job> readJobs = new ArrayDeque<>();
+    private final Set<Job> streams = new HashSet<>();
+
+    private final ArrayDeque<WindowRead> finishedReads = new ArrayDeque<>();
     private final Set<Job> loadedJobs = new LinkedHashSet<>();
     private @Nullable Job lastStartedJob;
 
@@ -98,6 +111,7 @@ public final class ReplayDriver {
         store = new MessageStore(leadership.context.pages());
         cohortBytes =
                 Math.clamp(leadership.growth.budget.getUsage().maxBytes() / HEAP_DIVISOR, 1, settings.cohortBytes());
+        windowBytes = (int) Math.min(settings.windowBytes(), cohortBytes);
         advance = new CoalescedTask(leadership.context.loop()::executeInBackground, this::advanceJobs);
         check = new DeferredTask(leadership, CHECK_INTERVAL_MS, this::checkJobs);
     }
@@ -114,7 +128,8 @@ public final class ReplayDriver {
         Job job = group.replay == null ? null : jobs.remove(group);
         if (job != null) {
             waitingJobs.remove(job);
-            holdingJobs.remove(job);
+            urgentJobs.remove(job);
+            streams.remove(job);
             job.replay.unreachableGap = null;
             releaseWindow(job);
         }
@@ -137,10 +152,38 @@ public final class ReplayDriver {
             scheduler.setReplaying(true);
             check.request();
             enqueueJob(job);
-        } else if (replay.window != null && group.cursor >= replay.window.getNextOffset()) {
+        } else if (replay.window != null) {
+            updateWindow(job, replay.window);
+        }
+    }
+
+    private void updateWindow(Job job, ReplayWindow window) {
+        window.releaseBefore(job.group.cursor);
+        if (job.read == null
+                && job.minMs != 0
+                && streams.contains(job)
+                && window.getByteCount() < (MAX_STREAM_WINDOW_COUNT - 1L) * windowBytes) {
+            readAhead(job, window.getNextOffset());
+        }
+        if (job.read == null && window.getEventCount() == 0) {
             releaseWindow(job);
             enqueueJob(job);
         }
+    }
+
+    /** Gaps and the last window are left to the ordinary path. */
+    private void readAhead(Job job, long offset) {
+        RetainedHistory.View view = createView(job);
+        WindowRead read = new WindowRead(job.group, offset, view, job.minMs, windowBytes);
+        if (!read.offsets.isEmpty() && !read.reachesInbox) {
+            job.read = read;
+            reader.startReads(List.of(read));
+        }
+    }
+
+    private RetainedHistory.View createView(Job job) {
+        Mailbox mailbox = job.group.mailbox;
+        return Objects.requireNonNull(mailbox.history).createView(mailbox, leadership.clock.getNowMs());
     }
 
     private boolean isCurrent(Job job) {
@@ -149,7 +192,12 @@ public final class ReplayDriver {
 
     private void enqueueJob(Job job) {
         if (isCurrent(job)) {
-            (job.replay.holdsInbox ? holdingJobs : waitingJobs).add(job);
+            if (streams.size() < MAX_STREAM_COUNT
+                    && job.group.mailbox.inbox.getFirstOffset() - job.group.cursor
+                            > windowBytes / LONG_HISTORY_EVENT_BYTES) {
+                streams.add(job);
+            }
+            (job.replay.holdsInbox || streams.contains(job) ? urgentJobs : waitingJobs).add(job);
             advance.request();
         }
     }
@@ -171,17 +219,18 @@ public final class ReplayDriver {
         if (leadership.hasEnded()) {
             return;
         }
-        for (long byteCount = 0; !readJobs.isEmpty() && byteCount < STEP_BYTES; ) {
-            Job job = readJobs.removeFirst();
-            byteCount += job.reservedBytes;
+        for (long byteCount = 0; !finishedReads.isEmpty() && byteCount < STEP_BYTES; ) {
+            WindowRead read = finishedReads.removeFirst();
+            Job job = jobs.get(read.group);
+            byteCount += Math.max(MIN_WINDOW_COST_BYTES, read.estimatedBytes);
             advance.request();
-            if (isCurrent(job)) {
-                loadWindow(job, Objects.requireNonNull(job.read));
+            if (job != null && job.read == read) {
+                loadWindow(job, read);
             }
         }
-        boolean hasWaitingJob = !holdingJobs.isEmpty() || !waitingJobs.isEmpty();
-        if (hasWaitingJob && reservedBytes <= cohortBytes) {
-            startCohort();
+        boolean takesWaitingJobs = !waitingJobs.isEmpty() && reservedBytes <= cohortBytes;
+        if (takesWaitingJobs || (!urgentJobs.isEmpty() && reservedBytes <= 2 * cohortBytes)) {
+            startCohort(takesWaitingJobs);
         }
     }
 
@@ -212,10 +261,11 @@ public final class ReplayDriver {
     }
 
     /** Takes the jobs that follow the last cohort, so that each gets its turn. */
-    private void startCohort() {
+    private void startCohort(boolean takesWaitingJobs) {
         List<Job> cohort = new ArrayList<>();
         List<Command> holds = new ArrayList<>();
-        for (long byteCount = 0; byteCount < cohortBytes && !(holdingJobs.isEmpty() && waitingJobs.isEmpty()); ) {
+        for (long byteCount = 0;
+                byteCount < cohortBytes && (!urgentJobs.isEmpty() || (takesWaitingJobs && !waitingJobs.isEmpty())); ) {
             Job job = takeNextJob();
             WindowRead read = planRead(job);
             byteCount += read == null ? MIN_WINDOW_COST_BYTES : job.reservedBytes;
@@ -250,10 +300,8 @@ public final class ReplayDriver {
     }
 
     private Job takeNextJob() {
-        if (!holdingJobs.isEmpty()) {
-            Job job = holdingJobs.iterator().next();
-            holdingJobs.remove(job);
-            return job;
+        if (!urgentJobs.isEmpty()) {
+            return urgentJobs.removeFirst();
         }
         Job next = lastStartedJob == null ? null : waitingJobs.higher(lastStartedJob);
         Job job = next == null ? waitingJobs.first() : next;
@@ -265,8 +313,7 @@ public final class ReplayDriver {
     /** Returns null if the group's next events have expired. */
     private @Nullable WindowRead planRead(Job job) {
         Mailbox mailbox = job.group.mailbox;
-        RetainedHistory.View view =
-                Objects.requireNonNull(mailbox.history).createView(mailbox, leadership.clock.getNowMs());
+        RetainedHistory.View view = createView(job);
         if (job.group.cursor < view.firstOffset()) {
             OffsetRange offsets = new OffsetRange(
                     mailbox.toReaderOffset(job.group.cursor), mailbox.toReaderOffset(view.firstOffset() - 1) + 1);
@@ -276,8 +323,7 @@ public final class ReplayDriver {
                             getPosition(job.group), new HistoryGap(offsets, HistoryGap.Reason.NOT_RETAINED)));
             return null;
         }
-        WindowRead read =
-                new WindowRead(job.group, view, job.minMs, (int) Math.min(settings.windowBytes(), cohortBytes));
+        WindowRead read = new WindowRead(job.group, job.group.cursor, view, job.minMs, windowBytes);
         long byteCount = Math.max(MIN_WINDOW_COST_BYTES, read.estimatedBytes);
         reservedBytes += byteCount - job.reservedBytes;
         job.reservedBytes = byteCount;
@@ -286,22 +332,26 @@ public final class ReplayDriver {
     }
 
     private void onRead(WindowRead read) {
-        Job job = jobs.get(read.group);
-        if (job != null && job.read == read) {
-            readJobs.add(job);
-            advance.request();
-        }
+        finishedReads.add(read);
+        advance.request();
     }
 
     private void loadWindow(Job job, WindowRead read) {
         Group group = job.group;
         List<Slice> records = read.joinRuns();
-        if (group.cursor != read.cursor || records.isEmpty()) {
+        ReplayWindow earlier = job.replay.window;
+        job.read = null;
+        if (earlier != null && (earlier.getNextOffset() != read.cursor || records.isEmpty())) {
+            job.minMs = 0;
+            updateWindow(job, earlier);
+            return;
+        }
+        if (earlier == null && (group.cursor != read.cursor || records.isEmpty())) {
             handleMissingEvents(job, read);
             return;
         }
-        ReplayWindow window = new ReplayWindow(store, read.cursor, records);
-        job.read = null;
+        ReplayWindow window = earlier == null ? new ReplayWindow(store, read.cursor) : earlier;
+        window.appendRecords(records);
         job.minMs = window.readEvent(window.getNextOffset() - 1).acceptedAtMs();
         job.replay.unreachableGap = null;
         leadership.counters.replayedWindows++;
@@ -313,6 +363,7 @@ public final class ReplayDriver {
 
         job.progressMs = leadership.getMonotonicMs();
         loadedJobs.add(job);
+        updateWindow(job, window);
         scheduler.schedule(group.mailbox);
     }
 
@@ -330,12 +381,10 @@ public final class ReplayDriver {
 
     /** Events are lost only if a search of all files finds none, and they are still retained. */
     private void handleMissingEvents(Job job, WindowRead read) {
-        Mailbox mailbox = job.group.mailbox;
         HistoryGap gap = read.findGap();
-        long firstOffset = Objects.requireNonNull(mailbox.history)
-                .createView(mailbox, leadership.clock.getNowMs())
-                .firstOffset();
-        if (job.group.cursor != read.cursor || job.minMs != 0 || read.cursor < firstOffset) {
+        if (job.group.cursor != read.cursor
+                || job.minMs != 0
+                || read.cursor < createView(job).firstOffset()) {
             job.minMs = 0;
             releaseWindow(job);
             enqueueJob(job);
@@ -349,6 +398,7 @@ public final class ReplayDriver {
 
     /** Senders must not wait for a replay that cannot proceed. */
     private void postponeJob(Job job) {
+        streams.remove(job);
         releaseWindow(job);
         if (job.replay.holdsInbox) {
             leadership.propose(new Command.HoldInbox(getPosition(job.group), false));

@@ -38,10 +38,10 @@ final class WindowRead {
     private int pendingCount;
     private boolean isUncertain;
 
-    /** The cursor must lie within {@code view}. No file is searched whose events were all accepted before {@code minMs}. */
-    WindowRead(Group group, RetainedHistory.View view, long minMs, int maxBytes) {
+    /** {@code cursor} must lie within {@code view}. No file is searched whose events were all accepted before {@code minMs}. */
+    WindowRead(Group group, long cursor, RetainedHistory.View view, long minMs, int maxBytes) {
         this.group = group;
-        cursor = group.cursor;
+        this.cursor = cursor;
         Mailbox mailbox = group.mailbox;
         long jump = mailbox.toReaderOffset(cursor) - cursor;
         long limitOffset = mailbox.findNextJump(cursor);
