@@ -4,6 +4,7 @@ package io.postrider.core.context;
  * Tuning values for the cost of mailboxes and the balancing of a leader's load. See journal/design/packing.md.
  *
  * @param messageCostNs the CPU time of a message on its leader's machine, without the handlers
+ * @param requestCostNs the same for the packets and wake-ups of a request, on a one-core virtual machine
  * @param minObservedMs how long a leader measures its mailboxes before it sheds some
  * @param minActiveRate the messages per second from which a shard is worth merging, and cheap to add to
  * @param warmMessageCount the messages after which a leader's code is compiled
@@ -13,11 +14,13 @@ package io.postrider.core.context;
  */
 public record PlacementSettings(
         int messageCostNs,
+        int requestCostNs,
         int minObservedMs,
         int minActiveRate,
         int warmMessageCount,
         int overloadMs,
         int roundIntervalMs,
         int mergeIntervalMs) {
-    public static final PlacementSettings DEFAULT = new PlacementSettings(3000, 2000, 10, 20_000, 3000, 10_000, 30_000);
+    public static final PlacementSettings DEFAULT =
+            new PlacementSettings(2000, 250_000, 2000, 10, 20_000, 5000, 8000, 15_000);
 }

@@ -46,9 +46,9 @@ public interface ShardService extends StateMachine {
         return false;
     }
 
-    /** Returns the part of a core that the leader's messages and handlers have recently taken, as {@link #balanceLoad} samples it. */
-    default int getWorkPercent() {
-        return 0;
+    /** Returns the duration of work on this machine as far as the leader has measured it, which is 100 on a typical one. */
+    default int getSlowdownPercent() {
+        return 100;
     }
 
     /** Returns whether the leader's mailboxes have traffic. */
@@ -56,8 +56,8 @@ public interface ShardService extends StateMachine {
         return false;
     }
 
-    /** Lets the leader move mailboxes within its site because of {@code load}. Called about once per second. */
-    default void balanceLoad(ShardLoad load) {}
+    /** Lets the leader move mailboxes within its site because of {@code load}. Called about once per second, with the machine's load in the last one. */
+    default void balanceLoad(ShardLoad load, int latestPercent) {}
 
     /** Describes what a forced recovery has left to the operator. */
     default List<String> listProblems() {

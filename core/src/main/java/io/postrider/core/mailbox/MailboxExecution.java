@@ -32,6 +32,7 @@ public abstract class MailboxExecution extends Inbox {
 
     public int windowMessageCount;
     public int windowHandlerTimeMs;
+    public int windowRequestCount;
     public boolean isAmongHottest;
 
     /** The last snapshot of this replica that needs nothing more from this mailbox. */

@@ -66,7 +66,6 @@ public record NodeReport(
      * @param silentIds on the leader, the members that have stopped responding; on a follower, other such followers
      * @param awaitedIds on the leader, the nodes that are due to join, leave or lead the shard if they are up
      * @param waitReason why the replica is recovering or has no leader
-     * @param isDelegate whether it leads at the request of the preferred node, whose machine is busy
      * @param digests if the shard has diverged, the replica's last digests before it stopped
      * @param colocatedIds on the leader, the members whose failure domain has another voter
      * @param problems on the leader, what a forced recovery has left to the operator
@@ -84,7 +83,6 @@ public record NodeReport(
             List<Long> awaitedIds,
             @Nullable String waitReason,
             boolean isLagging,
-            boolean isDelegate,
             List<StateDigest> digests,
             List<Long> colocatedIds,
             List<String> problems,

@@ -5,6 +5,7 @@ package io.postrider.protocol.cluster;
  *
  * @param cpuPercent the recent load of the leader's machine, from all programs
  * @param stealPercent the part of {@code cpuPercent} in which the host of a virtual machine ran others
+ * @param slowdownPercent the duration of work on that machine, which is 100 on a typical one
  * @param coreCount the cores over which {@code cpuPercent} is measured
  * @param loopCount the event loops of the leader's node, which share those cores
  * @param isActive whether the shard has traffic, and so already causes its fixed cost
@@ -15,17 +16,16 @@ public record ShardLoad(
         int shardId,
         int cpuPercent,
         int stealPercent,
+        int slowdownPercent,
         int coreCount,
         int loopCount,
         int mailboxCount,
         boolean isActive,
         boolean isWarm,
         boolean hasLocalClients) {
-    private static final int MIN_MEASURED_PERCENT = 10;
-
     /** Stands for a shard whose leader has not reported. */
     public static ShardLoad createUnknown(int shardId) {
-        return new ShardLoad(shardId, 0, 0, 0, 1, 0, false, false, false);
+        return new ShardLoad(shardId, 0, 0, 100, 0, 1, 0, false, false, false);
     }
 
     /** Only on one core is the fixed cost of an active shard a large part of the machine. */
@@ -33,17 +33,8 @@ public record ShardLoad(
         return coreCount == 1;
     }
 
-    public double estimateSlowdown() {
-        return estimateSlowdown(cpuPercent, stealPercent);
-    }
-
-    /** Returns how much longer work takes because of the host. The few percent of an idle machine are too coarse to show that. */
-    public static double estimateSlowdown(int cpuPercent, int stealPercent) {
-        return 1 + (double) stealPercent / Math.max(MIN_MEASURED_PERCENT, cpuPercent - stealPercent);
-    }
-
-    /** Converts percent of one core to percent of the cores that this shard may use. */
+    /** Converts percent of one typical core to percent of the cores that this shard may use. */
     public double scaleCost(double corePercent) {
-        return corePercent * loopCount / Math.max(coreCount, loopCount);
+        return corePercent * slowdownPercent / 100 * loopCount / Math.max(coreCount, loopCount);
     }
 }

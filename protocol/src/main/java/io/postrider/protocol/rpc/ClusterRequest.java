@@ -24,8 +24,7 @@ public sealed interface ClusterRequest extends Request {
         return switch (this) {
             case Ping _, CheckEligibility _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
             case CallWitness call -> call.request() instanceof DataRequest.QueryClient ? Role.NODE : Role.DEVICE;
-            case GetNodeReport _, CollectReports _, ClaimLeadership _, RecoverReplica _, RecordReconciliation _ ->
-                Role.OPERATOR;
+            case GetNodeReport _, CollectReports _, RecoverReplica _, RecordReconciliation _ -> Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _, AllocateVersion _ -> Role.OPERATOR;
             case GetControllers _, PutController _, GetRebalancing _, PutRebalancing _, DrainNodes _ -> Role.OPERATOR;
             case GetLimits _, PutLimits _, AbandonNodes _, AddCrossSiteShard _ -> Role.OPERATOR;
@@ -216,15 +215,10 @@ public sealed interface ClusterRequest extends Request {
     /**
      * From a leader to a voter that might replace it. Answered with {@code Health}, or with a {@code Failure} if it cannot lead.
      *
-     * @param isResigning whether the leader would leave because of its delay or load
-     * @param measuresPeer whether the voter must also reach the other follower
+     * @param isSlow whether the leader would leave because of its delay, for which the voter must also reach the other follower
      */
     @Tag(113)
-    record GetHealth(boolean isResigning, boolean measuresPeer) implements ClusterRequest {}
-
-    /** Makes the preferred node of the addressed shard lead it even if its machine is busy. Answered with {@code Done}. */
-    @Tag(114)
-    record ClaimLeadership() implements ClusterRequest {}
+    record GetHealth(boolean isSlow) implements ClusterRequest {}
 
     /** Answered by any node with {@code Done}, or with the {@code Failure} that keeps it from leading shards. */
     @Tag(150)

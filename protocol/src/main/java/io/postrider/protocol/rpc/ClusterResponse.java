@@ -90,22 +90,9 @@ public sealed interface ClusterResponse extends Response {
     @Tag(150)
     record RelayFailed(long nodeId) implements ClusterResponse {}
 
-    /**
-     * The delays of a voter's own loop and log.
-     *
-     * @param leaderCostPercent what the leadership added to its machine's load before it left for that load, or 0
-     * @param isClaimed whether it leads regardless of that load
-     * @param slowdownPercent the duration of work on its machine, which is 100 unless the host takes CPU time
-     */
+    /** The delays of a voter's own loop and log. */
     @Tag(111)
-    record Health(
-            int sustainedDelayMs,
-            int highDelayMs,
-            long peerRoundTripMs,
-            int leaderCostPercent,
-            boolean isClaimed,
-            int slowdownPercent)
-            implements ClusterResponse {}
+    record Health(int sustainedDelayMs, int highDelayMs, long peerRoundTripMs) implements ClusterResponse {}
 
     @Tag(120)
     record Tokens(List<DeviceToken> tokens) implements ClusterResponse {}

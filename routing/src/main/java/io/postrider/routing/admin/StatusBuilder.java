@@ -235,7 +235,7 @@ final class StatusBuilder {
             if (leader == null || leader.report().awaitedIds().stream().anyMatch(reportsByNode::containsKey)) {
                 return false;
             }
-            if ((leader.nodeId() == shard.preferredLeaderId() || leader.report().isDelegate())
+            if (leader.nodeId() == shard.preferredLeaderId()
                     && ShardIds.isDataShard(shard.membership().shardId())) {
                 ledShardCounts.addTo(shard.preferredLeaderId(), 1);
             }

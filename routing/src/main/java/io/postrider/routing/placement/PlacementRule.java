@@ -1,23 +1,37 @@
 package io.postrider.routing.placement;
 
+import io.postrider.protocol.cluster.ShardLoad;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
 /**
  * Chooses the shard for a mailbox, at a creation, at a move and when a leader balances its load. See journal/design/packing.md.
  *
  * <p>An active shard costs CPU time whatever its traffic. The one-core machines of a site therefore form packs, whose
- * mailboxes go to the fullest shard that stays within {@link #MAX_BUSY_PERCENT}. A mailbox that costs more than an active
- * shard goes to the machine that is least busy with it, among the warm ones if one of those has room.
+ * mailboxes go to the fullest shard that stays within {@link #MAX_BUSY_PERCENT}. A mailbox whose cost is not negligible
+ * goes to the machine that is least busy with it.
  */
 public final class PlacementRule {
     /** Above this load of a leader's machine, the tail latency rises steeply. */
     public static final int MAX_BUSY_PERCENT = 70;
 
+    /** From this load, a machine delays its messages by hundreds of milliseconds. */
+    static final int SATURATED_PERCENT = 85;
+
     /** The part of a core that a leader spends on the entries and packets of one stream. */
-    public static final int ACTIVE_SHARD_PERCENT = 10;
+    public static final int ACTIVE_SHARD_PERCENT = 20;
+
+    /** The same for each of its followers. */
+    public static final int FOLLOWER_PERCENT = 5;
+
+    /** A client that shares its only core with a leader delays all its messages, not only those to that leader. */
+    private static final int LOCAL_CLIENT_PENALTY_PERCENT = 10;
+
+    /** On one core, compiling the leader's code delays the first messages as much as this load does. */
+    private static final int COLD_PENALTY_PERCENT = 15;
 
     /** Smaller differences between two loads are noise. */
     public static final int MARGIN_PERCENT = 5;
@@ -36,6 +50,11 @@ public final class PlacementRule {
             .thenComparingInt(ShardUsage::getShardId);
 
     private PlacementRule() {}
+
+    /** Returns the load that would delay messages as much as the machine's other traits do. Steal time comes in long pauses, so it counts twice. */
+    public static int computePenaltyPercent(ShardLoad load) {
+        return load.stealPercent() + (load.isPacked() && load.hasLocalClients() ? LOCAL_CLIENT_PENALTY_PERCENT : 0);
+    }
 
     /** Returns the highest load at which one of {@code candidates} may get an ordinary mailbox. */
     static double computeLimitPercent(List<ShardUsage> candidates, ToDoubleFunction<ShardUsage> predictor) {
@@ -63,32 +82,34 @@ public final class PlacementRule {
 
     /** Returns {@code proposed}, which was chosen without knowing {@code costPercent}, unless the cost requires another candidate. */
     public static ShardUsage reviseChoice(ShardUsage proposed, List<ShardUsage> candidates, double costPercent) {
-        if (costPercent < ACTIVE_SHARD_PERCENT) {
-            double limitPercent = computeLimitPercent(candidates, usage -> usage.predictPercent(costPercent));
-            return proposed.predictPercent(costPercent) <= limitPercent
-                    ? proposed
-                    : findLeastBusy(candidates, costPercent);
+        if (costPercent < MARGIN_PERCENT) {
+            return chooseForCheapMailbox(proposed, candidates, costPercent);
         }
-        List<ShardUsage> suitable = preferWarmShards(candidates, costPercent);
-        ShardUsage leastBusy = findLeastBusy(suitable, costPercent);
-        return suitable.contains(proposed)
-                        && proposed.predictPercent(costPercent)
-                                <= leastBusy.predictPercent(costPercent) + MARGIN_PERCENT
+        ToDoubleFunction<ShardUsage> predictor = usage -> usage.predictPercent(costPercent)
+                + (usage.getLoad().isPacked() && !usage.getLoad().isWarm() ? COLD_PENALTY_PERCENT : 0);
+        ShardUsage best = Collections.min(candidates, Comparator.comparingDouble(predictor));
+        return predictor.applyAsDouble(proposed) <= predictor.applyAsDouble(best) + MARGIN_PERCENT / 2.0
                 ? proposed
-                : leastBusy;
+                : best;
     }
 
-    /** On one core, compiling the leader's code delays the first messages more than the load of a warm machine does. */
-    private static List<ShardUsage> preferWarmShards(List<ShardUsage> candidates, double costPercent) {
-        List<ShardUsage> warm = candidates.stream()
-                .filter(usage -> usage.getLoad().isWarm() || !usage.getLoad().isPacked())
-                .filter(usage -> usage.predictPercent(costPercent) <= MAX_BUSY_PERCENT + MARGIN_PERCENT)
-                .toList();
-        return warm.isEmpty() ? candidates : warm;
-    }
-
-    public static ShardUsage findFullest(List<ShardUsage> candidates) {
-        return Collections.min(candidates, FULLEST_FIRST);
+    /** Activating a shard costs all its replicas more than a cheap mailbox costs a busy leader. */
+    private static ShardUsage chooseForCheapMailbox(
+            ShardUsage proposed, List<ShardUsage> candidates, double costPercent) {
+        if (proposed.getLoad().isPacked() && !proposed.getLoad().isActive()) {
+            Optional<ShardUsage> active = candidates.stream()
+                    .filter(usage -> usage.getLoad().isPacked()
+                            && usage.getMailboxCount() < MAX_PACKED_MAILBOX_COUNT
+                            && usage.isAdditionNegligible(costPercent))
+                    .min(FULLEST_FIRST);
+            if (active.isPresent()) {
+                return active.get();
+            }
+        }
+        double limitPercent = computeLimitPercent(candidates, usage -> usage.predictPercent(costPercent));
+        return proposed.predictPercent(costPercent) <= limitPercent || proposed.isAdditionNegligible(costPercent)
+                ? proposed
+                : findLeastBusy(candidates, costPercent);
     }
 
     public static ShardUsage findLeastBusy(List<ShardUsage> candidates, double costPercent) {

@@ -30,6 +30,11 @@ public final class ShardUsage {
         return load.mailboxCount() + addedMailboxCount;
     }
 
+    /** Returns whether the shard has traffic, or will have with the assigned mailboxes. */
+    public boolean isActive() {
+        return load.isActive() || isOpened;
+    }
+
     long getAssignmentCount() {
         return assignmentCount;
     }
@@ -41,9 +46,22 @@ public final class ShardUsage {
         isOpened = false;
     }
 
-    /** Returns the expected load of the leader's machine with another mailbox that takes {@code costPercent} of a core. */
+    /** Returns the expected load and penalty of the leader's machine with another mailbox that takes {@code costPercent} of a core. */
     public double predictPercent(double costPercent) {
-        return load.cpuPercent() + addedPercent + estimateAddedPercent(costPercent);
+        return load.cpuPercent()
+                + PlacementRule.computePenaltyPercent(load)
+                + addedPercent
+                + estimateAddedPercent(costPercent);
+    }
+
+    /** Returns whether the mailboxes that were assigned since the report, with one of {@code costPercent}, add only noise to the load. */
+    public boolean isAdditionNegligible(double costPercent) {
+        return load.isActive()
+                && load.cpuPercent() < PlacementRule.SATURATED_PERCENT
+                && addedPercent
+                                + load.scaleCost(costPercent)
+                                + load.scaleCost(addedMailboxCount * NOMINAL_MAILBOX_PERCENT)
+                        <= PlacementRule.MARGIN_PERCENT;
     }
 
     /** The load of an inactive shard's machine, such as that of a node's start, says little about the time of the first message. */
@@ -67,7 +85,7 @@ public final class ShardUsage {
     }
 
     private double estimateAddedPercent(double costPercent) {
-        double openingPercent = load.isActive() || isOpened ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT;
-        return load.scaleCost(costPercent + openingPercent) * load.estimateSlowdown();
+        double openingPercent = isActive() ? 0 : PlacementRule.ACTIVE_SHARD_PERCENT;
+        return load.scaleCost(costPercent + openingPercent);
     }
 }

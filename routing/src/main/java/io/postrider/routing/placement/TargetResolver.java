@@ -201,7 +201,6 @@ public final class TargetResolver {
             openProbeCount = 0;
             for (int shardId : probedIds) {
                 ShardSample sample = getSample(shardId);
-                claimLeadership(matches, shardId);
                 boolean needsLoad = probedIds.size() > 1 && sample.isExpired(loop.getNanoTime());
                 if (!recordLeader(shardId) || needsLoad || retryCount > 0) {
                     openProbeCount++;
@@ -235,14 +234,6 @@ public final class TargetResolver {
                 shardIds.addAll(packs.get(index));
             }
             return shardIds;
-        }
-
-        /** A node on a busy machine delegates within its site, unless a target names the machine or the node. */
-        private void claimLeadership(TargetShards matches, int shardId) {
-            NodeInfo owner = matches.ownersByShard.get(shardId);
-            if (owner != null && target.namesMachine() && getSample(shardId).tryStartClaim(loop.getNanoTime())) {
-                caller.callNode(owner, shardId, new ClusterRequest.ClaimLeadership(), PROBE_TIMEOUT_MS, _ -> {});
-            }
         }
 
         /** Returns whether the leader of {@code shardId} is known. */

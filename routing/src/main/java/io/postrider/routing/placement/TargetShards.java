@@ -6,7 +6,6 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.TopologySnapshot;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,9 +25,6 @@ final class TargetShards {
     /** The shards whose mailboxes are at the target already, including those of secondary nodes. */
     final List<Integer> acceptableIds = new ArrayList<>();
 
-    /** The preferred leaders of {@link #preferredIds}. */
-    final Map<Integer, NodeInfo> ownersByShard = new HashMap<>();
-
     private final TopologySnapshot topology;
     private final Scope scope;
 
@@ -37,6 +33,7 @@ final class TargetShards {
     TargetShards(TopologySnapshot topology, Scope scope) {
         this.topology = topology;
         this.scope = scope;
+        Map<Integer, NodeInfo> ownersByShard = new TreeMap<>();
         for (Topology.ShardEntry shard : topology.getShards()) {
             int shardId = shard.membership().shardId();
             if (!ShardIds.isDataShard(shardId)
@@ -62,10 +59,9 @@ final class TargetShards {
             }
         }
         Map<String, List<Integer>> shardIdsBySite = new TreeMap<>();
-        new TreeMap<>(ownersByShard)
-                .forEach((shardId, owner) -> shardIdsBySite
-                        .computeIfAbsent(owner.site(), _ -> new ArrayList<>())
-                        .add(shardId));
+        ownersByShard.forEach((shardId, owner) -> shardIdsBySite
+                .computeIfAbsent(owner.site(), _ -> new ArrayList<>())
+                .add(shardId));
         shardIdsBySite.values().forEach(this::addPacks);
     }
 

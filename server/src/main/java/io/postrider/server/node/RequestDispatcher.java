@@ -193,7 +193,6 @@ final class RequestDispatcher implements Network.Receiver {
                     ClusterRequest.GetMembership _,
                     ClusterRequest.OfferLeadership _,
                     ClusterRequest.GetHealth _,
-                    ClusterRequest.ClaimLeadership _,
                     ClusterRequest.RecoverReplica _ -> {
                 ShardSupervisor supervisor = supervisors.get(shardId);
                 if (supervisor == null) {

@@ -161,7 +161,7 @@ final class ShardSupervisor {
         followerLinkCheck.probeLinks();
         if (selection != null) {
             selection.selectLeader();
-            service.balanceLoad(describeLoad());
+            service.balanceLoad(describeLoad(), loop.getConfig().load().get().latestPercent());
         }
         if (isPlanReached
                 && controllers.isVerified()
@@ -232,10 +232,9 @@ final class ShardSupervisor {
                         shard.isLeader()
                                 ? MembershipReconciler.listSilentNodes(status)
                                 : followerLinkCheck.listSilentNodes()),
-                reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan, isDelegate()),
+                reconciler == null || plan == null ? List.of() : reconciler.listAwaitedIds(plan),
                 status.waitReason(),
                 status.isLagging(),
-                isDelegate(),
                 status.digests(),
                 status.followers().stream()
                         .filter(ReplicaStatus.Follower::isColocated)
@@ -263,10 +262,6 @@ final class ShardSupervisor {
             case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
             case ClusterRequest.GetMembership _ ->
                 responder.accept(new ClusterResponse.KnownMembership(replica.getMembership()));
-            case ClusterRequest.ClaimLeadership _ -> {
-                health.claimLeadership();
-                responder.accept(Response.DONE);
-            }
             case ClusterRequest.OfferLeadership offer
             when acceptsLeadership(offer) -> {
                 health.recordPredecessorDelay(offer.sustainedDelayMs());
@@ -306,6 +301,7 @@ final class ShardSupervisor {
                 replica.getShardId(),
                 machine.getReportedPercent(),
                 machine.stealPercent(),
+                service.getSlowdownPercent(),
                 machine.coreCount(),
                 loop.getConfig().node().loopCount(),
                 service.getMailboxCount(),
@@ -353,9 +349,7 @@ final class ShardSupervisor {
         if (selection != null) {
             selection.stop();
         }
-        selection = shard.isLeader()
-                ? new LeaderSelection(loop, replica, shard, service, health, this::getPlanOrDefault)
-                : null;
+        selection = shard.isLeader() ? new LeaderSelection(loop, replica, shard, health, this::getPlanOrDefault) : null;
         reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica) : null;
         scheduleCheck();
     }
@@ -374,14 +368,9 @@ final class ShardSupervisor {
             return true;
         }
         return selection != null
-                && !selection.isDelegate()
                 && plan != null
                 && plan.getDesiredLeaderId() != agent.getConfig().node().id()
                 && !plan.desired().isEmpty();
-    }
-
-    private boolean isDelegate() {
-        return selection != null && selection.isDelegate();
     }
 
     private void runCheck() {

@@ -59,7 +59,7 @@ final class NodeProcess implements NodeMonitor {
     private final NodeRuntime runtime;
     private final NodeWarmUp warmUp;
     private final NodeLimits limits;
-    private final CpuLoad cpuLoad = new CpuLoad(Path.of("/proc"), System::nanoTime, ProcessTreeTime::readCpuTimeNs);
+    private final CpuLoad cpuLoad = new CpuLoad(Path.of("/proc"), System::nanoTime);
     private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final AtomicReference<@Nullable String> lastRejection = new AtomicReference<>();
 

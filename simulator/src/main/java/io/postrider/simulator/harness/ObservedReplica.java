@@ -241,8 +241,8 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
-    public int getWorkPercent() {
-        return service.getWorkPercent();
+    public int getSlowdownPercent() {
+        return service.getSlowdownPercent();
     }
 
     @Override
@@ -251,8 +251,8 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
-    public void balanceLoad(ShardLoad load) {
-        service.balanceLoad(load);
+    public void balanceLoad(ShardLoad load, int latestPercent) {
+        service.balanceLoad(load, latestPercent);
     }
 
     @Override

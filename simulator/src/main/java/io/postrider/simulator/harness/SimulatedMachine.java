@@ -94,7 +94,7 @@ public final class SimulatedMachine {
     /** Sets the load that the nodes report. It lengthens their batches, but does not slow them. */
     public void setLoad(MachineLoad load) {
         this.load = load;
-        host.setPressureDelayMs(Math.max(0, load.busyPercent() - 70) * 4L);
+        host.setPressureDelayMs(Math.max(0, load.latestPercent() - 70) * 4L);
     }
 
     long getMaxDiskLatencyNanos() {

@@ -59,7 +59,7 @@ public final class Simulation {
         if (scheduler.drawChance(0.3)) {
             // Most faults end before a leader would shed mailboxes.
             cluster.getMachines()
-                    .forEach(machine -> machine.setLoad(new MachineLoad(scheduler.drawElement(List.of(10, 100)), 0)));
+                    .forEach(machine -> machine.setLoad(new MachineLoad(scheduler.drawElement(List.of(10, 100)))));
         }
         RandomFaults faults = new RandomFaults(cluster);
         RandomWorkload workload = new RandomWorkload(checked);

@@ -112,7 +112,7 @@ public final class RandomFaults implements ClusterObserver {
                 "busy machine",
                 3,
                 machine -> injectFault(
-                        () -> machine.setLoad(new MachineLoad(90, scheduler.drawElement(List.of(0, 60)))),
+                        () -> machine.setLoad(new MachineLoad(scheduler.drawElement(List.of(70, 90)))),
                         () -> machine.setLoad(MachineLoad.IDLE)));
         addFault("full disk", 2, this::fillDisk);
         addFault("full heap", 2, machine -> fillHeap(scheduler.drawElement(machine.getNodes())));

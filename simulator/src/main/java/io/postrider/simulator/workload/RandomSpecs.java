@@ -103,6 +103,7 @@ public final class RandomSpecs {
                 ? PlacementSettings.DEFAULT
                 : new PlacementSettings(
                         (int) scheduler.drawLogUniform(1_000_000, 100_000_000),
+                        scheduler.drawElement(List.of(0, 10_000_000)),
                         scheduler.drawElement(List.of(1, 200)),
                         scheduler.drawElement(List.of(1, 10)),
                         50,

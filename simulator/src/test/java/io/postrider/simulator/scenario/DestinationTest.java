@@ -112,7 +112,7 @@ class DestinationTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void singleMovesFillOneMachineWithHeadroom(int busyIndex) {
-        labMachines.get(busyIndex).setLoad(new MachineLoad(75, 0));
+        labMachines.get(busyIndex).setLoad(new MachineLoad(75));
         List<OperationResult.Located> results = new ArrayList<>();
         for (String name : createMailboxes(8, ORIGIN)) {
             results.add(moveMailbox(name, LAB));
@@ -159,7 +159,7 @@ class DestinationTest {
 
     private void setCpuPercents(int... percents) {
         for (int index = 0; index < percents.length; index++) {
-            labMachines.get(index).setLoad(new MachineLoad(percents[index], 0));
+            labMachines.get(index).setLoad(new MachineLoad(percents[index]));
         }
     }
 

@@ -93,7 +93,7 @@ class MoveBetweenBatchesTest {
 
     @Test
     void saturatedSourceDepartsAtOnceAndSendsOneCopy() {
-        scenario.getMachine(0).setLoad(new MachineLoad(100, 0));
+        scenario.getMachine(0).setLoad(new MachineLoad(100));
         scenario.scheduler.runFor(500);
         isSenderConnecting = true;
         CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));

@@ -2,45 +2,16 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.context.PlacementSettings;
-import io.postrider.core.context.ShardSettings;
-import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
-import io.postrider.server.node.config.MachineLoad;
-import io.postrider.simulator.engine.HandlerRuntime;
-import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
-import io.postrider.simulator.history.MailboxHistory;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The site "lab" has three machines. One message per second costs one percent of the core of the machine that leads it. */
-class PackingTest {
-    private static final Target LAB = Target.ofSite("lab");
-    private static final Target ORIGIN = Target.ofSite("site-0");
-    private static final int MESSAGE_COST_NS = 10_000_000;
-    private static final int IDLE_PERCENT = 10;
-
-    private final List<SimulatedMachine> labMachines = new ArrayList<>();
-    private final Map<String, Integer> ratesByMailbox = new HashMap<>();
-    private final Map<SimulatedMachine, Integer> basePercents = new HashMap<>();
-    private Scenario scenario;
-    private int warmMessageCount = PlacementSettings.DEFAULT.warmMessageCount();
-    private SimulatedMachine clientMachine;
-
-    @AfterEach
-    void checkHistory() {
-        scenario.finishAndCheck();
-    }
-
+class PackingTest extends LoadedSiteScenario {
     @Test
     void creationsAndMovesFillOneShard() {
         startCluster(1);
@@ -85,7 +56,7 @@ class PackingTest {
     void busyShardGetsNoNewMailbox() {
         startCluster(1);
         createMailboxes("pinned", 2, getMachineTarget(0));
-        startTraffic("pinned", 35);
+        startTraffic("pinned", 40);
         createMailboxes("rig", 5, LAB);
         createMailboxes("moved", 5, ORIGIN);
         moveMailboxes("moved-*", LAB);
@@ -131,16 +102,18 @@ class PackingTest {
         startCluster(1);
         createMailboxes("rig", 30, LAB);
         SimulatedMachine packedMachine = findMachine("rig-0");
-        basePercents.put(packedMachine, 48);
-        startTraffic("rig", 1);
+        createMailboxes("pinned", 1, Target.ofMachine(packedMachine.getName()));
+        basePercents.put(packedMachine, 37);
+        startTraffic("", 1);
+        createMailboxes("idle", 10, Target.ofMachine(packedMachine.getName()));
         scenario.scheduler.runFor(60_000);
-        assertThat(labMachines).allMatch(machine -> computeLoadPercent(machine) <= 75);
-        assertThat(countRelocations()).isBetween(10L, 15L);
+        assertThat(labMachines).allMatch(machine -> computeLoadPercent(machine) <= 60);
+        assertThat(countRelocations()).isBetween(15L, 20L);
         long shedCount = countRelocations();
         scenario.scheduler.runFor(120_000);
         assertThat(countRelocations()).isEqualTo(shedCount);
 
-        basePercents.put(packedMachine, IDLE_PERCENT);
+        basePercents.put(packedMachine, 0);
         scenario.scheduler.runFor(120_000);
         assertThat(countByMachine("rig")).containsExactlyInAnyOrder(30L, 0L, 0L);
     }
@@ -207,94 +180,5 @@ class PackingTest {
         scenario.scheduler.runFor(3000);
         createMailboxes("later", 5, LAB);
         assertThat(listMailboxes("")).allMatch(mailbox -> mailbox.shardId == shardId);
-    }
-
-    private void startCluster(int coreCount) {
-        ClusterSpec defaults = Scenario.createSpec(3);
-        ShardSettings shard = defaults.settings().shard();
-        PlacementSettings placement = PlacementSettings.DEFAULT;
-        scenario = new Scenario(
-                1,
-                new ClusterSpec(3, 1, 1, 1, defaults.limits(), defaults.settings(), defaults.pageBytes())
-                        .withShardSettings(shard.withPlacement(new PlacementSettings(
-                                MESSAGE_COST_NS,
-                                placement.minObservedMs(),
-                                1,
-                                warmMessageCount,
-                                placement.overloadMs(),
-                                placement.roundIntervalMs(),
-                                placement.mergeIntervalMs()))));
-        scenario.cluster.setCoresPerMachine(coreCount);
-        for (int index = 0; index < 3; index++) {
-            SimulatedMachine machine = scenario.cluster.addMachine("region-0", "lab");
-            machine.start();
-            labMachines.add(machine);
-        }
-        scenario.scheduler.runFor(5000);
-        scenario.waitUntilSettled();
-        scenario.scheduler.runFor(3000);
-        updateLoads();
-    }
-
-    private void updateLoads() {
-        labMachines.forEach(machine -> machine.setLoad(
-                new MachineLoad(Math.min(100, computeLoadPercent(machine)), 0, 0, 0, machine == clientMachine, false)));
-        scenario.scheduler.scheduleMicros(500_000, this::updateLoads);
-    }
-
-    private int computeLoadPercent(SimulatedMachine machine) {
-        return basePercents.getOrDefault(machine, IDLE_PERCENT)
-                + ratesByMailbox.entrySet().stream()
-                        .filter(entry -> findMachine(entry.getKey()) == machine)
-                        .mapToInt(Map.Entry::getValue)
-                        .sum();
-    }
-
-    private void createMailboxes(String prefix, int count, Target target) {
-        scenario.cluster.await(scenario.operator.createMailboxes(IntStream.range(0, count)
-                .mapToObj(index -> new MailboxSpec(
-                        prefix + "-" + index, target, List.of(HandlerRuntime.defineGroup("group", "version 1")), null))
-                .toList()));
-    }
-
-    private void moveMailboxes(String pattern, Target target) {
-        scenario.cluster.await(scenario.operator.moveMailbox(Selector.of(pattern), target));
-    }
-
-    /** Returns when the leaders have measured the traffic. */
-    private void startTraffic(String prefix, int messagesPerSecond) {
-        var sender = scenario.openSender(null);
-        for (MailboxHistory mailbox : listMailboxes(prefix)) {
-            ratesByMailbox.put(mailbox.name, messagesPerSecond);
-            scenario.startTraffic(sender.getStream(mailbox.name), 1_000_000 / messagesPerSecond);
-        }
-        scenario.scheduler.runFor(2500);
-    }
-
-    private Target getMachineTarget(int index) {
-        return Target.ofMachine(labMachines.get(index).getName());
-    }
-
-    private List<MailboxHistory> listMailboxes(String prefix) {
-        return scenario.history.mailboxes.values().stream()
-                .filter(mailbox -> mailbox.name.startsWith(prefix))
-                .toList();
-    }
-
-    private SimulatedMachine findMachine(String mailbox) {
-        var leader = scenario.cluster.findLeader(scenario.history.findMailbox(mailbox).shardId);
-        return leader == null ? null : leader.getNode().getMachine();
-    }
-
-    private List<Long> countByMachine(String prefix) {
-        return labMachines.stream()
-                .map(machine -> listMailboxes(prefix).stream()
-                        .filter(mailbox -> findMachine(mailbox.name) == machine)
-                        .count())
-                .toList();
-    }
-
-    private long countRelocations() {
-        return scenario.cluster.getCoverage().getCount("completed relocation");
     }
 }

@@ -319,6 +319,7 @@ public final class AppendServer {
                 batch.principal().role() == Role.NODE ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING,
                 batch.arrivalNs());
         leadership.counters.acceptedBytes += runs.length();
+        leadership.rates.countRequest(runs);
         Map<OutgoingMove, Integer> batchMoves = moves.findMoves(runs);
         leadership.entries.proposeMessages(
                 new Command.AppendRuns(runs, batch.getDevice(), null, batch.senderClock(), watermarkMs),

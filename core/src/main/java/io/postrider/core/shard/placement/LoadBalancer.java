@@ -5,34 +5,31 @@ import static io.postrider.routing.placement.PlacementRule.MARGIN_PERCENT;
 import static io.postrider.routing.placement.PlacementRule.MAX_BUSY_PERCENT;
 
 import io.postrider.core.context.PlacementSettings;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.placement.BalancePlanner.MailboxCost;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess.SiteLoads;
-import io.postrider.routing.placement.PlacementRule;
-import io.postrider.routing.placement.ShardUsage;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Applies {@link PlacementRule} to the mailboxes that a leader has, with a margin on both sides of the limit. Above it, the
- * leader sheds its costliest mailboxes within its site. Below it, a fuller shard of its pack gets all of them.
- */
+/** Decides when a leader plans moves of its mailboxes with {@link BalancePlanner}, and how much load its machine demands. */
 public final class LoadBalancer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoadBalancer.class);
-    private static final int SHED_PERCENT = MAX_BUSY_PERCENT + MARGIN_PERCENT;
-    private static final int SETTLED_PERCENT = MAX_BUSY_PERCENT - MARGIN_PERCENT;
-
-    /** The cost of a message differs by this factor between machines. */
-    private static final int MAX_COST_ERROR_FACTOR = 2;
+    private static final int OVERLOAD_PERCENT = BalancePlanner.SETTLED_PERCENT + MARGIN_PERCENT;
 
     /** The delay after a round doubles up to this many times, in case the moves do not help. */
     private static final int MAX_BACKOFF_EXPONENT = 5;
+
+    /** A shard's fixed cost ends with its traffic, and the machine's reported load shows that after about this time. */
+    private static final int ACTIVITY_TIMEOUT_MS = 2500;
 
     private static final int MIN_SATURATED_CHECK_COUNT = 2;
 
@@ -42,83 +39,101 @@ public final class LoadBalancer {
     private final Leadership leadership;
     private final PlacementSettings settings;
     private final RelocationQueue relocations;
+    private final SlowdownMeter slowdown = new SlowdownMeter();
+
+    /** The samples of the last {@code overloadMs}, and one before them. */
+    private final ArrayDeque<LoadSample> samples = new ArrayDeque<>();
 
     private Cancellable probe = Cancellable.NONE;
-    private long overloadStartMs;
-    private long nextShedMs;
+    private long nextReliefMs;
     private long nextMergeMs;
     private long lastRoundMs;
     private int recentRoundCount;
-    private long sampledAtMs;
-    private double sampledWorkMs;
-    private int workPercent;
     private int saturatedCheckCount;
+    private long activeUntilMs = Long.MIN_VALUE;
 
-    private record MailboxCost(long mailboxId, double percent) {}
+    private record LoadSample(long timeMs, int cpuPercent, double totalWorkMs, long messageCount) {}
 
     public LoadBalancer(Leadership leadership) {
         this.leadership = leadership;
         settings = leadership.context.settings().placement();
         relocations = new RelocationQueue(leadership);
-        overloadStartMs = leadership.getMonotonicMs();
-        nextShedMs = overloadStartMs;
-        sampledAtMs = overloadStartMs;
-        sampledWorkMs = leadership.rates.getTotalWorkMs();
-        nextMergeMs = overloadStartMs + settings.mergeIntervalMs();
+        nextReliefMs = leadership.getMonotonicMs();
+        nextMergeMs = nextReliefMs + settings.mergeIntervalMs();
+        samples.add(takeSample(0));
     }
 
-    /** Call it about once per second with the present {@code load} of this shard. */
-    public void balanceLoad(ShardLoad load) {
+    /** Call it about once per second, with the load of the machine in the last one. */
+    public void balanceLoad(ShardLoad load, int latestPercent) {
         long nowMs = leadership.getMonotonicMs();
-        if (load.cpuPercent() <= SHED_PERCENT) {
-            overloadStartMs = nowMs;
+        addSample(takeSample(latestPercent));
+        slowdown.addSample(latestPercent, !relocations.isEmpty(), nowMs);
+        // A busy mailbox may leave again within seconds, and moving others for it would only add load.
+        int sustainedPercent =
+                samples.stream().mapToInt(LoadSample::cpuPercent).min().orElseThrow();
+        boolean fillsCore = load.isPacked() && saturatedCheckCount >= MIN_SATURATED_CHECK_COUNT;
+        if (!load.isActive() || !load.isPacked()) {
+            nextMergeMs = Math.max(nextMergeMs, nowMs + settings.mergeIntervalMs());
         }
-        sampleWork(nowMs);
         if (!relocations.isEmpty()) {
             postponeRounds();
-        } else if (load.isPacked()
-                && saturatedCheckCount >= MIN_SATURATED_CHECK_COUNT
-                && nowMs >= nextShedMs
-                && leadership.rates.estimateShardCostPercent() > 0) {
-            nextShedMs = nowMs + settings.roundIntervalMs();
-            startRound(load, this::planSpreading);
-        } else if (nowMs - overloadStartMs > settings.overloadMs()
-                && nowMs >= nextShedMs
-                && load.scaleCost(leadership.rates.estimateShardCostPercent()) >= 2 * MARGIN_PERCENT) {
-            nextShedMs = nowMs + settings.roundIntervalMs();
-            startRound(load, this::planShedding);
-        } else if (!load.isActive() || !load.isPacked()) {
-            nextMergeMs = Math.max(nextMergeMs, nowMs + settings.mergeIntervalMs());
-        } else if (nowMs >= nextMergeMs) {
+        } else if (!leadership.rates.hasObservedCosts()) {
+            return;
+        } else if ((fillsCore || sustainedPercent > OVERLOAD_PERCENT) && nowMs >= nextReliefMs) {
+            nextReliefMs = nowMs + settings.roundIntervalMs();
+            startRound(
+                    load, loads -> fillsCore ? planSpreading(load, loads) : planRelief(load, sustainedPercent, loads));
+        } else if (nowMs >= nextMergeMs && load.isPacked()) {
             nextMergeMs = nowMs + settings.mergeIntervalMs();
-            startRound(load, this::planMerge);
+            startRound(load, loads -> createPlanner(load, 1, _ -> true).planMerge(loads.pack()));
         }
     }
 
-    /** Returns a decaying maximum, because traffic may come in bursts. */
-    public int getWorkPercent() {
-        return workPercent;
+    /** Returns the duration of work on this machine as far as this leader has measured it, which is otherwise 100. */
+    public int getSlowdownPercent() {
+        return slowdown.getSlowdownPercent();
     }
 
-    /** The shard's own work shows a saturated core many seconds before the machine's mean load does. */
-    private void sampleWork(long nowMs) {
-        double workMs = leadership.rates.getTotalWorkMs();
-        int samplePercent = (int) (100 * (workMs - sampledWorkMs) / Math.max(1, nowMs - sampledAtMs));
-        workPercent = Math.max(samplePercent, workPercent * 3 / 4);
-        saturatedCheckCount = samplePercent > MAX_BUSY_PERCENT ? saturatedCheckCount + 1 : 0;
-        sampledAtMs = nowMs;
-        sampledWorkMs = workMs;
+    /** Returns whether the shard has just had {@code minActiveRate} messages per second. */
+    public boolean isShardActive() {
+        return leadership.getMonotonicMs() < activeUntilMs;
+    }
+
+    private LoadSample takeSample(int cpuPercent) {
+        return new LoadSample(
+                leadership.getMonotonicMs(),
+                cpuPercent,
+                leadership.rates.getTotalWorkMs(),
+                leadership.counters.acceptedMessages);
+    }
+
+    private void addSample(LoadSample sample) {
+        LoadSample previous = samples.getLast();
+        double workPercent = 100
+                * (sample.totalWorkMs() - previous.totalWorkMs())
+                / Math.max(1, sample.timeMs() - previous.timeMs());
+        saturatedCheckCount = workPercent > MAX_BUSY_PERCENT ? saturatedCheckCount + 1 : 0;
+        if ((sample.messageCount() - previous.messageCount()) * 1000
+                >= Math.max(1000, sample.timeMs() - previous.timeMs()) * settings.minActiveRate()) {
+            activeUntilMs = sample.timeMs() + ACTIVITY_TIMEOUT_MS;
+        }
+        samples.add(sample);
+        LoadSample oldest = samples.removeFirst();
+        while (!samples.isEmpty() && sample.timeMs() - samples.getFirst().timeMs() >= settings.overloadMs()) {
+            oldest = samples.removeFirst();
+        }
+        samples.addFirst(oldest);
     }
 
     private void postponeRounds() {
         lastRoundMs = leadership.getMonotonicMs();
-        // An overloaded machine may need a few halvings, which must not wait.
+        // An overloaded machine may need a few rounds, which must not wait.
         int exponent = Math.clamp(recentRoundCount - 2, 0, MAX_BACKOFF_EXPONENT);
-        nextShedMs = lastRoundMs + ((long) settings.roundIntervalMs() << exponent);
+        nextReliefMs = lastRoundMs + ((long) settings.roundIntervalMs() << exponent);
         nextMergeMs = lastRoundMs + ((long) settings.mergeIntervalMs() << exponent);
     }
 
-    private void startRound(ShardLoad load, BiFunction<ShardLoad, SiteLoads, List<Command.Relocate>> planner) {
+    private void startRound(ShardLoad load, Function<SiteLoads, List<Command.Relocate>> planner) {
         probe.cancel();
         String site = leadership.context.node().site();
         probe = leadership.track(complete -> leadership
@@ -130,7 +145,7 @@ public final class LoadBalancer {
                         loads -> complete.accept(() -> {
                             // A shard that has failed over to another site must not leave its mailboxes there.
                             if (!loads.pack().isEmpty()) {
-                                startRelocations(load, planner.apply(load, loads));
+                                startRelocations(load, planner.apply(loads));
                             }
                         })));
     }
@@ -156,30 +171,29 @@ public final class LoadBalancer {
         relocations.startRelocations(plan);
     }
 
+    /** The costs are estimates, and cannot exceed the load of the machine. */
+    private List<Command.Relocate> planRelief(ShardLoad load, int sustainedPercent, SiteLoads loads) {
+        double costFactor = Math.min(1, sustainedPercent / load.scaleCost(sumCostsPercent() + ACTIVE_SHARD_PERCENT));
+        BalancePlanner planner = createPlanner(load, costFactor, mailbox -> !isCostlyArrival(mailbox));
+        List<Command.Relocate> plan = planner.planRelief(sustainedPercent, loads.all());
+        if (load.isPacked() && !plan.isEmpty()) {
+            slowdown.startMeasurement(sustainedPercent, planner.sumRemovedCost(plan), leadership.getMonotonicMs());
+        }
+        return plan;
+    }
+
     /** A backlog grows while the shard alone fills its core, and its demand is unknown, so the machines get equal loads at once. */
     private List<Command.Relocate> planSpreading(ShardLoad load, SiteLoads loads) {
-        List<ShardUsage> candidates = listOtherShards(load, loads.all()).stream()
-                .filter(usage -> usage.getLoad().cpuPercent() <= SETTLED_PERCENT)
-                .toList();
-        double totalPercent = sumCostsPercent();
-        if (candidates.isEmpty() || totalPercent == 0) {
-            return List.of();
-        }
-        List<Command.Relocate> plan = new ArrayList<>();
-        double remainingPercent = ASSUMED_DEMAND_PERCENT;
-        for (MailboxCost cost : listCosts()) {
-            // The window of the costs may have begun before the load.
-            double costPercent = cost.percent() * ASSUMED_DEMAND_PERCENT / totalPercent;
-            ShardUsage destination = PlacementRule.findLeastBusy(candidates, costPercent);
-            if (costPercent > 0
-                    && destination.predictPercent(costPercent)
-                            <= remainingPercent - costPercent + ACTIVE_SHARD_PERCENT + 2 * MARGIN_PERCENT) {
-                destination.addMailbox(costPercent);
-                remainingPercent -= costPercent;
-                plan.add(new Command.Relocate(cost.mailboxId(), destination.getShardId()));
-            }
-        }
-        return remainingPercent > ASSUMED_DEMAND_PERCENT - 2 * MARGIN_PERCENT ? List.of() : plan;
+        // The window of the costs may have begun before the load.
+        double costFactor = ASSUMED_DEMAND_PERCENT / Math.max(1, sumCostsPercent());
+        return createPlanner(load, costFactor, _ -> true)
+                .planRelief(load.scaleCost(ASSUMED_DEMAND_PERCENT + 2 * ACTIVE_SHARD_PERCENT), loads.all());
+    }
+
+    /** The sustained load does not include such a mailbox. */
+    private boolean isCostlyArrival(Mailbox mailbox) {
+        return leadership.rates.hasArrivedWithin(mailbox, settings.overloadMs())
+                && leadership.rates.estimateCostPercent(mailbox) >= MARGIN_PERCENT;
     }
 
     private double sumCostsPercent() {
@@ -188,76 +202,14 @@ public final class LoadBalancer {
                 .sum();
     }
 
-    /** The costs are only estimates, so a round takes at most about half of the shard's cost. */
-    private List<Command.Relocate> planShedding(ShardLoad load, SiteLoads loads) {
-        List<ShardUsage> candidates = listOtherShards(load, loads.all());
-        if (candidates.isEmpty()) {
-            return List.of();
-        }
-        double shardPercent = load.scaleCost(sumCostsPercent());
-        double maxReliefPercent = Math.min(load.cpuPercent() - SETTLED_PERCENT, shardPercent / 2);
-        List<Command.Relocate> plan = new ArrayList<>();
-        double reliefPercent = 0;
-        ShardUsage proposed = PlacementRule.findFullest(candidates);
-        for (MailboxCost cost : listCosts()) {
-            if (reliefPercent >= maxReliefPercent || cost.percent() == 0) {
-                break;
-            }
-            double limitPercent = load.cpuPercent() - reliefPercent - 2 * MARGIN_PERCENT;
-            ShardUsage destination = PlacementRule.reviseChoice(proposed, candidates, cost.percent());
-            if (destination.predictPercent(cost.percent()) > limitPercent) {
-                destination = PlacementRule.findLeastBusy(candidates, cost.percent());
-            }
-            if (destination.predictPercent(cost.percent()) <= limitPercent) {
-                proposed = destination;
-                destination.addMailbox(cost.percent());
-                reliefPercent += load.scaleCost(cost.percent());
-                plan.add(new Command.Relocate(cost.mailboxId(), destination.getShardId()));
-            }
-        }
-        return reliefPercent < MARGIN_PERCENT / 2.0 ? List.of() : plan;
-    }
-
-    /** Mailboxes flow only toward the fuller shard, so two leaders never exchange theirs. */
-    private List<Command.Relocate> planMerge(ShardLoad load, SiteLoads loads) {
-        List<ShardUsage> fullerShards = listOtherShards(load, loads.pack()).stream()
-                .filter(usage -> usage.getLoad().isPacked() && usage.getLoad().isActive())
-                .filter(usage ->
-                        usage.getMailboxCount() + load.mailboxCount() <= PlacementRule.MAX_PACKED_MAILBOX_COUNT)
-                .filter(usage -> usage.getMailboxCount() > load.mailboxCount()
-                        || (usage.getMailboxCount() == load.mailboxCount() && usage.getShardId() < load.shardId()))
-                .toList();
-        List<MailboxCost> costs = fullerShards.isEmpty() ? List.of() : listCosts();
-        // The shard would stay active for a mailbox that cannot move, and a costly mailbox is worth a shard.
-        if (costs.isEmpty()
-                || costs.getFirst().percent() >= ACTIVE_SHARD_PERCENT
-                || leadership.state.getMailboxes().stream()
-                        .anyMatch(mailbox ->
-                                !mailbox.isRelocatable && leadership.rates.estimateCostPercent(mailbox) > 0)) {
-            return List.of();
-        }
-        ShardUsage destination = PlacementRule.findLeastBusy(fullerShards, 0);
-        costs.forEach(cost -> destination.addMailbox(MAX_COST_ERROR_FACTOR * cost.percent()));
-        return destination.predictPercent(0) > SETTLED_PERCENT
-                ? List.of()
-                : costs.stream()
-                        .map(cost -> new Command.Relocate(cost.mailboxId(), destination.getShardId()))
-                        .toList();
-    }
-
-    private static List<ShardUsage> listOtherShards(ShardLoad own, List<ShardLoad> loads) {
-        return loads.stream()
-                .filter(load -> load.shardId() != own.shardId())
-                .map(ShardUsage::new)
-                .toList();
-    }
-
-    /** Returns the mailboxes that may move, costliest first. */
-    private List<MailboxCost> listCosts() {
-        return leadership.state.getMailboxes().stream()
-                .filter(relocations::canRelocate)
-                .map(mailbox -> new MailboxCost(mailbox.id, leadership.rates.estimateCostPercent(mailbox)))
+    private BalancePlanner createPlanner(ShardLoad load, double costFactor, Predicate<Mailbox> isConsidered) {
+        List<MailboxCost> costs = leadership.state.getMailboxes().stream()
+                .filter(isConsidered.and(relocations::canRelocate))
+                .map(mailbox -> new MailboxCost(mailbox.id, costFactor * leadership.rates.estimateCostPercent(mailbox)))
                 .sorted(Comparator.comparingDouble(MailboxCost::percent).reversed())
                 .toList();
+        boolean hasPinnedTraffic = leadership.state.getMailboxes().stream()
+                .anyMatch(mailbox -> !mailbox.isRelocatable && leadership.rates.estimateCostPercent(mailbox) > 0);
+        return new BalancePlanner(load, costs, hasPinnedTraffic);
     }
 }

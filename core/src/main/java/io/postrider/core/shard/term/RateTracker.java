@@ -2,6 +2,9 @@ package io.postrider.core.shard.term;
 
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.protocol.cluster.ShardReport.HotMailbox;
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.rpc.MessageRun;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -32,10 +35,6 @@ public final class RateTracker {
 
     /** The costs of the previous window's hottest mailboxes, and those that arriving mailboxes had at their source. */
     private Long2DoubleOpenHashMap priorCostsPercent = new Long2DoubleOpenHashMap();
-
-    private long shardMessageCount;
-    private long shardHandlerTimeMs;
-    private boolean wasShardActive;
 
     /** No candidate has a lower count. */
     private int thresholdCount;
@@ -68,6 +67,8 @@ public final class RateTracker {
         }
         double workMs = mailbox.rateWindowId == windowId
                 ? computeWorkMs(mailbox.windowMessageCount, mailbox.windowHandlerTimeMs)
+                        + mailbox.windowRequestCount
+                                * (leadership.context.settings().placement().requestCostNs() / 1e6)
                 : 0;
         long observedMs = getObservedMs(mailbox);
         return priorCostsPercent.containsKey(mailbox.id)
@@ -75,24 +76,22 @@ public final class RateTracker {
                 : 100 * workMs / Math.max(PRIOR_WEIGHT_MS, observedMs);
     }
 
-    /** Returns the cost of the present window's work, or 0 while that is too short to rank the mailboxes. */
-    public double estimateShardCostPercent() {
-        long observedMs = leadership.getMonotonicMs() - windowStartMs;
-        return !isWindowOpen
-                        || observedMs
-                                < leadership.context.settings().placement().minObservedMs()
-                ? 0
-                : 100 * computeWorkMs(shardMessageCount, shardHandlerTimeMs) / observedMs;
+    /** Returns whether the present window is long enough to rank the mailboxes by their costs. */
+    public boolean hasObservedCosts() {
+        return isWindowOpen
+                && leadership.getMonotonicMs() - windowStartMs
+                        >= leadership.context.settings().placement().minObservedMs();
+    }
+
+    /** Ignores most arrivals before the present window. */
+    public boolean hasArrivedWithin(Mailbox mailbox, long periodMs) {
+        return (arrivalTimesMs.containsKey(mailbox.id) || lateArrivalIds.contains(mailbox.id))
+                && getObservedMs(mailbox) < periodMs;
     }
 
     /** Returns the estimated CPU time of all that this replica has done as the leader. */
     public double getTotalWorkMs() {
         return computeWorkMs(leadership.counters.acceptedMessages, leadership.counters.handlerTimeMs);
-    }
-
-    /** Returns whether the previous or the present window has reached {@code minActiveRate}. */
-    public boolean isShardActive() {
-        return wasShardActive || (isWindowOpen && isWindowActive());
     }
 
     public void recordSourceCost(long mailboxId, int costPercent) {
@@ -104,13 +103,24 @@ public final class RateTracker {
     public void countHandlerTime(Mailbox mailbox, int timeMs) {
         joinWindow(mailbox);
         mailbox.windowHandlerTimeMs += timeMs;
-        shardHandlerTimeMs += timeMs;
+    }
+
+    /** Charges a request to the mailbox of its only run. A request for several mailboxes is part of the shard's fixed cost. */
+    public void countRequest(Slice runs) {
+        if (runs.length() == 0 || MessageRun.findEnd(runs.array(), runs.offset()) < runs.offset() + runs.length()) {
+            return;
+        }
+        Mailbox mailbox =
+                leadership.state.findMailbox(LittleEndian.getLong(runs.array(), runs.offset() + MessageRun.MAILBOX_ID));
+        if (mailbox != null) {
+            joinWindow(mailbox);
+            mailbox.windowRequestCount++;
+        }
     }
 
     public void countMessages(Mailbox mailbox, int messageCount) {
         joinWindow(mailbox);
         mailbox.windowMessageCount += messageCount;
-        shardMessageCount += messageCount;
         if (mailbox.windowMessageCount > thresholdCount && !mailbox.isAmongHottest) {
             addCandidate(mailbox);
         }
@@ -130,18 +140,13 @@ public final class RateTracker {
             mailbox.rateWindowId = windowId;
             mailbox.windowMessageCount = 0;
             mailbox.windowHandlerTimeMs = 0;
+            mailbox.windowRequestCount = 0;
             mailbox.isAmongHottest = false;
         }
     }
 
     private double computeWorkMs(long messageCount, long handlerTimeMs) {
         return messageCount * (leadership.context.settings().placement().messageCostNs() / 1e6) + handlerTimeMs;
-    }
-
-    private boolean isWindowActive() {
-        long observedMs = Math.max(PRIOR_WEIGHT_MS, leadership.getMonotonicMs() - windowStartMs);
-        return shardMessageCount * 1000
-                >= observedMs * leadership.context.settings().placement().minActiveRate();
     }
 
     private long getObservedMs(Mailbox mailbox) {
@@ -175,9 +180,6 @@ public final class RateTracker {
         costsPercent.keySet().removeIf(mailboxId -> !leadership.state.reservations.containsKey(mailboxId));
         served.forEach(mailbox -> costsPercent.put(mailbox.id, estimateCostPercent(mailbox)));
         priorCostsPercent = costsPercent;
-        wasShardActive = isWindowActive();
-        shardMessageCount = 0;
-        shardHandlerTimeMs = 0;
         isWindowOpen = false;
         if (!candidates.isEmpty()) {
             openWindow();

@@ -60,7 +60,7 @@ final class HealthQueries {
             query.answer = null;
         }
         if (query.call == null && (query.answer == null || query.answerAge.getElapsedMs() >= REFRESH_INTERVAL_MS)) {
-            int timeoutMs = request.measuresPeer() ? SLOW_LEADER_TIMEOUT_MS : TIMEOUT_MS;
+            int timeoutMs = request.isSlow() ? SLOW_LEADER_TIMEOUT_MS : TIMEOUT_MS;
             query.call = router.callNode(voter, shardId, request, timeoutMs, response -> {
                 query.call = null;
                 query.answer = response;

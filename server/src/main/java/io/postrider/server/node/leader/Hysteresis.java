@@ -36,7 +36,7 @@ final class Hysteresis {
         leaderAge = new Stopwatch(loop);
     }
 
-    /** The leader is looking for a successor because of its delay or load. */
+    /** The leader is looking for a successor because of its delay. */
     void expectResignation() {
         announcementAge = new Stopwatch(loop);
     }

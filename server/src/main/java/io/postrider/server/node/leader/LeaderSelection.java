@@ -1,6 +1,5 @@
 package io.postrider.server.node.leader;
 
-import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse.Health;
@@ -12,7 +11,6 @@ import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.replication.api.ReplicaStatus.Follower;
-import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.leader.Ranking.Criterion;
 import io.postrider.server.node.leader.Ranking.LeaderHealth;
 import io.postrider.server.node.leader.Ranking.Verdict;
@@ -37,18 +35,16 @@ public final class LeaderSelection {
 
     private final LoopContext loop;
     private final Replica replica;
-    private final ShardService service;
     private final ReplicaHealth health;
     private final Supplier<ShardPlan> planSource;
     private final HealthQueries queries;
     private final LeadershipTransfer transfer;
-    private boolean isDelegate;
     private boolean isStopped;
 
     private record Voter(NodeInfo node, Locality locality, Follower follower) {
         /** Assumes the best of what only the voter itself knows. */
         VoterHealth estimateBestCase() {
-            return new VoterHealth(locality, true, follower.delay(), UNKNOWN_DELAY_MS, follower.cpuPercent(), 0, 100);
+            return new VoterHealth(locality, true, follower.delay(), UNKNOWN_DELAY_MS);
         }
 
         VoterHealth estimateHealth(Health answer) {
@@ -57,10 +53,7 @@ public final class LeaderSelection {
                     locality,
                     true,
                     new Delay(Math.max(seen.sustainedMs(), answer.sustainedDelayMs()), seen.highMs()),
-                    UNKNOWN_DELAY_MS,
-                    follower.cpuPercent(),
-                    answer.isClaimed() ? 0 : answer.leaderCostPercent(),
-                    answer.isClaimed() ? 100 : answer.slowdownPercent());
+                    UNKNOWN_DELAY_MS);
         }
     }
 
@@ -68,17 +61,14 @@ public final class LeaderSelection {
             LoopContext loop,
             Replica replica,
             HostedShard shard,
-            ShardService service,
             ReplicaHealth health,
             Supplier<ShardPlan> planSource) {
         this.loop = loop;
         this.replica = replica;
-        this.service = service;
         this.health = health;
         this.planSource = planSource;
         queries = new HealthQueries(loop.getRouter(), replica.getShardId(), this::selectLeader);
         transfer = new LeadershipTransfer(loop, replica, shard, health.hysteresis);
-        health.recordLeaderCost(0);
     }
 
     public void stop() {
@@ -87,15 +77,10 @@ public final class LeaderSelection {
         transfer.cancelTransfer();
     }
 
-    /** Returns whether this replica keeps the leadership because the preferred node's machine is busy. */
-    public boolean isDelegate() {
-        return isDelegate;
-    }
-
     public void selectLeader() {
         ShardPlan plan = planSource.get();
         ReplicaStatus status = replica.getStatus();
-        LeaderHealth leader = health.estimateAsLeader(plan, status, service);
+        LeaderHealth leader = health.estimateAsLeader(plan, status);
         List<Voter> voters = status.followers().stream()
                 .filter(Follower::isVoter)
                 .map(follower -> {
@@ -110,7 +95,6 @@ public final class LeaderSelection {
             resignLeadership(leader, voters, bestCase);
         }
         if (!isStopped && !pursueBetterVoter(leader, voters, plan)) {
-            health.recordLeaderCost(0);
             transfer.cancelTransfer();
         }
     }
@@ -122,7 +106,7 @@ public final class LeaderSelection {
         for (Voter voter : voters) {
             // A slow leader's voters may lack entries, which a congested link would never let them fetch.
             Response answer = isSlow || voter.follower().isCaughtUp()
-                    ? queries.pollAnswer(voter.node(), new ClusterRequest.GetHealth(isSlow, isSlow))
+                    ? queries.pollAnswer(voter.node(), new ClusterRequest.GetHealth(isSlow))
                     : Response.DONE;
             isComplete &= answer != null;
             if (answer instanceof Health voterHealth) {
@@ -154,7 +138,7 @@ public final class LeaderSelection {
 
     /** A leader that harms its shard accepts a successor anywhere, and its own view of the voters' delays means nothing. */
     private static VoterHealth describeSuccessor(long commitDelayMs) {
-        return new VoterHealth(Locality.ELSEWHERE, true, new Delay(0, 0), commitDelayMs, 0, 0, 100);
+        return new VoterHealth(Locality.ELSEWHERE, true, new Delay(0, 0), commitDelayMs);
     }
 
     private static long estimateCommitDelayMs(Map<Voter, Health> answers) {
@@ -171,7 +155,6 @@ public final class LeaderSelection {
 
     /** Returns whether a transfer is under way, or waits for a voter that may be better. */
     private boolean pursueBetterVoter(LeaderHealth leader, List<Voter> voters, ShardPlan plan) {
-        isDelegate = false;
         Membership membership = replica.getMembership();
         if (loop.isStopping()) {
             return false;
@@ -187,23 +170,16 @@ public final class LeaderSelection {
                 continue;
             }
             Response answer = voter.follower().isCaughtUp()
-                    ? queries.pollAnswer(voter.node(), new ClusterRequest.GetHealth(bestCase.isResignation(), false))
+                    ? queries.pollAnswer(voter.node(), new ClusterRequest.GetHealth(false))
                     : null;
             if (answer == null) {
                 return true;
             }
-            if (answer instanceof Health voterHealth) {
-                Verdict verdict = Ranking.rankVoter(leader, voter.estimateHealth(voterHealth));
-                if (verdict.prefersVoter()) {
-                    // A node that left only for its load has not failed, and a caller waits for it.
-                    boolean isRecalled = voterHealth.isClaimed() && voterHealth.leaderCostPercent() > 0;
-                    health.recordLeaderCost(verdict.criterion() == Criterion.LOAD ? leader.estimateCostPercent() : 0);
-                    boolean isSaturated = verdict.criterion() == Criterion.LOAD
-                            && leader.load().busyPercent() >= MachineLoad.SATURATED_PERCENT;
-                    transfer.advanceTransfer(voter.node(), plan, leader, !isRecalled && !isSaturated);
-                    return true;
-                }
-                isDelegate |= voter.locality() == Locality.PREFERRED && verdict.criterion() == Criterion.LOAD;
+            if (answer instanceof Health voterHealth
+                    && Ranking.rankVoter(leader, voter.estimateHealth(voterHealth))
+                            .prefersVoter()) {
+                transfer.advanceTransfer(voter.node(), plan, leader.delay().sustainedMs());
+                return true;
             }
         }
         return false;

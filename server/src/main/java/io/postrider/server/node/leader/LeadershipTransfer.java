@@ -10,7 +10,6 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.routing.access.Router;
-import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.serving.HostedShard;
 import io.postrider.server.node.support.Stopwatch;
@@ -46,7 +45,6 @@ final class LeadershipTransfer {
     private final Stopwatch targetAge;
     private final long initialMessageCount;
     private @Nullable Cancellable pendingOffer;
-    private MachineLoad leaderLoad = MachineLoad.IDLE;
     private long targetId;
     private long warmUpMs;
     private long holdMs;
@@ -72,7 +70,7 @@ final class LeadershipTransfer {
     }
 
     /** Call it repeatedly for as long as {@code target} is the best voter. */
-    void advanceTransfer(NodeInfo target, ShardPlan plan, Ranking.LeaderHealth leader, boolean awaitsHold) {
+    void advanceTransfer(NodeInfo target, ShardPlan plan, int sustainedDelayMs) {
         boolean isFirstOffer = targetId != target.id();
         if (isFirstOffer) {
             cancelTransfer();
@@ -82,10 +80,6 @@ final class LeadershipTransfer {
             warmUpMs = isBusy ? loop.getConfig().settings().warmUpMs() : 0;
             holdMs = hysteresis.getHoldMs(isBusy);
         }
-        if (!awaitsHold) {
-            holdMs = 0;
-        }
-        leaderLoad = leader.load();
         if (targetAge.getElapsedMs() >= holdMs - ANNOUNCEMENT_MS) {
             shard.announceSuccessor(target.id());
         }
@@ -93,8 +87,7 @@ final class LeadershipTransfer {
         if (pendingOffer == null && (isFirstOffer || isDue())) {
             offerLeadership(
                     target,
-                    new ClusterRequest.OfferLeadership(
-                            plan.version(), leader.delay().sustainedMs()),
+                    new ClusterRequest.OfferLeadership(plan.version(), sustainedDelayMs),
                     isFirstOffer && Math.max(warmUpMs, holdMs) <= ShardService.HANDOVER_MS);
         }
     }
@@ -141,9 +134,7 @@ final class LeadershipTransfer {
         scheduleNextOffer();
         if (replica.transferLeadership(target.id())) {
             transferCount++;
-            LOGGER.info(
-                    "Shard {}: transferring leadership to {}; this machine is {}% busy, with {} points from outside the node",
-                    replica.getShardId(), target.getName(), leaderLoad.busyPercent(), leaderLoad.foreignPercent());
+            LOGGER.info("Shard {}: transferring leadership to {}", replica.getShardId(), target.getName());
         }
     }
 

@@ -1,6 +1,5 @@
 package io.postrider.server.node.leader;
 
-import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
@@ -14,7 +13,6 @@ import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
 import io.postrider.server.node.config.LeaderSettings;
-import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.List;
@@ -42,8 +40,6 @@ public final class ReplicaHealth {
 
     private @Nullable Stopwatch ineligibleAge;
     private int predecessorDelayMs;
-    private int leaderCostPercent;
-    private boolean isClaimed;
 
     public ReplicaHealth(LoopContext loop, Replica replica) {
         this.loop = loop;
@@ -68,25 +64,14 @@ public final class ReplicaHealth {
         }
     }
 
-    /** A caller has placed mailboxes on this machine by its name, so its load is no reason to leave for the life of the process. */
-    public void claimLeadership() {
-        isClaimed = true;
-    }
-
     /** A delay that another leader has had too comes from the shard's load, and is no reason to resign again. */
     public void recordPredecessorDelay(int delayMs) {
         predecessorDelayMs = delayMs;
         predecessorDelayAge.restart();
     }
 
-    /** {@code costPercent} is 0 unless this replica gives up the leadership because its machine is busy. */
-    void recordLeaderCost(int costPercent) {
-        leaderCostPercent = costPercent;
-    }
-
-    /** Requires leadership. The load of the machine matters only to an active shard. */
-    Ranking.LeaderHealth estimateAsLeader(ShardPlan plan, ReplicaStatus status, ShardService service) {
-        boolean isActive = service.isActive();
+    /** Requires leadership. */
+    Ranking.LeaderHealth estimateAsLeader(ShardPlan plan, ReplicaStatus status) {
         NodeInfo node = loop.getConfig().node();
         long loadDelayMs = predecessorDelayAge.getElapsedMs() < PREDECESSOR_DELAY_EXPIRY_MS ? predecessorDelayMs : 0;
         long pressureMs = TimeUnit.NANOSECONDS.toMillis(eventLoop.getPressureDelayNs());
@@ -96,11 +81,6 @@ public final class ReplicaHealth {
                 new Delay(getCommitDelayMs(status, Delay::sustainedMs), getCommitDelayMs(status, Delay::highMs)),
                 Math.max(settings.minDelayMs() + TOLERATED_PRESSURE_DELAY_COUNT * pressureMs, 2 * loadDelayMs)
                         + getReconnectionCostMs(),
-                isActive && !isClaimed && !node.isSecondary()
-                        ? loop.getConfig().load().get()
-                        : MachineLoad.IDLE,
-                isActive,
-                service.getWorkPercent(),
                 hysteresis.getHoldMs(false) > 0);
     }
 
@@ -126,16 +106,16 @@ public final class ReplicaHealth {
 
     /** Answers the leader, on a follower. */
     public void answerQuery(ClusterRequest.GetHealth query, Consumer<Response> responder) {
-        if (query.isResigning()) {
+        if (query.isSlow()) {
             hysteresis.expectResignation();
         }
         NodeInfo peer = findOtherFollower();
         if (loop.isStopping()
                 || loop.checkEligibility() != null
-                || (query.measuresPeer() && (peer == null || !replica.isConnected()))) {
+                || (query.isSlow() && (peer == null || !replica.isConnected()))) {
             responder.accept(new Failure(
                     ErrorCode.UNAVAILABLE, "this replica of shard " + replica.getShardId() + " cannot lead"));
-        } else if (peer == null || !query.measuresPeer()) {
+        } else if (peer == null || !query.isSlow()) {
             responder.accept(describeHealth(0));
         } else {
             Stopwatch roundTrip = new Stopwatch(eventLoop);
@@ -165,13 +145,7 @@ public final class ReplicaHealth {
 
     private Response describeHealth(long peerRoundTripMs) {
         Delay delay = getLocalDelay();
-        return new ClusterResponse.Health(
-                delay.sustainedMs(),
-                delay.highMs(),
-                peerRoundTripMs,
-                leaderCostPercent,
-                isClaimed,
-                loop.getConfig().load().get().estimateSlowdownPercent());
+        return new ClusterResponse.Health(delay.sustainedMs(), delay.highMs(), peerRoundTripMs);
     }
 
     private Delay getLocalDelay() {

@@ -85,11 +85,11 @@ public final class MembershipReconciler {
         isStopped = true;
     }
 
-    public List<Long> listAwaitedIds(ShardPlan plan, boolean isDelegate) {
+    public List<Long> listAwaitedIds(ShardPlan plan) {
         Membership membership = replica.getMembership();
         List<Long> nodeIds = new ArrayList<>(NodeInfo.listIds(plan.desired()));
         nodeIds.removeAll(NodeInfo.listIds(membership.voters()));
-        if (plan.getDesiredLeaderId() != config.node().id() && !isDelegate) {
+        if (plan.getDesiredLeaderId() != config.node().id()) {
             nodeIds.add(plan.getDesiredLeaderId());
         }
         if (!membership.learners().isEmpty()
