@@ -78,6 +78,33 @@ class BlockedSenderTest {
         assertThat(alarms).containsExactlyInAnyOrder("first", "second");
     }
 
+    /** A late answer both permits a tick and reports the block, which then postpones the timer beyond that tick. */
+    @ParameterizedTest
+    @ValueSource(ints = {1600, 1800, 2000, 2200})
+    void timerThatIsPostponedBeyondItsTickExpires(int answerMs) {
+        scenario.createMailbox("busy", scenario.getMachine(1), "group");
+        SendStream busy = scenario.openStream("busy");
+        scenario.openStream("second");
+        sendToBoth();
+        blockShard("first", 400);
+        first.sendMessage(20);
+        first.startFlush();
+        scheduler.runFor(900);
+        client.client.process().pause();
+        scheduler.runFor(answerMs - 950);
+        // With slow disks and a busy worker, the group reaches the postponement after the last check of its timer.
+        scenario.cluster.getMachines().forEach(machine -> machine.getHost().setAddedDiskLatencyMs(350));
+        runMs = 10;
+        scenario.startTraffic(busy, 10_000);
+        scheduler.runFor(50);
+        client.client.process().resume();
+        scheduler.runFor(1200);
+        scenario.cluster.getMachines().forEach(machine -> machine.getHost().setAddedDiskLatencyMs(0));
+        scheduler.runFor(8000);
+
+        assertThat(alarms).containsOnlyOnce("second");
+    }
+
     @Test
     void slowBulkReadBlocksTheDevicesOfItsThread() {
         second.producer = client.client.router().getSendContext().clock.getProducer();

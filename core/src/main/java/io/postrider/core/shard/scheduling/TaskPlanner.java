@@ -13,6 +13,7 @@ import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.shard.timer.SiblingOrder;
+import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
@@ -37,6 +38,7 @@ final class TaskPlanner {
     private final GrowthControl growth;
     private final ShardClock clock;
     private final Leadership leadership;
+    private final TimerDriver timers;
     // The groups of a mailbox are usually planned in succession and need the same messages.
     private @Nullable Mailbox copiedMailbox;
     private long copiedFirstOffset;
@@ -52,7 +54,8 @@ final class TaskPlanner {
 
     private long outboxLimitBytes;
 
-    TaskPlanner(Leadership leadership, Lane lane) {
+    TaskPlanner(Leadership leadership, Lane lane, TimerDriver timers) {
+        this.timers = timers;
         this.lane = lane;
         loop = leadership.context.loop();
         store = leadership.state.store;
@@ -164,6 +167,8 @@ final class TaskPlanner {
         }
         if (tick.isPostponement()) {
             getEvents(group).postponeTimers(group.executedOffset, group.getLiveTimers());
+            // A timer that a proposed tick covered has no check, and may now be due after that tick.
+            timers.scheduleTimers(group);
             return null;
         }
         if (tick.name().isEmpty()) {
