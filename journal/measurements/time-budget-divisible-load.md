@@ -1,0 +1,4 @@
+# The main job when mailboxes move for load, and leaders do not
+
+The question for the full-size run: do the sites that a packed shard saturated now sustain their load, and which steps do the slowest moves wait for?
+A smaller cluster has too few slow machines and hot moves to show the episodes that decide the p99.
