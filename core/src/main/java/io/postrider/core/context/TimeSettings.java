@@ -21,5 +21,5 @@ public record TimeSettings(
         int queriesPerMs,
         int graceDivisor,
         int minRelayIntervalMs) {
-    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16, 50);
+    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16, 20);
 }

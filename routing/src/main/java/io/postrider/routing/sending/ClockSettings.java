@@ -17,5 +17,5 @@ public record ClockSettings(
         int maxWindowMs,
         int maxExceptionCount,
         int sharingIntervalMs) {
-    public static final ClockSettings DEFAULT = new ClockSettings(100, 250, 50, 15_000, 128, 50);
+    public static final ClockSettings DEFAULT = new ClockSettings(100, 250, 50, 15_000, 128, 25);
 }

@@ -49,7 +49,7 @@ final class Devices {
                         (int) scheduler.drawLogUniform(10, 100),
                         (int) scheduler.drawLogUniform(500, 15_000),
                         scheduler.drawElement(List.of(0, 1, 128)),
-                        scheduler.drawElement(List.of(0, 5, 50)));
+                        scheduler.drawElement(List.of(0, 25, 200)));
         return cluster.addClient(Role.DEVICE, settings, _ -> {});
     }
 

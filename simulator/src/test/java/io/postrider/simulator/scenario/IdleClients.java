@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
 
 /** Each machine has a rig with a console's traffic. Each client streams to one machine, and has an idle channel to every rig. */
 public final class IdleClients {
-    static final int TIMEOUT_MS = 20_000;
+    static final int TIMEOUT_MS = 8000;
 
     final List<SenderHistory> senders = new ArrayList<>();
     int queryCount;

@@ -37,8 +37,8 @@ final class ClientPromises {
     /** A message whose time follows the mailbox's arrival by this much was not accepted by an earlier shard. */
     private static final int ARRIVAL_MARGIN_MS = 30;
 
-    /** The part of a tolerance that remains for a query and its entry. */
-    private static final int ANSWER_RESERVE_MS = 250;
+    /** The part of a tolerance that passes before a query starts and after its answer. */
+    private static final int ANSWER_MARGIN_MS = 60;
 
     final SharedPromises shared;
 
@@ -49,6 +49,9 @@ final class ClientPromises {
 
     /** By client key, in the order of their last use. */
     private final Long2ObjectLinkedOpenHashMap<Stream> streams = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** A decaying maximum. */
+    private long maxQueryDurationMs;
 
     private static final class Stream {
         /** The name of the token that has sent {@link #time}, or empty for other roles and for answers. */
@@ -119,6 +122,9 @@ final class ClientPromises {
         ClientTime time = answer.time();
         if (time != null) {
             stream.absence = null;
+            maxQueryDurationMs = Math.max(
+                    Math.min(answer.endMs() - answer.startMs(), Mailbox.MAX_TOLERANCE_MS),
+                    maxQueryDurationMs - maxQueryDurationMs / SMOOTHING_COUNT);
             stream.lastContactMs = Math.max(stream.lastContactMs, time.nowMs());
             recordTime(client.key(), stream, time, new Reading(time.nowMs(), answer.startMs(), answer.endMs()), "");
         } else {
@@ -199,7 +205,7 @@ final class ClientPromises {
         alignClock(frontier, stream, mailbox, channel, blockedMs);
         if (timeMs < frontier.targetMs
                 && !(isCovered && expectsBatch(stream, frontier.graceMs, nowMs))
-                && !(frontier.graceMs > 0 && defersQuery(mailbox, nowMs + mailbox.clockOffsetMs - timeMs, nowMs))) {
+                && !defersQuery(frontier, mailbox, nowMs + mailbox.clockOffsetMs - timeMs, nowMs)) {
             if (time != null && isCovered && convertTime(stream, mailbox, channel, time.nowMs()) < frontier.targetMs) {
                 queryStream(client, stream, mailbox);
             } else if (convertTime(stream, mailbox, channel, answeredMs) < frontier.targetMs || blockedMs > 0) {
@@ -298,12 +304,16 @@ final class ClientPromises {
     }
 
     /** While an input's promise is only {@code ageMs} old, the answers of other clients may renew it. One query at a time fetches those. */
-    private boolean defersQuery(Mailbox mailbox, long ageMs, long nowMs) {
+    private boolean defersQuery(Frontier frontier, Mailbox mailbox, long ageMs, long nowMs) {
         int toleranceMs = mailbox.getToleranceMs();
-        if (!mailbox.isMerging() || ageMs >= toleranceMs - ANSWER_RESERVE_MS) {
+        if (frontier.graceMs == 0
+                || !mailbox.isMerging()
+                || ageMs >= toleranceMs - ANSWER_MARGIN_MS - maxQueryDurationMs) {
             return false;
         }
-        return ageMs <= toleranceMs / 2 || !shared.tryReserveRequest(nowMs);
+        boolean isNeeded = ageMs > toleranceMs / 2;
+        frontier.hasDeferredQuery |= isNeeded;
+        return !shared.tryReserveRequest(nowMs, isNeeded ? 0 : toleranceMs / 4);
     }
 
     private void alignClock(Frontier frontier, Stream stream, Mailbox mailbox, Channel channel, long blockedMs) {

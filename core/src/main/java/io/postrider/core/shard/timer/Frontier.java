@@ -26,6 +26,9 @@ final class Frontier {
     /** Whether the mailbox's clock is about to be corrected. */
     boolean awaitsAlignment;
 
+    /** Whether a client may have to be asked soon, unless another one's answer brings its promise. */
+    boolean hasDeferredQuery;
+
     /** The blocked time of an only input by which {@link #timeMs} is reduced, because it has postponed no timer yet. */
     long blockedMs;
 

@@ -25,7 +25,7 @@ final class SharedPromises {
     /** By client key, in the order of their arrival. */
     private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
 
-    private long nextRequestMs;
+    private long lastRequestMs;
     private boolean isRequestReserved;
 
     /** {@code reading} is that of the promise's time. */
@@ -64,19 +64,20 @@ final class SharedPromises {
         }
     }
 
-    /** Makes the next query fetch the promises of other clients, unless one has just done so. */
-    boolean tryReserveRequest(long nowMs) {
-        if (nowMs < nextRequestMs) {
+    /** Makes the next query fetch the promises of other clients, unless one has done so within {@code intervalMs} or the least interval. */
+    boolean tryReserveRequest(long nowMs, int intervalMs) {
+        if (nowMs - lastRequestMs
+                < Math.max(intervalMs, leadership.context.settings().time().minRelayIntervalMs())) {
             return false;
         }
-        nextRequestMs = nowMs + leadership.context.settings().time().minRelayIntervalMs();
+        lastRequestMs = nowMs;
         isRequestReserved = true;
         return true;
     }
 
     /** Returns whether a query that starts now fetches the promises of other clients. */
     boolean tryBeginRequest() {
-        boolean isDue = isRequestReserved || tryReserveRequest(leadership.clock.getNowMs());
+        boolean isDue = isRequestReserved || tryReserveRequest(leadership.clock.getNowMs(), 0);
         isRequestReserved = false;
         return isDue;
     }

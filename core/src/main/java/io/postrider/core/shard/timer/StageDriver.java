@@ -122,7 +122,7 @@ public final class StageDriver {
         Mailbox mailbox = merge.mailbox;
         int toleranceMs = mailbox.getToleranceMs();
         long presentMs = nowMs + mailbox.clockOffsetMs;
-        Frontier frontier = inputs.computeFrontier(mailbox, presentMs - toleranceMs / 4, toleranceMs / 2);
+        Frontier frontier = renewPromises(merge);
         // The lead of a mailbox that is about to move must last until its next leader has answers.
         if (mailbox.getExpectedLimitMs() < presentMs + (mailbox.moves.isEmpty() ? LIMIT_MARGIN_MS : toleranceMs / 2)) {
             raiseLimit(merge, frontier);
@@ -131,6 +131,19 @@ public final class StageDriver {
         long queryDelayMs = Math.max(
                 frontier.timeMs + toleranceMs / 2 + 1 - presentMs, Math.max(toleranceMs / 16, LIMIT_MARGIN_MS));
         merge.nextPreparationMs = nowMs + Math.clamp(raiseDelayMs, 1, queryDelayMs);
+    }
+
+    /** A deferred query must not wait for the next message, which would then be staged. */
+    private Frontier renewPromises(Merge merge) {
+        Mailbox mailbox = merge.mailbox;
+        int toleranceMs = mailbox.getToleranceMs();
+        long presentMs = leadership.clock.getNowMs() + mailbox.clockOffsetMs;
+        Frontier frontier = inputs.computeFrontier(mailbox, presentMs - toleranceMs / 4, toleranceMs / 2);
+        if (frontier.hasDeferredQuery && mailbox.stage == null) {
+            merge.check.cancel();
+            merge.check = leadership.schedule(LIMIT_MARGIN_MS, () -> renewPromises(merge));
+        }
+        return frontier;
     }
 
     /**
