@@ -90,7 +90,7 @@ public final class Agent implements AutoCloseable {
         }
         AgentOptions.Mqtt mqttOptions = options.mqtt();
         SslContext tls = mqttOptions == null || mqttOptions.tls() == null ? null : createTlsContext(mqttOptions.tls());
-        Spool opened = callOnLoop(() -> new Spool(options.directory(), options.spoolBytes(), loop, log));
+        Spool opened = callOnLoop(() -> new Spool(options.directory(), options.spoolBytes(), loop::scheduleTask, log));
         spool = opened;
         String agentId = callOnLoop(() -> readAgentId(opened));
         connectToCluster();

@@ -31,6 +31,9 @@ public final class Forwarder {
 
     private static final long CROWDED_IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(1);
 
+    private static final long STALL_TIMEOUT_MS = TimeUnit.SECONDS.toMillis(10);
+    private static final long STALL_REPORT_INTERVAL_MS = TimeUnit.MINUTES.toMillis(1);
+
     final AgentLoop loop;
     final AgentLog log;
     final Spool spool;
@@ -48,6 +51,7 @@ public final class Forwarder {
     private boolean isTurnScheduled;
     private long lastTickMs;
     private long lastCheckpointMs;
+    private long lastStallReportMs;
 
     private record Key(String sender, String mailbox) {}
 
@@ -95,7 +99,7 @@ public final class Forwarder {
     /** Records the progress of all channels, which frees their saved items. */
     public void writeCheckpoint() {
         lastCheckpointMs = readTimeMs();
-        channels.values().forEach(SpooledChannel::saveProgress);
+        channels.values().forEach(channel -> channel.saveProgress(lastCheckpointMs));
         if (givesReceipts && !channels.isEmpty()) {
             heartbeats.put("", new Heartbeat(lastCheckpointMs));
         }
@@ -158,6 +162,20 @@ public final class Forwarder {
         List.copyOf(channels.values()).forEach(channel -> channel.runTick(nowMs));
         if (Math.abs(nowMs - lastCheckpointMs) >= CHECKPOINT_INTERVAL_MS) {
             writeCheckpoint();
+            reportStall(nowMs);
+        }
+    }
+
+    private void reportStall(long nowMs) {
+        if (Math.abs(nowMs - lastStallReportMs) >= STALL_REPORT_INTERVAL_MS) {
+            channels.values().stream()
+                    .filter(channel -> channel.measureStallMs(nowMs) > STALL_TIMEOUT_MS)
+                    .findAny()
+                    .ifPresent(channel -> {
+                        lastStallReportMs = nowMs;
+                        log.printLine(countBacklog() + " messages are waiting for the cluster; '" + channel.getMailbox()
+                                + "' has saved none for " + channel.measureStallMs(nowMs) / 1000 + " s");
+                    });
         }
     }
 }

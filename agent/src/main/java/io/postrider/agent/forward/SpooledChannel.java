@@ -66,6 +66,7 @@ public final class SpooledChannel {
     private long blockedUntilMs;
     private long nextOpenMs;
     private long nextReportMs;
+    private long lastProgressMs = System.currentTimeMillis();
     private boolean keepsMessages;
     private boolean isBound;
     private boolean isOpening;
@@ -168,6 +169,11 @@ public final class SpooledChannel {
         return queue.getTailIndex() - cursor.index;
     }
 
+    /** Returns for how long messages have waited without an acknowledgement or a refusal. */
+    long measureStallMs(long nowMs) {
+        return refusal == null && getBacklog() > 0 ? nowMs - lastProgressMs : 0;
+    }
+
     /** Records an interval in which the device could not send. It lasts until the next message. */
     void recordBlock(long sinceMs, long untilMs) {
         if (forwarder.givesReceipts && queue.getTailIndex() > 0) {
@@ -179,8 +185,10 @@ public final class SpooledChannel {
         }
     }
 
-    void saveProgress() {
-        if (cursor.index > queue.getHeadIndex()) {
+    void saveProgress(long nowMs) {
+        boolean hasAdvanced = cursor.index > queue.getHeadIndex();
+        lastProgressMs = hasAdvanced || getBacklog() == 0 ? nowMs : lastProgressMs;
+        if (hasAdvanced) {
             saveState();
         }
     }

@@ -116,12 +116,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean canPublish() {
         return session != null
                 && channel.isWritable()
-                && replies.getSize() < MAX_PENDING_REPLY_COUNT
                 && session.listFeeds().stream().filter(Feed::isSent).count() < request.receiveMaximum();
     }
 
+    /** A command must not wait behind the replies to a stalled mailbox. */
+    void sendDelivery(MqttMessage packet) {
+        server.spool.runAfterSync(() -> server.loop.execute(() -> replies.sendEarly(packet)));
+    }
+
     /** Sends {@code packet} once the state that it reports is durable. */
-    void sendAfterSync(MqttMessage packet) {
+    private void sendAfterSync(MqttMessage packet) {
         ReplyQueue.Reply reply = replies.addReply();
         server.spool.runAfterSync(() -> reply.complete(packet));
     }
@@ -283,6 +287,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 }
             }
             case UNSUBSCRIBE -> {
+                if (((MqttUnsubscribeMessage) packet).payload().topics().isEmpty()) {
+                    closeConnection(Packets.PROTOCOL_ERROR, "UNSUBSCRIBE has no topic filter");
+                    return;
+                }
                 MqttMessageBuilders.UnsubAckBuilder reply =
                         MqttMessageBuilders.unsubAck().packetId(getPacketId(packet));
                 for (String topic : ((MqttUnsubscribeMessage) packet).payload().topics()) {
@@ -302,6 +310,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         MqttProperties properties = packet.variableHeader().properties();
         if (properties.getProperty(MqttProperties.TOPIC_ALIAS) != null) {
             closeConnection(Packets.TOPIC_ALIAS_INVALID, "the Topic Alias Maximum is 0");
+            return;
+        }
+        if (packet.variableHeader().topicName().isEmpty()) {
+            closeConnection(Packets.PROTOCOL_ERROR, "the topic is empty");
             return;
         }
         if (request.isVersion5() && packet.fixedHeader().isRetain()) {

@@ -152,7 +152,7 @@ final class Feed {
     void closeSubscription() {
         Subscription closing = subscription;
         if (closing != null) {
-            server.link.runCall(_ -> closing.close(), _ -> {}, _ -> {});
+            server.spool.runAfterSync(() -> server.link.runCall(_ -> closing.close(), _ -> {}, _ -> {}));
         }
         subscription = null;
         messages.clear();
@@ -222,8 +222,12 @@ final class Feed {
             }
         }
         if (handledOffset >= 0) {
-            // After a failure the messages are read again, and skipped.
-            var _ = source.acknowledge(handledOffset);
+            // A PUBREC must be durable first, or a restart could repeat neither PUBLISH nor PUBREL.
+            long offset = handledOffset;
+            server.spool.runAfterSync(() -> {
+                // After a failure the messages are read again, and skipped.
+                server.link.runCall(_ -> source.acknowledge(offset), _ -> {}, _ -> {});
+            });
         }
         if (messages.isEmpty() && !isPolling) {
             pollMessages(source);
@@ -253,7 +257,7 @@ final class Feed {
         if (isSent) {
             saveState();
         }
-        connection.sendAfterSync(packet);
+        connection.sendDelivery(packet);
     }
 
     private void skipMessage(Message message, String reason) {
@@ -266,7 +270,7 @@ final class Feed {
         Connection connection = session == null ? null : session.getConnection();
         if (connection != null) {
             isSent = true;
-            connection.sendAfterSync(Packets.createReply(MqttMessageType.PUBREL, last.packetId()));
+            connection.sendDelivery(Packets.createReply(MqttMessageType.PUBREL, last.packetId()));
         }
     }
 
@@ -321,7 +325,7 @@ final class Feed {
 
     private void deleteSubscription() {
         isCalling = true;
-        server.link.runCall(
+        server.spool.runAfterSync(() -> server.link.runCall(
                 client ->
                         client.openSubscription(mailbox, getSubscriptionName()).thenCompose(Subscription::delete),
                 _ -> finishDeletion(),
@@ -332,7 +336,7 @@ final class Feed {
                     } else {
                         finishDeletion();
                     }
-                });
+                }));
     }
 
     private void finishDeletion() {

@@ -19,6 +19,7 @@ final class ReplyQueue {
     private final ArrayDeque<Reply> replies = new ArrayDeque<>();
     private boolean isFlushScheduled;
     private boolean hasSentPacket;
+    private boolean hasEnded;
 
     /** A position in the queue. */
     final class Reply {
@@ -58,9 +59,9 @@ final class ReplyQueue {
         return reply;
     }
 
-    /** Sends {@code packet} ahead of the queue, but never ahead of CONNACK. */
+    /** Sends {@code packet} ahead of the queue, but never ahead of CONNACK or after DISCONNECT. */
     void sendEarly(MqttMessage packet) {
-        if (hasSentPacket) {
+        if (hasSentPacket && !hasEnded) {
             var _ = channel.writeAndFlush(packet, channel.voidPromise());
         } else {
             addReply().complete(packet);
@@ -80,14 +81,14 @@ final class ReplyQueue {
     }
 
     private void flushReplies() {
-        while (channel.isActive() && !replies.isEmpty() && replies.getFirst().isReady) {
+        while (!hasEnded && channel.isActive() && !replies.isEmpty() && replies.getFirst().isReady) {
             Reply reply = replies.removeFirst();
             if (reply.packet != null) {
                 hasSentPacket = true;
                 var _ = channel.write(reply.packet, channel.voidPromise());
             }
             if (reply.closesConnection) {
-                // isFlushScheduled stays set, so nothing follows.
+                hasEnded = true;
                 var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> shutDownOutput());
                 return;
             }

@@ -19,7 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +36,13 @@ public final class Spool implements AutoCloseable {
     private static final int SEGMENTS_PER_CAPACITY = 128;
     private static final int MAX_FRAME_BYTES = 1 << 20;
 
+    /** A sync costs as much CPU time as ten messages. One after a pause starts at once. */
+    private static final long MIN_COMMIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
+
     private final Path directory;
     private final long capacityBytes;
     private final int segmentBytes;
-    private final Executor loop;
+    private final Scheduler loop;
     private final FileChannel lockFile;
     private final FrameWriter writer;
     private final Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
@@ -56,6 +59,12 @@ public final class Spool implements AutoCloseable {
     private @Nullable Frame syncedFrame;
 
     private boolean isCommitScheduled;
+    private long nextCommitNs = System.nanoTime();
+
+    /** Runs a task on the loop. Any thread may call it. */
+    public interface Scheduler {
+        void scheduleTask(long delayNs, Runnable task);
+    }
 
     private static final class Frame {
         final Segment segment;
@@ -79,7 +88,7 @@ public final class Spool implements AutoCloseable {
     }
 
     /** Locks {@code directory} and recovers its state. Queues may hold about {@code capacityBytes}. */
-    public Spool(Path directory, long capacityBytes, Executor loop, AgentLog log) throws IOException {
+    public Spool(Path directory, long capacityBytes, Scheduler loop, AgentLog log) throws IOException {
         this.directory = directory;
         this.capacityBytes = capacityBytes;
         this.loop = loop;
@@ -224,12 +233,13 @@ public final class Spool implements AutoCloseable {
     private void scheduleCommit() {
         if (!isCommitScheduled && syncingFrame == null) {
             isCommitScheduled = true;
-            loop.execute(this::commitFrame);
+            loop.scheduleTask(nextCommitNs - System.nanoTime(), this::commitFrame);
         }
     }
 
     private void commitFrame() {
         isCommitScheduled = false;
+        nextCommitNs = System.nanoTime() + MIN_COMMIT_INTERVAL_NS;
         Frame frame = openFrame;
         syncingFrame = frame;
         frame.segment.size += frame.bytes.getSize();
@@ -241,7 +251,7 @@ public final class Spool implements AutoCloseable {
                 frame.offset,
                 frame.bytes.getArray(),
                 frame.bytes.getSize(),
-                () -> loop.execute(() -> finishCommit(frame)));
+                () -> loop.scheduleTask(0, () -> finishCommit(frame)));
     }
 
     private void finishCommit(Frame frame) {

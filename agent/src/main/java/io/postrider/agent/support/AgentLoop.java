@@ -49,6 +49,15 @@ public final class AgentLoop implements Executor, AutoCloseable {
         return () -> future.cancel(false);
     }
 
+    /** Only the loop may pass a positive delay. */
+    public void scheduleTask(long delayNs, Runnable task) {
+        if (delayNs <= 0) {
+            execute(task);
+        } else {
+            var _ = eventLoop.schedule(() -> runTask(task), delayNs, TimeUnit.NANOSECONDS);
+        }
+    }
+
     public void schedulePeriodically(long intervalMs, Runnable task) {
         var _ = eventLoop.scheduleWithFixedDelay(() -> runTask(task), intervalMs, intervalMs, TimeUnit.MILLISECONDS);
     }

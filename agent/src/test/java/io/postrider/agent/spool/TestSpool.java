@@ -17,7 +17,7 @@ public final class TestSpool implements AutoCloseable {
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 
     public TestSpool(Path directory) throws IOException {
-        spool = new Spool(directory, 8 << 20, tasks::add, log);
+        spool = new Spool(directory, 8 << 20, (_, task) -> tasks.add(task), log);
     }
 
     public void syncChanges() throws InterruptedException {

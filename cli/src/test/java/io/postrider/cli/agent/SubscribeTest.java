@@ -95,6 +95,25 @@ class SubscribeTest extends AgentFixture {
     }
 
     @Test
+    void commandPassesAReplyThatWaitsForAFullBacklog() throws Exception {
+        client.createMailbox("full").join();
+        long limit = client.getLimits().maxBacklogBytes();
+        client.setLimits(Map.of("maxBacklogBytes", 8L << 20)).join();
+        addResource(() -> client.setLimits(Map.of("maxBacklogBytes", limit)).join());
+        waitUntil(() -> client.sendMessage("full", new byte[1 << 20])
+                .handle((_, failure) -> failure != null)
+                .join());
+        startAgent();
+        RawClient device = connectDevice(4, "probe", true);
+        device.subscribeTopic("lab/rig", 1);
+        device.writePublication("lab/full", 1, 1, "1");
+        assertThat(device.pingServer()).isEqualTo("d0");
+        sendCommands(1);
+        assertThat(device.readPacket()).matches("32" + TOPIC + "....31");
+        agent.waitForLog("1 messages are waiting for the cluster; 'full'");
+    }
+
+    @Test
     void refusedSubscriptionGetsItsReasonCode() throws Exception {
         startAgent();
         RawClient device = connectDevice(5, "probe", false);
