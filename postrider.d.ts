@@ -21,6 +21,19 @@ declare function createMailboxes(
 ): void;
 
 /**
+ * Makes a send to a missing mailbox that matches `glob` create it with these options. The site `'sender'` stands for that of the first sender.
+ * It replaces the template with the same glob, and outlives the script.
+ * @example setMailboxTemplate('rig/*', { groups: limits, site: 'sender' })
+ */
+declare function setMailboxTemplate(glob: string, options?: MailboxOptions & CallOptions): void;
+
+/** Removes the template with exactly this glob, if there is one. Its mailboxes stay. */
+declare function removeMailboxTemplate(glob: string, options?: CallOptions): void;
+
+/** Returns the templates in the order of their precedence, with the names of their groups. */
+declare function listMailboxTemplates(options?: CallOptions): { glob: string; site: string | null; groups: string[] }[];
+
+/**
  * Deletes mailboxes.
  * Unless `force` is set, it waits until accepted messages are handled and their effects delivered, and throws instead of
  * discarding a dead letter or an unread message.

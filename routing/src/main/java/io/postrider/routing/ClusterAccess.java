@@ -15,6 +15,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,9 @@ public interface ClusterAccess {
 
     /** Asks the leaders in the pack of {@code shardId} and a few others of {@code site} for their loads. It may never call back. */
     Cancellable probeSite(String site, int shardId, Consumer<SiteLoads> callback);
+
+    /** Resolves {@code target} for {@code count} new mailboxes. Each call of the supplier assigns one of them to a shard. */
+    Cancellable chooseShards(Target target, int count, Consumer<IntSupplier> onResolved, Consumer<Failure> onFailed);
 
     /** Chooses a shard for the target and creates the mailbox. Reports null on success. See {@code NewMailbox} for {@code doubtMs}. */
     Cancellable createMailbox(

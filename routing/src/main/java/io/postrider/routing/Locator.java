@@ -1,13 +1,16 @@
 package io.postrider.routing;
 
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.protocol.topology.TopologySource;
 import java.util.LinkedHashMap;
@@ -21,17 +24,24 @@ public final class Locator {
     private final int cacheCapacity;
     private final LinkedHashMap<String, MailboxLocation> cache = new LinkedHashMap<>(16, 0.75f, true);
     private final LookupBatcher lookups;
+    private final TemplateBatcher templates;
     private final DirectoryMonitor directory;
     private final SiteLookup sites;
     private final TopologySource topology;
 
     public Locator(
-            EventLoop loop, DirectoryMonitor directory, SiteLookup sites, TopologySource topology, int cacheCapacity) {
+            EventLoop loop,
+            DirectoryMonitor directory,
+            Batcher.RequestSender shards,
+            SiteLookup sites,
+            TopologySource topology,
+            int cacheCapacity) {
         this.loop = loop;
         this.cacheCapacity = cacheCapacity;
         this.directory = directory;
         this.sites = sites;
         this.topology = topology;
+        templates = new TemplateBatcher(loop, shards, this);
         lookups = new LookupBatcher((shardId, request, callback) ->
                 directory.callDirectory(shardId, request, callback, () -> searchSites(shardId)));
     }
@@ -53,6 +63,40 @@ public final class Locator {
             lookup.searchSites();
         }
         return lookup;
+    }
+
+    /** Like {@link #lookUpName}, and creates a missing mailbox that has a template for a sender at {@code site}, which may be empty. */
+    public Cancellable lookUpOrCreate(String name, String site, Consumer<DirectoryResponse.NameResult> callback) {
+        CancellableSlot step = new CancellableSlot();
+        lookUpOrCreate(name, site, callback, step, 0);
+        return step;
+    }
+
+    private void lookUpOrCreate(
+            String name,
+            String site,
+            Consumer<DirectoryResponse.NameResult> callback,
+            CancellableSlot step,
+            int retryCount) {
+        Consumer<DirectoryResponse.NameResult> onCreated = result -> {
+            Failure failure = result.failure();
+            if (result.location() == null
+                    && (failure == null
+                            || failure.code() == ErrorCode.UNAVAILABLE
+                            || failure.code() == ErrorCode.TIMEOUT)) {
+                step.setStep(Backoff.DEFAULT.scheduleRetry(
+                        loop, retryCount, () -> lookUpOrCreate(name, site, callback, step, retryCount + 1)));
+            } else {
+                callback.accept(result);
+            }
+        };
+        step.setStep(lookUpName(name, result -> {
+            if (result.templateVersion() == 0) {
+                callback.accept(result);
+            } else {
+                step.setStep(templates.createMailbox(name, result.templateVersion(), site, onCreated));
+            }
+        }));
     }
 
     private void searchSites(int directoryShardId) {

@@ -2,6 +2,7 @@ package io.postrider.routing;
 
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
@@ -50,6 +51,11 @@ public abstract class MailboxTracker {
     /** Returns whether the call frees the name of a mailbox that a forced recovery has lost. Any other call fails. */
     protected boolean releasesLostName() {
         return false;
+    }
+
+    /** Returns the sender's site if a template may create the mailbox now, and otherwise null. */
+    protected @Nullable String getCreationSite() {
+        return null;
     }
 
     public final String getName() {
@@ -144,7 +150,7 @@ public abstract class MailboxTracker {
 
     private void lookUpLocation(Consumer<MailboxLocation> onNotNewer) {
         cancelLookup();
-        pendingLookup = locator.lookUpName(name, result -> {
+        Consumer<DirectoryResponse.NameResult> onResult = result -> {
             pendingLookup = Cancellable.NONE;
             MailboxLocation location = result.location();
             if (location == null) {
@@ -162,7 +168,10 @@ public abstract class MailboxTracker {
                 String message = "mailbox '" + name + "' was deleted and created again";
                 onLost(new Failure(ErrorCode.MAILBOX_NOT_FOUND, message), location);
             }
-        });
+        };
+        String site = getCreationSite();
+        pendingLookup =
+                site == null ? locator.lookUpName(name, onResult) : locator.lookUpOrCreate(name, site, onResult);
     }
 
     /** Records that the current shard hosts the mailbox. */

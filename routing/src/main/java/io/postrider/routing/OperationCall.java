@@ -135,6 +135,13 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     }
 
     @Override
+    protected @Nullable String getCreationSite() {
+        return operation instanceof Operation.OpenChannel open && (getMailboxId() == 0 || provisionalId)
+                ? open.sender().site()
+                : null;
+    }
+
+    @Override
     protected void onLocated() {
         cancel();
         attempt = dispatcher.enqueueCall(this);

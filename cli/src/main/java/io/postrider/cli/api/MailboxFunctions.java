@@ -11,6 +11,7 @@ import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.MailboxMove;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.Target;
@@ -46,6 +47,18 @@ final class MailboxFunctions {
                         .toList());
         globals.defineProcedure("createMailbox", 2, MailboxFunctions::createMailbox);
         globals.defineProcedure("createMailboxes", 2, MailboxFunctions::createMailboxes);
+        globals.defineProcedure("setMailboxTemplate", 2, MailboxFunctions::setMailboxTemplate);
+        globals.defineProcedure(
+                "removeMailboxTemplate",
+                2,
+                call -> call.runOperation(
+                        call.getOptions(1), client -> client.removeMailboxTemplate(call.getString(0, "glob"))));
+        globals.defineFunction(
+                "listMailboxTemplates",
+                1,
+                call -> call.runOperation(call.getOptions(0), ClusterClient::listMailboxTemplates).stream()
+                        .map(Views::describeTemplate)
+                        .toList());
         globals.defineProcedure("deleteMailbox", 2, call -> {
             Options options = call.getOptions(1, "force");
             call.runOperation(options, client -> client.deleteMailbox(call.getSelector(), options.getFlag("force")));
@@ -88,6 +101,22 @@ final class MailboxFunctions {
         checkGroupOptions(options);
         MailboxSpec mailbox = readMailbox(call.getRuntime().getValues(), call.getString(0, "name"), options);
         call.runOperation(options, client -> client.createMailbox(mailbox));
+    }
+
+    private static void setMailboxTemplate(Call call) {
+        Options options = readCreateOptions(call);
+        checkGroupOptions(options);
+        MailboxSpec spec = readMailbox(call.getRuntime().getValues(), call.getString(0, "glob"), options);
+        boolean isAtSenderSite = Views.SENDER_SITE.equals(spec.target().site());
+        if (isAtSenderSite && spec.target().namesMachine()) {
+            throw new IllegalArgumentException("the site 'sender' excludes the options 'machine' and 'node'");
+        }
+        Target target =
+                isAtSenderSite ? Target.ANY.withSurvivesSite(spec.target().survivesSite()) : spec.target();
+        MailboxTemplate template = new MailboxTemplate(
+                new MailboxSpec(spec.name(), target, spec.groups(), spec.controller(), spec.retention()),
+                isAtSenderSite);
+        call.runOperation(options, client -> client.setMailboxTemplate(template));
     }
 
     private static void createMailboxes(Call call) {

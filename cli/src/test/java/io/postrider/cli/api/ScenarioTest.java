@@ -22,6 +22,7 @@ class ScenarioTest {
             strings = {
                 "mailboxes",
                 "lifecycle",
+                "templates",
                 "deletion",
                 "timers",
                 "effects",

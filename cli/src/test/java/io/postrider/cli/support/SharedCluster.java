@@ -61,6 +61,11 @@ public final class SharedCluster implements BeforeEachCallback, AfterEachCallbac
     @Override
     public void afterEach(ExtensionContext context) {
         getClient()
+                .listMailboxTemplates()
+                .join()
+                .forEach(template ->
+                        getClient().removeMailboxTemplate(template.getGlob()).join());
+        getClient()
                 .withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
                 .deleteMailbox(Selector.of("*"), true)
                 .join();

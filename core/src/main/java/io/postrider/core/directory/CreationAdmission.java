@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks creations before they are logged, because a data shard cannot refuse an installation. */
@@ -39,34 +40,35 @@ final class CreationAdmission {
     }
 
     void checkRequest(Create request, Callback callback) {
-        Failure failure = context.validator().validateGroups(request.groups());
+        checkCode(request.groups(), request.controller(), failure -> {
+            if (failure != null) {
+                refuseRequest(request, failure, callback);
+            } else if (request.mailboxes().stream().allMatch(mailbox -> findOwner(mailbox.shardId()) != null)) {
+                checkMailboxes(request, callback);
+            } else {
+                topology.refresh(() -> checkMailboxes(request, callback));
+            }
+        });
+    }
+
+    /** Reports null if the groups and the controller are valid. */
+    void checkCode(List<GroupSpec> groups, @Nullable String controller, Consumer<@Nullable Failure> callback) {
+        Failure failure = context.validator().validateGroups(groups);
         if (failure == null) {
-            failure = context.validator().validateController(request.controller());
+            failure = context.validator().validateController(controller);
         }
         if (failure == null) {
             failure = context.pages().getHeapBudget().checkSpace();
         }
         if (failure != null) {
-            refuseRequest(request, failure, callback);
-        } else if (request.mailboxes().stream().allMatch(mailbox -> findOwner(mailbox.shardId()) != null)) {
-            prepareGroups(request, callback);
-        } else {
-            topology.refresh(() -> prepareGroups(request, callback));
+            callback.accept(failure);
+            return;
         }
-    }
-
-    private void prepareGroups(Create request, Callback callback) {
         Interner interner = new Interner();
-        List<GroupDefinition> definitions = request.groups().stream()
+        List<GroupDefinition> definitions = groups.stream()
                 .map(group -> interner.define(group, null, context.getLimits()))
                 .toList();
-        CodePreparation.prepareGroups(context.engine(), definitions, failure -> {
-            if (failure == null) {
-                checkMailboxes(request, callback);
-            } else {
-                refuseRequest(request, failure, callback);
-            }
-        });
+        CodePreparation.prepareGroups(context.engine(), definitions, callback);
     }
 
     private void checkMailboxes(Create request, Callback callback) {

@@ -5,6 +5,7 @@ import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
@@ -75,6 +76,10 @@ public sealed interface DirectoryCommand {
     /** Ends the suspension after the forced recovery with the number {@code recoveryCount}. */
     @Tag(9)
     record FinishRecovery(long recoveryCount) implements DirectoryCommand {}
+
+    /** A null {@code template} removes that of {@code glob}. */
+    @Tag(235)
+    record PutTemplate(String glob, @Nullable MailboxTemplate template, long version) implements DirectoryCommand {}
 
     @Tag(60)
     record ChangeCodes(CodeTable.Change change) implements DirectoryCommand {}

@@ -13,6 +13,7 @@ import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -113,6 +114,11 @@ public final class DirectoryShard implements ShardService {
                 getLog().confirmLeadership(() -> responder.accept(
                         state.mayHaveApplied(check) ? Failures.describeRepeat(check.name()) : Response.DONE));
             case DirectoryRequest.Create create -> createMailboxes(create, responder);
+            case DirectoryRequest.CreateFromTemplate create -> createFromTemplate(create, principal, responder);
+            case DirectoryRequest.PutTemplate put -> putTemplate(put, responder);
+            case DirectoryRequest.ListTemplates _ ->
+                getLog().confirmLeadership(() -> responder.accept(
+                        new DirectoryResponse.Templates(state.getTemplates().listTemplates())));
             case DirectoryRequest.AllocateGeneration _ -> allocateGeneration(responder);
             case DirectoryRequest.ReleaseLostName release -> {
                 releaseIfLost(release.name());
@@ -170,6 +176,7 @@ public final class DirectoryShard implements ShardService {
                         .anyMatch(name ->
                                 state.getNames().getLocation(name) == null && !namesDeletedInSuspension.contains(name));
             case DirectoryRequest.Create _,
+                    DirectoryRequest.CreateFromTemplate _,
                     DirectoryRequest.ListNames _,
                     DirectoryRequest.FenceGlob _,
                     DirectoryRequest.AllocateGeneration _ -> true;
@@ -205,7 +212,13 @@ public final class DirectoryShard implements ShardService {
         if (location != null) {
             return new NameResult(location, null, false, state.isLost(name));
         }
-        return new NameResult(null, new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + name + "' does not exist"));
+        TemplateTable.Entry template = state.getTemplates().findEntry(name);
+        return new NameResult(
+                null,
+                new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + name + "' does not exist"),
+                false,
+                false,
+                template == null ? 0 : template.version());
     }
 
     /** A directory that has lost nothing lacks only the names of deleted mailboxes. */
@@ -291,6 +304,44 @@ public final class DirectoryShard implements ShardService {
             responder.accept(createOverloadFailure());
         } else {
             server.createMailboxes(request, responder);
+        }
+    }
+
+    private void createFromTemplate(
+            DirectoryRequest.CreateFromTemplate request, Principal principal, Consumer<Response> responder) {
+        Failure refusal = checkNames(request.names());
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        CreationServer termServer = creations;
+        new TemplateCreator(context.cluster(), state.getTemplates(), (create, onCreated) -> {
+                    if (creations == termServer) {
+                        createMailboxes(create, onCreated);
+                    }
+                })
+                .createMailboxes(request, principal, responder);
+    }
+
+    private void putTemplate(DirectoryRequest.PutTemplate request, Consumer<Response> responder) {
+        MailboxTemplate template = request.template();
+        CreationServer termServer = creations;
+        Consumer<@Nullable Failure> onChecked = failure -> {
+            Failure refusal = failure != null || template == null
+                    ? failure
+                    : state.getTemplates().checkAddition(template);
+            if (refusal != null) {
+                responder.accept(refusal);
+            } else if (creations == termServer) {
+                proposeCommand(
+                        new DirectoryCommand.PutTemplate(request.glob(), template, request.version()),
+                        () -> responder.accept(Response.DONE));
+            }
+        };
+        if (template == null) {
+            onChecked.accept(null);
+        } else {
+            admission.checkCode(template.spec().groups(), template.spec().controller(), onChecked);
         }
     }
 

@@ -53,6 +53,7 @@ final class DirectoryState {
     private final EffectCreations effectCreations = new EffectCreations();
     private final RecentDeletions deletions = new RecentDeletions();
     private final CodeTable codes = new CodeTable();
+    private final TemplateTable templates = new TemplateTable();
     /** An entry applies while the name has that location. */
     private final Map<String, MailboxLocation> lostLocations = new TreeMap<>();
 
@@ -104,6 +105,9 @@ final class DirectoryState {
     @Tag(60)
     record Code(GroupCode code) implements Part {}
 
+    @Tag(235)
+    record Template(DirectoryCommand.PutTemplate change) implements Part {}
+
     DirectoryState(int shardId) {
         this.shardId = shardId;
     }
@@ -118,6 +122,10 @@ final class DirectoryState {
 
     CodeTable getCodes() {
         return codes;
+    }
+
+    TemplateTable getTemplates() {
+        return templates;
     }
 
     NameTable getNames() {
@@ -183,6 +191,7 @@ final class DirectoryState {
             case DirectoryCommand.ReserveNames reservation -> reserveNames(reservation.mapCode(codes.createResolver()));
             case DirectoryCommand.ChangeCodes change -> codes.applyChange(change.change());
             case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
+            case DirectoryCommand.PutTemplate change -> templates.applyChange(change);
             case DirectoryCommand.IncrementGeneration _ -> counter++;
             case DirectoryCommand.CompareState _ -> {}
             case DirectoryCommand.FinishRecovery finish -> {
@@ -338,6 +347,7 @@ final class DirectoryState {
     /** Returns the name after which the next sample continues. */
     String sampleContent(String afterName, StateSampler sampler) {
         sampler.addNumber(counter);
+        templates.listChanges().forEach(change -> sampler.addNumber(change.version()));
         sampler.addItems(unconfirmedByShard.values(), queue -> sampler.addNumber(queue.size()));
         sampler.addItems(tombstones.getAll(), tombstone -> sampler.addText(tombstone.name()));
         return names.sampleEntries(afterName, sampler);
@@ -361,6 +371,7 @@ final class DirectoryState {
         tombstones.getAll().forEach(tombstone -> head.add(new DeletedName(tombstone)));
         lostLocations.forEach((name, location) -> head.add(new LostName(new NamedLocation(name, location))));
         deletions.getLocations().forEach(location -> head.add(new Deletion(location)));
+        templates.listChanges().forEach(change -> head.add(new Template(change)));
         addEffectCreations(head);
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
@@ -414,6 +425,7 @@ final class DirectoryState {
                     }
                 }
                 case DeletedCreations deleted -> deleted.keys().forEach(effectCreations::addDeletedKey);
+                case Template template -> templates.applyChange(template.change());
                 case Code code -> codes.addCode(code.code());
                 case Header header -> {
                     term = header.term();

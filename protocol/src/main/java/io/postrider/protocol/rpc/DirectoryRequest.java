@@ -7,6 +7,7 @@ import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxParams;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
@@ -17,7 +18,7 @@ public sealed interface DirectoryRequest extends Request {
     /** Returns the least role that may make this request. */
     default Role getRequiredRole() {
         return switch (this) {
-            case LookUp _, AllocateGeneration _ -> Role.DEVICE;
+            case LookUp _, AllocateGeneration _, CreateFromTemplate _ -> Role.DEVICE;
             case ListNames _,
                     ListTombstones _,
                     Create _,
@@ -26,6 +27,8 @@ public sealed interface DirectoryRequest extends Request {
                     ListLostNames _,
                     ReleaseLostNames _,
                     ResumeDirectory _,
+                    PutTemplate _,
+                    ListTemplates _,
                     FenceNames _,
                     FenceGlob _ -> Role.OPERATOR;
             case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _, CheckRepeat _ -> Role.NODE;
@@ -82,6 +85,27 @@ public sealed interface DirectoryRequest extends Request {
      * @param lastToken that of the latest creation. While the directory has its outcome, it has all later ones.
      */
     record CreationTicket(long term, long deletionCount, long lastToken) {}
+
+    /**
+     * Like {@link Create}, for names whose lookup has returned {@code templateVersion}.
+     *
+     * @param site that of the sender, or empty
+     */
+    @Tag(235)
+    record CreateFromTemplate(
+            long token,
+            List<String> names,
+            long templateVersion,
+            String site,
+            @Nullable CreationTicket ticket) implements DirectoryRequest {}
+
+    /** Sets or removes the template of {@code glob}, unless that has had a later {@code version}. Answered with {@code Done}. */
+    @Tag(236)
+    record PutTemplate(String glob, @Nullable MailboxTemplate template, long version) implements DirectoryRequest {}
+
+    /** Answered with {@code Templates}. */
+    @Tag(237)
+    record ListTemplates() implements DirectoryRequest {}
 
     /** Answered with a {@code Generation} above all earlier ones. */
     @Tag(44)

@@ -2,6 +2,7 @@ package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MailboxTemplate;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,15 +57,29 @@ public sealed interface DirectoryResponse extends Response {
     record Tombstones(List<DirectoryRequest.Tombstone> tombstones, List<String> evictedDestinations)
             implements DirectoryResponse {}
 
+    /** In the order of their precedence. */
+    @Tag(235)
+    record Templates(List<MailboxTemplate> templates) implements DirectoryResponse {}
+
     /**
      * Usually one component is non-null. Both are if the name is reserved and its shard has not responded. Neither is if an
      * earlier attempt created the mailbox and it has been deleted.
      *
      * @param existed in the answer to a creation, whether the name was in use, so that the request created nothing
      * @param isLost whether a forced recovery has lost the mailbox at {@code location}
+     * @param templateVersion in the answer to a lookup of a missing name, that of its template, or 0
      */
     record NameResult(
-            @Nullable MailboxLocation location, @Nullable Failure failure, boolean existed, boolean isLost) {
+            @Nullable MailboxLocation location,
+            @Nullable Failure failure,
+            boolean existed,
+            boolean isLost,
+            long templateVersion) {
+        public NameResult(
+                @Nullable MailboxLocation location, @Nullable Failure failure, boolean existed, boolean isLost) {
+            this(location, failure, existed, isLost, 0);
+        }
+
         public NameResult(@Nullable MailboxLocation location, @Nullable Failure failure, boolean existed) {
             this(location, failure, existed, false);
         }

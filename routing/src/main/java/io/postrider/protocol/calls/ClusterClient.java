@@ -25,6 +25,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RecordedEffects;
@@ -118,6 +119,24 @@ public class ClusterClient {
     public final CompletableFuture<Void> createMailboxes(List<MailboxSpec> specs) {
         List<MailboxSpec> copy = List.copyOf(specs);
         return runner.runCall("createMailboxes", options, call -> placements.createMailboxes(call, copy));
+    }
+
+    /** Replaces the template with the same glob. Existing mailboxes do not change. */
+    public final CompletableFuture<Void> setMailboxTemplate(MailboxTemplate template) {
+        return runner.runCall(
+                "setMailboxTemplate",
+                options,
+                call -> TemplateCalls.putTemplate(router, call, template.getGlob(), template));
+    }
+
+    public final CompletableFuture<Void> removeMailboxTemplate(String glob) {
+        return runner.runCall(
+                "removeMailboxTemplate", options, call -> TemplateCalls.putTemplate(router, call, glob, null));
+    }
+
+    /** Returns the templates in the order of their precedence. */
+    public final CompletableFuture<List<MailboxTemplate>> listMailboxTemplates() {
+        return runner.runCall("listMailboxTemplates", options, call -> TemplateCalls.listTemplates(router, call));
     }
 
     /** Unless {@code force}, waits for accepted messages and effects, and fails instead of discarding a message or dead letter. */

@@ -45,6 +45,7 @@ import io.postrider.routing.sending.Witnesses;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,7 @@ public final class Router implements ClusterAccess {
         locator = new Locator(
                 loop,
                 new DirectoryMonitor(loop, directory),
+                shards::callUntilAvailable,
                 new SiteLookup(loop, shards, topology),
                 topology,
                 self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
@@ -281,6 +283,12 @@ public final class Router implements ClusterAccess {
                 site,
                 shardId,
                 placement -> callback.accept(new SiteLoads(placement.listPackLoads(shardId), placement.listLoads())));
+    }
+
+    @Override
+    public Cancellable chooseShards(
+            Target target, int count, Consumer<IntSupplier> onResolved, Consumer<Failure> onFailed) {
+        return targets.resolveTarget(target, count, placement -> onResolved.accept(placement::assignShard), onFailed);
     }
 
     @Override

@@ -171,7 +171,7 @@ public final class SendChannel extends MailboxTracker
             requestChannelId(owner.getOpenOperation(id));
             return;
         }
-        pendingStep = context.locator.lookUpName(getName(), result -> {
+        pendingStep = context.locator.lookUpOrCreate(getName(), site, result -> {
             MailboxLocation location = result.location();
             if (location == null) {
                 retryOrFail(Objects.requireNonNull(result.failure()), () -> startOpening(owner));

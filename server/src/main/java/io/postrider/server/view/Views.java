@@ -13,9 +13,11 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.SiteTraffic;
 import io.postrider.protocol.rpc.ClusterResponse;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The client's results in the shapes that {@code postrider.d.ts} declares. */
 public final class Views {
+    /** The site of a template that stands for that of the sender. */
+    public static final String SENDER_SITE = "sender";
+
     private Views() {}
 
     public static Map<String, @Nullable Object> describeNode(NodeStatus node) {
@@ -101,6 +106,18 @@ public final class Views {
 
     public static Object describeMove(MailboxMove move) {
         return createObject("name", move.name(), "site", move.target().site());
+    }
+
+    public static Map<String, @Nullable Object> describeTemplate(MailboxTemplate template) {
+        return createObject(
+                "glob",
+                template.getGlob(),
+                "site",
+                template.isAtSenderSite()
+                        ? SENDER_SITE
+                        : template.spec().target().site(),
+                "groups",
+                template.spec().groups().stream().map(GroupSpec::name).toList());
     }
 
     public static @Nullable Object describeRebalancing(ClusterResponse.Rebalancing status) {

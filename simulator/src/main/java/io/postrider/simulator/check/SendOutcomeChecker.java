@@ -53,6 +53,8 @@ final class SendOutcomeChecker extends Checker {
                 mayBeDeleted || cluster.getSpec().canExpireChannelWithin(history.getNowMs() - stream.openedAtMs);
             case SENDER_FENCED -> mayBeFenced(stream.sender);
             case VETOED -> cluster.getHandlers().hasVetoed();
+            // TemplateActions checks the cause of a template's refusal.
+            case INVALID_ARGUMENT, LIMIT_EXCEEDED -> mayBeDeleted && history.templateNames.contains(stream.mailbox);
             default -> false;
         };
         require(isJustified, () -> stream + " to " + stream.mailbox + " failed without a cause: " + failure);

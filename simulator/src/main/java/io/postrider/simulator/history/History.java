@@ -41,6 +41,9 @@ public final class History {
     public final List<SenderHistory> senders = new ArrayList<>();
     public final Map<Long, MailboxHistory> mailboxes = new LinkedHashMap<>();
 
+    /** The names that may have had a template. */
+    public final Set<String> templateNames = new HashSet<>();
+
     /** The group names for which a call or a committed effect has requested a forced detach. */
     public final Set<String> forcedDetachNames = new HashSet<>();
 

@@ -65,8 +65,7 @@ final class CallTracker {
         var _ = future.handle((_, _) -> scheduler.scheduleMs(0, task));
     }
 
-    private void checkError(
-            String call, Throwable error, @Nullable MailboxHistory expected, List<ErrorCode> expectedCodes) {
+    void checkError(String call, Throwable error, @Nullable MailboxHistory expected, List<ErrorCode> expectedCodes) {
         if (!(error instanceof PostriderException exception) || exception.getCode() == ErrorCode.INTERNAL) {
             throw new AssertionError(call + " threw " + error, error);
         }

@@ -22,7 +22,9 @@ import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.MailboxHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +40,7 @@ final class GroupFactory implements HistoryListener {
     private final SimulatedCluster cluster;
     private final History history;
     private final List<Origin> origins = new ArrayList<>();
+    private final Set<Origin> templateOrigins = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** {@code run} is null for the request of a client. */
     private record Origin(
@@ -77,6 +80,14 @@ final class GroupFactory implements HistoryListener {
             }
         }
         return new MailboxSpec(name, drawTarget().withSurvivesSite(survivesSite(name)), groups, null);
+    }
+
+    /** Unlike a creation, a template takes effect any number of times. */
+    MailboxSpec defineTemplate(String name) {
+        MailboxSpec spec = defineMailbox(name, null);
+        spec.groups().forEach(group -> templateOrigins.add(getOrigin(group)));
+        // A sender waits while a fixed target has no live node, which may be forever.
+        return new MailboxSpec(name, Target.ANY.withSurvivesSite(survivesSite(name)), spec.groups(), null);
     }
 
     /** It depends only on the name, so that a repeated creation does not conflict. */
@@ -161,7 +172,7 @@ final class GroupFactory implements HistoryListener {
                 !origin.refusedNames().contains(group.mailbox.name) || !isRetained(origin),
                 () -> group + " was attached after its request was refused");
         boolean isRepeated = origin.isCreation()
-                ? !origin.attachedTo().isEmpty()
+                ? !origin.attachedTo().isEmpty() && !templateOrigins.contains(origin)
                 : origin.attachedTo().contains(group.mailbox) && isRetained(origin);
         checked.require(
                 run == null ? Property.OPERATIONS : Property.P3,

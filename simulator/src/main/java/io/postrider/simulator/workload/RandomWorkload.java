@@ -43,6 +43,7 @@ public final class RandomWorkload {
     private final HistoryReader historyReader;
     private final ReplayActions replays;
     private final SinkActions sinks;
+    private final TemplateActions templates;
     private final List<Subscriber> subscribers = new ArrayList<>();
 
     /** The calls that unblock mailboxes at the end are independent of the calls that wait for those mailboxes. */
@@ -66,6 +67,7 @@ public final class RandomWorkload {
         historyReader = new HistoryReader(checked, calls);
         replays = new ReplayActions(checked, calls, groups);
         sinks = new SinkActions(checked, calls);
+        templates = new TemplateActions(checked, calls, groups);
         actions = new ActionMix(cluster);
         devices = new Devices(checked, profile);
         devices.addActions(actions);
@@ -114,6 +116,10 @@ public final class RandomWorkload {
                 4,
                 () -> drawOperator().replayDeadLetters(drawSelector(), scheduler.drawChance(0.5)));
         actions.addOptionalAction("setRebalancing", 1, () -> setRebalancing(scheduler.drawChance(0.8)));
+        actions.addOptionalAction(
+                "setMailboxTemplate", 3, () -> templates.setTemplate(drawOperator().client, drawMailbox()));
+        actions.addOptionalAction(
+                "removeMailboxTemplate", 1, () -> templates.removeTemplate(drawOperator().client, drawMailbox()));
         actions.addOptionalAction("setLimits", 2, this::changeLimits);
         actions.addOptionalAction("deleteDeadLetters", 1, () -> drawOperator().deleteDeadLetters(drawSelector()));
         actions.addOptionalAction(

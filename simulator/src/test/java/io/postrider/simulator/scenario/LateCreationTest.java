@@ -11,6 +11,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -23,6 +24,7 @@ import io.postrider.simulator.environment.Endpoint;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -60,6 +62,36 @@ class LateCreationTest {
         }
 
         callDirectory(heldRequests.getFirst());
+        scenario.scheduler.runFor(1000);
+
+        assertThat(hasMailbox()).isFalse();
+    }
+
+    @Test
+    void lateCopiesOfASendersRequestCannotFollowADeletion() {
+        scenario.cluster.await(client.operations()
+                .setMailboxTemplate(new MailboxTemplate(new MailboxSpec("r*", Target.ANY, List.of(), null), false)));
+        scenario.cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request()
+                            instanceof DirectoryRequest.CreateFromTemplate request) {
+                heldRequests.add(request);
+            }
+            return true;
+        });
+        SendStream stream = scenario.openSender("device").getStream("rig");
+        stream.sendMessage(100);
+        scenario.waitUntilAnswered(stream);
+        scenario.cluster.await(client.operations().deleteMailbox(Selector.of("rig"), true));
+
+        assertThat(heldRequests).hasSize(2);
+        for (Request held : List.copyOf(heldRequests)) {
+            DirectoryRequest.CreateFromTemplate request = (DirectoryRequest.CreateFromTemplate) held;
+            callDirectory(request);
+            // The directory has no outcome for a copy that it has never received.
+            callDirectory(new DirectoryRequest.CreateFromTemplate(
+                    request.token() + 1, request.names(), request.templateVersion(), request.site(), request.ticket()));
+        }
         scenario.scheduler.runFor(1000);
 
         assertThat(hasMailbox()).isFalse();
