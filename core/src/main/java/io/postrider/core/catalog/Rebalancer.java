@@ -5,6 +5,8 @@ import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.MailboxMove;
+import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one rebalancing policy for one term of the catalog's leader. Each round collects the best moves of all data shards
- * and starts them at the policy's rate. See journal/design/rebalancing.md.
+ * and starts them at the policy's rate. A round without such moves levels the shards of each site. See journal/design/rebalancing.md.
  */
 final class Rebalancer {
     private static final int MAX_PATTERN_COUNT = 100;
@@ -108,18 +110,46 @@ final class Rebalancer {
                 cooldowns.listExcludedNames(loop.getNanoTime()),
                 countMoves(getRoundIntervalMs()));
         List<MoveGain> gains = new ArrayList<>();
+        SiteLeveling leveling = new SiteLeveling();
         int[] remainingCount = {shards.size()};
-        scheduleStep(TIMEOUT_MS, () -> startMoves(gains));
+        scheduleStep(TIMEOUT_MS, () -> startMoves(gains, leveling));
         for (ShardRecord shard : shards) {
             steps.add(router.callShard(shard.shardId(), request, response -> {
                 if (response instanceof DataResponse.Gains found) {
                     gains.addAll(found.gains());
+                    addLoad(leveling, shard, found);
                 }
                 if (gains.size() > 2 * MAX_ROUND_MOVES) {
                     keepBest(gains);
                 }
                 if (--remainingCount[0] == 0) {
-                    scheduleStep(0, () -> startMoves(gains));
+                    scheduleStep(0, () -> startMoves(gains, leveling));
+                }
+            }));
+        }
+    }
+
+    /** Only a shard that its active primary owner leads stays at its site. */
+    private void addLoad(SiteLeveling leveling, ShardRecord shard, DataResponse.Gains found) {
+        NodeRecord owner = state.findNode(shard.goal().ownerId());
+        ShardLoad load = found.load();
+        if (load != null
+                && owner != null
+                && owner.isActive()
+                && owner.getInfo().id() == found.leaderId()
+                && !owner.getInfo().isSecondary()) {
+            leveling.addShard(
+                    new SiteLeveling.Scope(owner.getInfo().site(), ShardIds.isCrossSiteShard(shard.shardId())), load);
+        }
+    }
+
+    private void levelSites(SiteLeveling leveling, int maxCount) {
+        for (SiteLeveling.Transfer transfer : leveling.planTransfers(policy.minGain(), maxCount)) {
+            Request request =
+                    new DataRequest.ShareMailboxes(policy.patterns(), transfer.destination(), transfer.mailboxCount());
+            steps.add(router.callShard(transfer.sourceShardId(), request, response -> {
+                if (response instanceof DataResponse.Shared shared) {
+                    moveCount += shared.startedCount();
                 }
             }));
         }
@@ -131,10 +161,13 @@ final class Rebalancer {
                 .clear();
     }
 
-    private void startMoves(List<MoveGain> gains) {
+    private void startMoves(List<MoveGain> gains, SiteLeveling leveling) {
         keepBest(gains);
         boolean hasMore = gains.size() == countMoves(getRoundIntervalMs());
         gains.removeIf(gain -> !cooldowns.admitMove(gain.mailbox(), loop.getNanoTime()));
+        if (gains.isEmpty() && !hasMore) {
+            levelSites(leveling, countMoves(getRoundIntervalMs()));
+        }
         moveBatch(gains, hasMore);
     }
 

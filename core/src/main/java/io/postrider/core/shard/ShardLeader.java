@@ -195,7 +195,15 @@ final class ShardLeader implements ShardListener {
                 leadership.propose(new Command.TrimHistory(trim.trims()), 0, responder);
             case DataRequest.QueryMove query -> moves.onQuery(query, responder);
             case DataRequest.RestoreReservation restore -> arrivals.onRestoreReservation(restore, responder);
-            case DataRequest.FindGains find -> new GainScan(leadership, find, responder).scanMailboxes();
+            case DataRequest.FindGains find ->
+                new GainScan(
+                                leadership,
+                                find,
+                                gains -> responder.accept(new DataResponse.Gains(
+                                        gains, leadership.context.node().id(), balancer.getLatestLoad())))
+                        .scanMailboxes();
+            case DataRequest.ShareMailboxes share ->
+                responder.accept(new DataResponse.Shared(balancer.shareMailboxes(share)));
             case DataRequest.QueryMailbox _,
                     DataRequest.ReclaimNames _,
                     DataRequest.Reconcile _,

@@ -3,7 +3,7 @@ package io.postrider.protocol.model;
 import java.util.List;
 
 /**
- * Makes the cluster move mailboxes to the sites that send to them.
+ * Makes the cluster move mailboxes to the sites that send to them, and to the shards of their site that have few.
  *
  * @param patterns the names and globs of the mailboxes that may move
  * @param maxMovesPerMinute the limit for the whole cluster

@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
@@ -236,6 +237,10 @@ public sealed interface DataRequest extends Request {
     @Tag(12)
     record FindGains(RebalancingPolicy policy, List<String> liveSites, List<String> excludedNames, int maxCount)
             implements DataRequest {}
+
+    /** Nodes only. Starts moves of up to {@code maxCount} mailboxes that match {@code patterns}. Answered with {@code Shared}. */
+    @Tag(115)
+    record ShareMailboxes(List<String> patterns, ShardLoad destination, int maxCount) implements DataRequest {}
 
     /** Nodes only. Answered with {@code Done} if the leader has heap for new mailboxes. */
     @Tag(11)

@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.ShardLoad;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
@@ -116,8 +117,13 @@ public sealed interface DataResponse extends Response {
     @Tag(245)
     record FoundNames(List<DirectoryRequest.NamedLocation> entries) implements DataResponse {}
 
+    /** {@code load} is null in the first second of the term of the node {@code leaderId}. */
     @Tag(18)
-    record Gains(List<MoveGain> gains) implements DataResponse {}
+    record Gains(
+            List<MoveGain> gains, long leaderId, @Nullable ShardLoad load) implements DataResponse {}
+
+    @Tag(115)
+    record Shared(int startedCount) implements DataResponse {}
 
     @Tag(30)
     record PromiseQueries(List<PromiseQuery> queries) implements DataResponse {}

@@ -18,6 +18,9 @@ public final class PlacementRule {
     /** Above this load of a leader's machine, the tail latency rises steeply. */
     public static final int MAX_BUSY_PERCENT = 70;
 
+    /** A machine with this load has room for a busy mailbox. */
+    public static final int SETTLED_PERCENT = 60;
+
     /** From this load, a machine delays its messages by hundreds of milliseconds. */
     static final int SATURATED_PERCENT = 85;
 
@@ -54,6 +57,10 @@ public final class PlacementRule {
     /** Returns the load that would delay messages as much as the machine's other traits do. Steal time comes in long pauses, so it counts twice. */
     public static int computePenaltyPercent(ShardLoad load) {
         return load.stealPercent() + (load.isPacked() && load.hasLocalClients() ? LOCAL_CLIENT_PENALTY_PERCENT : 0);
+    }
+
+    public static boolean hasSpareCapacity(ShardLoad load) {
+        return new ShardUsage(load).predictPercent(0) < SETTLED_PERCENT;
     }
 
     /** Returns the highest load at which one of {@code candidates} may get an ordinary mailbox. */

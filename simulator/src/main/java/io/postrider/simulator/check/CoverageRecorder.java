@@ -33,6 +33,8 @@ record CoverageRecorder(Scheduler scheduler, Coverage coverage)
             } else if (response.response() instanceof DataResponse.Gains found
                     && !found.gains().isEmpty()) {
                 coverage.count("gain for the rebalancer");
+            } else if (response.response() instanceof DataResponse.Shared shared && shared.startedCount() > 0) {
+                coverage.count("mailboxes shared for a rebalancing policy");
             }
         }
         return true;

@@ -4,6 +4,7 @@ import static io.postrider.routing.placement.PlacementRule.ACTIVE_SHARD_PERCENT;
 import static io.postrider.routing.placement.PlacementRule.MARGIN_PERCENT;
 import static io.postrider.routing.placement.PlacementRule.MAX_BUSY_PERCENT;
 import static io.postrider.routing.placement.PlacementRule.MAX_PACKED_MAILBOX_COUNT;
+import static io.postrider.routing.placement.PlacementRule.SETTLED_PERCENT;
 
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.ShardLoad;
@@ -16,12 +17,9 @@ import java.util.stream.Collectors;
 
 /**
  * Plans the moves of one leader's mailboxes within its site, so that the fewest shards are active with which each machine stays
- * within {@link #SETTLED_PERCENT}. If that is impossible, it lowers the highest load. See journal/design/divisible-load.md.
+ * within {@link PlacementRule#SETTLED_PERCENT}. If that is impossible, it lowers the highest load. See journal/design/divisible-load.md.
  */
 final class BalancePlanner {
-    /** A machine with this load has room for a busy mailbox. */
-    static final int SETTLED_PERCENT = MAX_BUSY_PERCENT - 2 * MARGIN_PERCENT;
-
     private static final int MIN_GAIN_PERCENT = 2 * MARGIN_PERCENT;
 
     /** The cost of a message differs by this factor between machines. */
@@ -86,6 +84,21 @@ final class BalancePlanner {
         return destinations.isEmpty()
                 ? List.of()
                 : moveAllMailboxes(PlacementRule.findLeastBusy(destinations, addedPercent));
+    }
+
+    /** Takes mailboxes evenly from the order of their costs, as long as the destination will not have to give them back. */
+    List<Command.Relocate> planSharing(ShardLoad destinationLoad, int maxCount) {
+        ShardUsage destination = new ShardUsage(destinationLoad);
+        List<Command.Relocate> relocations = new ArrayList<>();
+        int count = Math.min(maxCount, costs.size());
+        for (int index = 1; index <= count; index++) {
+            MailboxCost cost = costs.get((int) ((long) index * costs.size() / count) - 1);
+            if (destination.predictPercent(cost.percent()) <= SETTLED_PERCENT) {
+                destination.addMailbox(cost.percent());
+                relocations.add(new Command.Relocate(cost.mailboxId(), destination.getShardId()));
+            }
+        }
+        return relocations;
     }
 
     /** Returns the part of a typical core that {@code plan} takes from the source. */

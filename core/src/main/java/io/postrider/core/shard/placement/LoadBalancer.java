@@ -3,6 +3,7 @@ package io.postrider.core.shard.placement;
 import static io.postrider.routing.placement.PlacementRule.ACTIVE_SHARD_PERCENT;
 import static io.postrider.routing.placement.PlacementRule.MARGIN_PERCENT;
 import static io.postrider.routing.placement.PlacementRule.MAX_BUSY_PERCENT;
+import static io.postrider.routing.placement.PlacementRule.SETTLED_PERCENT;
 
 import io.postrider.core.context.PlacementSettings;
 import io.postrider.core.mailbox.Mailbox;
@@ -10,6 +11,8 @@ import io.postrider.core.shard.placement.BalancePlanner.MailboxCost;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.ShardLoad;
+import io.postrider.protocol.model.Glob;
+import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess.SiteLoads;
 import java.util.ArrayDeque;
@@ -17,13 +20,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides when a leader plans moves of its mailboxes with {@link BalancePlanner}, and how much load its machine demands. */
 public final class LoadBalancer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoadBalancer.class);
-    private static final int OVERLOAD_PERCENT = BalancePlanner.SETTLED_PERCENT + MARGIN_PERCENT;
+    private static final int OVERLOAD_PERCENT = SETTLED_PERCENT + MARGIN_PERCENT;
 
     /** The delay after a round doubles up to this many times, in case the moves do not help. */
     private static final int MAX_BACKOFF_EXPONENT = 5;
@@ -45,6 +49,7 @@ public final class LoadBalancer {
     private final ArrayDeque<LoadSample> samples = new ArrayDeque<>();
 
     private Cancellable probe = Cancellable.NONE;
+    private @Nullable ShardLoad latestLoad;
     private long nextReliefMs;
     private long nextMergeMs;
     private long lastRoundMs;
@@ -66,6 +71,7 @@ public final class LoadBalancer {
     /** Call it about once per second, with the load of the machine in the last one. */
     public void balanceLoad(ShardLoad load, int latestPercent) {
         long nowMs = leadership.getMonotonicMs();
+        latestLoad = load;
         addSample(takeSample(latestPercent));
         slowdown.addSample(latestPercent, !relocations.isEmpty(), nowMs);
         // A busy mailbox may leave again within seconds, and moving others for it would only add load.
@@ -97,6 +103,28 @@ public final class LoadBalancer {
     /** Returns whether the shard has just had {@code minActiveRate} messages per second. */
     public boolean isShardActive() {
         return leadership.getMonotonicMs() < activeUntilMs;
+    }
+
+    public @Nullable ShardLoad getLatestLoad() {
+        return latestLoad;
+    }
+
+    /** Returns the number of moves that it has started for a rebalancing policy. */
+    public int shareMailboxes(DataRequest.ShareMailboxes request) {
+        if (latestLoad == null
+                || !relocations.isEmpty()
+                || request.destination().shardId() == latestLoad.shardId()) {
+            return 0;
+        }
+        List<Glob> globs = request.patterns().stream().map(Glob::new).toList();
+        List<Command.Relocate> plan = createPlanner(
+                        latestLoad, 1, mailbox -> globs.stream().anyMatch(glob -> glob.matchesName(mailbox.name)))
+                .planSharing(request.destination(), request.maxCount());
+        if (!plan.isEmpty()) {
+            probe.cancel();
+            startRelocations(latestLoad, plan);
+        }
+        return plan.size();
     }
 
     private LoadSample takeSample(int cpuPercent) {

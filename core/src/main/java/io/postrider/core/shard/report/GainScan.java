@@ -5,8 +5,6 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.rpc.DataRequest;
-import io.postrider.protocol.rpc.DataResponse;
-import io.postrider.protocol.rpc.Response;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -21,7 +19,7 @@ public final class GainScan {
 
     private final Leadership leadership;
     private final DataRequest.FindGains request;
-    private final Consumer<Response> responder;
+    private final Consumer<List<MoveGain>> onDone;
     private final List<Glob> globs;
     private final Set<String> liveSites;
     private final Set<String> excludedNames;
@@ -29,10 +27,10 @@ public final class GainScan {
     /** The best gains so far, smallest first. */
     private final PriorityQueue<MoveGain> gains = new PriorityQueue<>(MoveGain.LARGEST_FIRST.reversed());
 
-    public GainScan(Leadership leadership, DataRequest.FindGains request, Consumer<Response> responder) {
+    public GainScan(Leadership leadership, DataRequest.FindGains request, Consumer<List<MoveGain>> onDone) {
         this.leadership = leadership;
         this.request = request;
-        this.responder = responder;
+        this.onDone = onDone;
         globs = request.policy().patterns().stream().map(Glob::new).toList();
         liveSites = new HashSet<>(request.liveSites());
         excludedNames = new HashSet<>(request.excludedNames());
@@ -46,7 +44,7 @@ public final class GainScan {
         if (mailboxes.hasNext()) {
             leadership.schedule(1, this::scanMailboxes);
         } else {
-            responder.accept(new DataResponse.Gains(List.copyOf(gains)));
+            onDone.accept(List.copyOf(gains));
         }
     }
 
