@@ -1,3 +1,60 @@
 # Divisible load
 
+## Problem
+
+At [full size](../measurements/time-budget-one-timer-mechanism.md), a few saturated machines decided the p99 while moving. Two mechanisms answered a busy machine. The [ranking](leader-ranking.md)
+passed the whole shard on after two saturated seconds, which is how long a hot mailbox stays, and the next machine was often as slow. The [balancer](packing.md) moved 5 to 14 of 1,000 mailboxes,
+because it knew only the cost of messages. Leaders changed nine times per 100 machines and minute.
+
+## Design
+
+Load never changes a leader. A leader whose machine has been above 65% in each of five seconds plans moves of its mailboxes: the fewest active shards with which each machine stays within 60%,
+and otherwise the lowest highest load. It acts if that gains 10 points. Delegation, the claims of named machines and the scan for the node's own CPU time are deleted.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| How does a whole shard's load leave? | Its mailboxes move, in about 3 s | A transfer. The old leader then has no shard, so it cannot take a part when the new one is slow too. |
+| Several shards per site that are cheap to pass on? | Not built | Each active shard costs its leader 20 points and each follower 5. |
+| What does a mailbox cost? | 2 us per message, its handlers' time, and 0.25 ms per request for it alone | 3 us and 0.4 ms, in the first run. A hot mailbox added 12 to 15 points to a packed leader, where the model said 23. |
+| Which load does a caller see? | The higher of the mean and the last second | The mean over 8 s, which shows a quarter of the devices that arrived 2 s ago |
+| How slow is a machine? | Steal time counts twice. A leader also measures how much load left with its mailboxes. | Timing a fixed computation; see below. Without the measurement, mailboxes alternated between two slow machines in the simulator. |
+| Does a cheap mailbox avoid a busy shard? | Only above 85% | From 70%: one visitor activated a shard on the devices' machine. |
+| Does ordinary load leave before a hot mailbox arrives? | No | Where a site has an idle machine, the hot mailbox goes there. Elsewhere a split frees under 5 points. |
+| A site that packed on its devices' machine | The same rule moves it, and local clients count 10 points. | Detecting a client that has not connected to its own node. Its topology may predate that node. |
+| A new machine, if no leader needs relief | A rebalancing policy levels the shards of machines with several cores, at its rate. | Always: every join would run `onArrival` for a share of all mailboxes. |
+
+## Measurements
+
 The question for the cluster: what makes a machine slow, and do moves of mailboxes alone relieve it sooner and more stably than changes of leader?
+
+160 one-core machines in 64 sites, at `--rate 742000 --hot-mailboxes 3 --mailboxes 64000 --moves-per-minute 1600`, 60 s after 45 s, one run each on the same machines. Both were exact.
+The hosts took 9 to 11 points on average. One hot mailbox's sender had a machine that was 100% busy with a third of the others' packets, and **did not sustain its load in either run**, so the p99s say nothing.
+
+| | Transfers (6c7b2205) | Moves, before the corrections below |
+|---|--:|--:|
+| Elections; transfers among them | 23; 16 | 6; 3 |
+| Rounds of balancing | 4 | 35 |
+| Mean load, with steal | 49.6 | 52.0 |
+| The two slowest moves of the other senders, in milliseconds | 1,507; 1,469, both during changes of leader | 623; 473 |
+
+The remaining elections followed a leader's silence, on machines with 40% of steal time and more.
+
+**Slow machines are those with steal time.** A fixed loop took 240 to 350 us on nearly all machines, whatever their load. Steal time was up to 49 points over the minute, and nearly as high on idle machines
+as on leaders, so it adds to a machine's load and does not multiply it. Arrivals of busy rigs on leaders with 38 to 53 points of it took 255 to 623 ms, against about 40 elsewhere.
+
+**A split rarely helps.** Loads are without steal time, from 6 s before a round to 4 to 12 s after it.
+
+| Round | Source | Destination |
+|---|---|---|
+| All mailboxes move | From about 50 to 25 | An idle machine: from about 20 to 55, and 65 to 75 during the moves |
+| The 6 to 34 costliest move | Falls by 0 to 5 | Rises by 15 to 28 |
+
+The source then follows a second active shard, and its own batches get smaller as it gets time. The planner now charges both, so it splits only for the work of messages and handlers.
+
+**The devices' machine is a bad destination.** Six of seven hot mailboxes that arrived there had a highest latency of 118 to 279 ms, although it stayed below 75%. A shard also counted as active for 10 to 20 s
+after its traffic had left, which hid its fixed cost. That is now 2.5 s.
+
+## Wrong guesses
+
+- We expected the hundred remote mailboxes of a site to be the divisible part of its load, at 18 points.
+- We expected machines to differ in speed, and planned to time a computation on each node.

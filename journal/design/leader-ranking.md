@@ -1,5 +1,7 @@
 # One ranking for a shard's leader
 
+The criterion of load is superseded by [divisible-load.md](divisible-load.md).
+
 ## Problem
 
 Five classes decided who leads, each with its own query, thresholds and timers. On 499 machines, leadership moved 404 times in three minutes

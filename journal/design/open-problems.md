@@ -14,7 +14,6 @@
 - A script's `send` and `poll` have 50 to 80% of their earlier rate, and a quarter for arrays of small objects.
 - HTTP batches reached 81,000 to 135,000 messages/s, against 169,000 to 203,000 with an earlier commit and script. The two have not been compared directly.
 - A device machine saturates on small batches to many shards; see [the options](sender-fan-out.md). Set-up on 999 machines takes 40 s.
-- [Delegation](delegation.md) changed a leader 47 times in eleven minutes on 40 machines. A claim by a move to a named machine ends with the node's process.
 - A message waits up to 6 s if its own watchdog is overdue while another client is dead.
 
 ## Handlers

@@ -1,5 +1,7 @@
 # Packing and placement by cost
 
+The costs and the balancing are superseded by [divisible-load.md](divisible-load.md).
+
 ## Problem
 
 On one-core machines CPU time follows log entries and packets, not messages. Creations and moves spread a site's mailboxes over

@@ -1,7 +1,7 @@
 package io.postrider.core.context;
 
 /**
- * Tuning values for the cost of mailboxes and the balancing of a leader's load. See journal/design/packing.md.
+ * Tuning values for the cost of mailboxes and the balancing of a leader's load. See journal/design/divisible-load.md.
  *
  * @param messageCostNs the CPU time of a message on its leader's machine, without the handlers
  * @param requestCostNs the same for the packets and wake-ups of a request, on a one-core virtual machine
