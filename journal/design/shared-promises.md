@@ -19,14 +19,38 @@ An exact answer needs some message from each client in each tolerance, because a
 
 ## Design
 
-Each batch also carries a `SharedPromise` for all streams of its client, renewed every 50 ms. A stream that is over 100 ms behind is listed as an exception, so one lost shard does not stop the others' promises.
-A leader keeps them for 1 s. It adds all of them to at most one answer in 50 ms for each asking shard, with bounds for their ages.
+Each batch also carries a `SharedPromise` for all streams of its client, renewed every 25 ms. A stream that is over 50 ms behind is listed as an exception, so one lost shard does not stop the others' promises.
+A leader keeps them for 1 s, and adds them to an answer with bounds for their ages.
 
 - A promise without exceptions also covers a mailbox that has just arrived, which needed a query for each channel.
 - A promise whose age contradicts the channel's offset is not used. The query that follows aligns the clocks, so a relayed time never changes a clock.
-- A mailbox asks nobody until a promise is half a tolerance old. Until 250 ms before the limit ends, its shard then asks one client at a time. The direct query remains the fallback.
+- A shard asks one idle client at a time: every quarter of the tolerance, and every 20 ms once a promise is half a tolerance old. Shortly before the limit ends, it asks all that are still behind.
 
-## Wrong guess
+Two kinds of [blocked time](blocked-senders.md) also voided a client's promises for all its channels, so that each needed a query of its own. Neither can affect an idle channel.
 
-We expected the relayed promises alone to remove most queries. They removed none: a mailbox asked all its idle clients at once, so their promises also aged together.
-With one query at a time, `SharedPromiseTest` has 5.5 queries per shard and second with 8 idle clients and 5.2 with 40, against 12 and 60.
+| Block | Now |
+|---|---|
+| Any acknowledgement that took over 100 ms | It concerns only its own stream, and no channel for which the client has answered that it has nothing to deliver. |
+| A slow call of a thread that has never sent, such as a move | It is ignored. |
+
+## Gain
+
+[On 150 VMs](../measurements/census.md), a leader's queries fell from 69 to 15 a second, and its load by 5 points. **Most of that came from the blocks**; the relayed promises took the queries from 24 to 15.
+Their purpose is the long run, which only the simulator has shown. The table has queries per shard and second at a tolerance of 400 ms. No message was staged.
+
+| Shards; idle clients of each | Without relayed promises | With them |
+|---|--:|--:|
+| 4; 8 | 28 | 12 |
+| 4; 40 | 143 | 14 |
+| 12; 12 | Not run | 30 |
+| 12; 48 | Not run | 40 |
+
+Each client streams to only one shard there. The cost with 400 clients is not measured. Each idle channel also still costs its mailbox a step in each scan of its inputs, until it expires after 7 days.
+
+## Wrong guesses
+
+- We expected the relayed promises alone to remove most queries. In the simulator they removed none: a mailbox asked all its idle clients at once, so their promises also aged together.
+- On VMs they then removed only a fifth. A count of the queries' reasons showed that nearly all followed a block.
+- A fixed 250 ms were first reserved for the direct query, which left no time at the campaign's tolerance of 400 ms. The reserve now follows the measured duration.
+- A deferred query first waited for the mailbox's next message, which was then staged: 104 to 157 of 1,200 messages. A timer repeats it now.
+- A limit that was raised more often made a bulk delete stall in `StagedDeletionTest`. That was an older bug of paused mailboxes, which is fixed.
