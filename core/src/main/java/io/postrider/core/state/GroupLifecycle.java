@@ -308,8 +308,10 @@ final class GroupLifecycle {
             group.detachFailure = DetachFailure.SUSPENDED;
         }
         group.setDetachOffset(Group.NEVER);
-        // This group gets the messages that were kept for its successor.
+        if (!group.isShadow()) {
+// This group gets the messages that were kept for its successor.
         group.mailbox.released = ReleasedMessages.NONE;
+}
     }
 
     static byte @Nullable [] readDueMessage(Group group) {

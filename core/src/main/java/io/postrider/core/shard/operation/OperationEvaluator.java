@@ -343,8 +343,8 @@ public final class OperationEvaluator {
         if (group.error != null || group.hasCommitted(offset) || group.isSuccessor()) {
             return true;
         }
-        scheduler.requestCommit(group, offset);
-        return false;
+        // A replay commits when it leaves the history. A request now would make each of its tasks commit.
+ if (group.replay == null || !group.isAtReleasedEvent()) { scheduler.requestCommit(group, offset); } return false;
     }
 
     private static OperationResult readChannel(Mailbox mailbox, SenderIdentity sender, boolean returnsDigest) {
