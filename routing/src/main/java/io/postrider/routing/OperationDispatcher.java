@@ -1,6 +1,7 @@
 package io.postrider.routing;
 
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.DataRequest;
@@ -25,6 +26,9 @@ public final class OperationDispatcher {
 
     /** Keeps the leader's queue of moves filled. Larger batches would only delay its messages. */
     private static final int MAX_BATCHED_MOVE_COUNT = 250;
+
+    /** A replay is background work, so its start must not occupy the event loops of the replicas for long. */
+    private static final int MAX_BATCHED_REPLAY_COUNT = 50;
 
     private final Locator locator;
     private final OperationBatcher batcher;
@@ -74,8 +78,13 @@ public final class OperationDispatcher {
         Operation operation = call.getOperation();
         // The leader holds a response while any of its items waits, so each long poll gets a request of its own.
         boolean longPoll = operation instanceof Operation.Locate;
-        Object kind = longPoll ? call : operation.getClass();
+        Object kind = longPoll ? call : startsReplay(operation) ? ReplayOptions.class : operation.getClass();
         return batcher.addItem(new LaneKey(call.getShardId(), kind, call.isResumed()), call);
+    }
+
+    private static boolean startsReplay(Operation operation) {
+        return (operation instanceof Operation.AttachGroups attach && attach.replay() != null)
+                || (operation instanceof Operation.ReplaceGroup replace && replace.replay() != null);
     }
 
     private static boolean isLarge(Operation operation) {
@@ -106,6 +115,9 @@ public final class OperationDispatcher {
 
         @Override
         int getMaxBatchItems(LaneKey key) {
+            if (key.kind() == ReplayOptions.class) {
+                return MAX_BATCHED_REPLAY_COUNT;
+            }
             return key.kind() == Operation.Move.class ? MAX_BATCHED_MOVE_COUNT : super.getMaxBatchItems(key);
         }
 

@@ -205,6 +205,15 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
         return null;
     }
 
+    public boolean hasReplayingGroup() {
+        for (Group group : groups) {
+            if (group.isReplaying()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public @Nullable Group findSuspendedGroup() {
         for (Group group : groups) {
             if (group.error != null) {

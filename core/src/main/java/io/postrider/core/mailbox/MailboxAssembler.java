@@ -59,8 +59,10 @@ public final class MailboxAssembler {
             case MailboxPart.OutboxEntries entries ->
                 entries.entries().forEach(entry -> mailbox.getOrCreateOutbox().restore(internEntry(entry)));
             case MailboxPart.History history -> mailbox.history = new RetainedHistory(history.image());
-            case MailboxPart.GroupReplay replay ->
+            case MailboxPart.GroupReplay replay -> {
                 Objects.requireNonNull(mailbox.findGroup(replay.groupId())).replay = new Replay(replay.image());
+                mailbox.updatePendingStop();
+            }
             case MailboxPart.Log log -> {
                 mailbox.diagnostics = new Diagnostics(log.counters());
                 log.lines().forEach(mailbox.diagnostics::restoreLogLine);

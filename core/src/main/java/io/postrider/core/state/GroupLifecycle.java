@@ -309,9 +309,9 @@ final class GroupLifecycle {
         }
         group.setDetachOffset(Group.NEVER);
         if (!group.isShadow()) {
-// This group gets the messages that were kept for its successor.
-        group.mailbox.released = ReleasedMessages.NONE;
-}
+            // This group gets the messages that were kept for its successor.
+            group.mailbox.released = ReleasedMessages.NONE;
+        }
     }
 
     static byte @Nullable [] readDueMessage(Group group) {

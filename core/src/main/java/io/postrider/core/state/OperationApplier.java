@@ -12,7 +12,6 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +109,7 @@ final class OperationApplier {
                 yield OperationResult.COMPLETED;
             }
             case Operation.SetRetention set
-            when set.retention() == null && Arrays.stream(mailbox.groups).anyMatch(Group::isReplaying) ->
+            when set.retention() == null && mailbox.hasReplayingGroup() ->
                 new Failure(
                         ErrorCode.INVALID_ARGUMENT,
                         "a group of mailbox '" + mailbox.name

@@ -10,10 +10,13 @@ import io.postrider.protocol.client.DetachedGroup;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.client.WaitOptions;
+import io.postrider.protocol.history.ReplayOptions;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.RecordedEffect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -265,6 +268,49 @@ class GroupOperationsTest extends ClientFixture {
         sender.close().join();
 
         assertThat(awaitBriefcase(mailbox, "senders")).isEqualTo(List.of(Map.of("key", 1), mailbox));
+    }
+
+    @Test
+    void javaGroupReplaysTheHistoryWithItsTimers(@TempDir Path directory) throws IOException, InterruptedException {
+        Path source = Files.writeString(directory.resolve("Events.java"), """
+                import io.postrider.protocol.handler.*;
+                import java.util.*;
+
+                public class Events implements HandlerGroup<List<Object>> {
+                    public List<Object> createBriefcase(Object params) {
+                        return new ArrayList<>();
+                    }
+
+                    public void onMessage(HandlerMessage message, HandlerContext<List<Object>> context) {
+                        context.getBriefcase().add(message.getBody());
+                        if (message.getBody().equals(2)) {
+                            context.setTimer("silence", 1, false);
+                        }
+                    }
+
+                    public void onTimer(String name, HandlerContext<List<Object>> context) {
+                        context.getBriefcase().add(name);
+                        context.send("pager", name);
+                    }
+                }
+                """);
+        createMailbox(mailbox, defineGroup("sum", SUM_SOURCE, Map.of("step", 1)));
+        client.setRetention(selector, Retention.ofBytes(1 << 20)).join();
+        sendMessages(mailbox, 1, 2);
+        client.waitUntilHandled(selector).join();
+        // The timer must be due before the attach.
+        Thread.sleep(100);
+
+        GroupSpec events = PostriderClient.defineJavaGroup("events", source, "Events", Map.of());
+        client.attachGroup(selector, List.of(events), ReplayOptions.FROM_START).join();
+
+        assertThat(awaitBriefcase(mailbox, "events")).isEqualTo(List.of(1, 2, "silence"));
+        assertThat(client.listRecordedEffects(selector, "events")
+                        .join()
+                        .get(mailbox)
+                        .effects())
+                .map(RecordedEffect::mailbox)
+                .containsExactly("pager");
     }
 
     @Test

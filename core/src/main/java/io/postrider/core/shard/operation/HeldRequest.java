@@ -35,6 +35,7 @@ final class HeldRequest {
     private int finishedCount;
     private long responseBytes;
     private boolean holding;
+    private boolean awaitsReplay;
     private boolean answered;
 
     /** An operation on one mailbox. */
@@ -96,6 +97,11 @@ final class HeldRequest {
             }
         }
 
+        /** The caller would otherwise repeat thousands of waiting items for each one that finishes, for as long as the replay lasts. */
+        void recordReplayWait() {
+            awaitsReplay = true;
+        }
+
         private OperationResult getResult() {
             return isLogged && result instanceof OperationResult.NotHere notHere
                     ? new OperationResult.NotHere(notHere.hint(), true)
@@ -115,7 +121,7 @@ final class HeldRequest {
                             || result instanceof OperationResult.NotHere
                             || result instanceof OperationResult.Ticket
                     ? 0
-                    : MAX_HOLD_AFTER_RESULT_MS;
+                    : awaitsReplay ? MAX_HOLD_MS : MAX_HOLD_AFTER_RESULT_MS;
         }
     }
 

@@ -71,6 +71,9 @@ public final class OperationEvaluator {
             item.result = requestRetry(item, leadership.context.loop().getNanoTime());
         } else if (mailbox != null) {
             item.result = requestRetry(item, measureProgress(item, mailbox));
+            if (mailbox.history != null && mailbox.hasReplayingGroup()) {
+                item.recordReplayWait();
+            }
         }
     }
 
@@ -344,7 +347,10 @@ public final class OperationEvaluator {
             return true;
         }
         // A replay commits when it leaves the history. A request now would make each of its tasks commit.
- if (group.replay == null || !group.isAtReleasedEvent()) { scheduler.requestCommit(group, offset); } return false;
+        if (group.replay == null || !group.isAtReleasedEvent()) {
+            scheduler.requestCommit(group, offset);
+        }
+        return false;
     }
 
     private static OperationResult readChannel(Mailbox mailbox, SenderIdentity sender, boolean returnsDigest) {

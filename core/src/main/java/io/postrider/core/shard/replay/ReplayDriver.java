@@ -142,7 +142,10 @@ public final class ReplayDriver {
 
     private void updateGroup(Group group, Replay replay) {
         if (group.error != null || !group.isAtReleasedEvent()) {
-            removeGroup(group);
+            if (jobs.containsKey(group)) {
+                removeGroup(group);
+                scheduler.timers.scheduleTimers(group);
+            }
             return;
         }
         Job job = jobs.get(group);

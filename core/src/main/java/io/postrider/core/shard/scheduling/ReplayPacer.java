@@ -1,6 +1,7 @@
 package io.postrider.core.shard.scheduling;
 
-import io.postrider.core.context.ReplaySettings;
+import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.term.ShardCounters;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
@@ -14,26 +15,29 @@ final class ReplayPacer {
     /** A small replay ends before its first pause. */
     private static final long FREE_TIME_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private static final double INITIAL_DUTY = 0.05;
-
     /** A saturated machine still makes progress. */
-    private static final double MIN_DUTY = 0.02;
+    private static final double MIN_DUTY = 0.05;
 
     /** The measured load lags by half a second, so larger steps oscillate. */
     private static final double MAX_STEP = 0.2;
 
+    private static final double IDLE_STEP_FACTOR = 5;
+
     private final EventLoop loop;
+    private final ShardCounters counters;
     private final double targetIdleShare;
 
     /** The part of the time in which a batch runs. */
-    private double duty = INITIAL_DUTY;
+    private double duty = MIN_DUTY;
 
     private long adjustedAtNs;
+    private long acceptedCount;
     private long debtNs = -FREE_TIME_NS;
 
-    ReplayPacer(EventLoop loop, ReplaySettings settings) {
-        this.loop = loop;
-        targetIdleShare = settings.idlePercent() / 100.0;
+    ReplayPacer(Leadership leadership) {
+        loop = leadership.context.loop();
+        counters = leadership.counters;
+        targetIdleShare = leadership.context.settings().replay().idlePercent() / 100.0;
         adjustedAtNs = loop.getNanoTime();
     }
 
@@ -42,12 +46,17 @@ final class ReplayPacer {
         long nowNs = loop.getNanoTime();
         long elapsedNs = nowNs - adjustedAtNs;
         if (elapsedNs - durationNs >= RESTART_INTERVAL_NS) {
-            duty = INITIAL_DUTY;
+            duty = MIN_DUTY;
             debtNs = -FREE_TIME_NS;
             adjustedAtNs = nowNs;
         } else if (elapsedNs >= ADJUSTMENT_INTERVAL_NS) {
-            double surplus = loop.getPressureDelayNs() > 0 ? -1 : loop.getIdleCpuShare() / targetIdleShare - 1;
-            duty = Math.clamp(duty * (1 + MAX_STEP * Math.min(1, surplus)), MIN_DUTY, 1);
+            // Other programs may keep the machine busy. Without live messages, only a real shortage slows the replay.
+            boolean isLive = counters.acceptedMessages != acceptedCount;
+            acceptedCount = counters.acceptedMessages;
+            double surplus = loop.getPressureDelayNs() > 0
+                    ? -1
+                    : isLive ? loop.getIdleCpuShare() / targetIdleShare - 1 : IDLE_STEP_FACTOR;
+            duty = Math.clamp(duty * (1 + MAX_STEP * Math.min(isLive ? 1 : IDLE_STEP_FACTOR, surplus)), MIN_DUTY, 1);
             adjustedAtNs = nowNs;
         }
         // The start of a worker, or a pause of the process, is not the work of a batch.
