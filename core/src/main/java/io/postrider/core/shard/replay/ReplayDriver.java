@@ -394,6 +394,11 @@ public final class ReplayDriver {
         } else if (gap.reason() == HistoryGap.Reason.UNREACHABLE) {
             job.replay.unreachableGap = gap;
             postponeJob(job);
+        } else if (!read.isProbe) {
+            // The gap may extend beyond this window.
+            WindowRead probe = new WindowRead(job.group, read.cursor, createView(job), 0, WindowRead.PROBE);
+            job.read = probe;
+            reader.startReads(List.of(probe));
         } else {
             proposeStep(job, new Command.RecordGap(getPosition(job.group), gap));
         }

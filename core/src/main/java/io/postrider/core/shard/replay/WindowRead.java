@@ -17,6 +17,9 @@ import java.util.TreeMap;
 
 /** The read of one group's next events, from the shards that have archived them. Its offsets are those of readers. */
 final class WindowRead {
+    /** The {@code maxBytes} of a read that only asks each shard for its first run, in all the rest of the history. */
+    static final int PROBE = Integer.MAX_VALUE;
+
     final Group group;
 
     /** The inbox offset of the first event. */
@@ -24,6 +27,7 @@ final class WindowRead {
 
     final OffsetRange offsets;
     final long estimatedBytes;
+    final boolean isProbe;
 
     /** Whether the read ends where the inbox begins. */
     final boolean reachesInbox;
@@ -42,6 +46,8 @@ final class WindowRead {
     WindowRead(Group group, long cursor, RetainedHistory.View view, long minMs, int maxBytes) {
         this.group = group;
         this.cursor = cursor;
+        isProbe = maxBytes == PROBE;
+        long limitBytes = isProbe ? Long.MAX_VALUE : maxBytes;
         Mailbox mailbox = group.mailbox;
         long jump = mailbox.toReaderOffset(cursor) - cursor;
         long limitOffset = mailbox.findNextJump(cursor);
@@ -51,19 +57,19 @@ final class WindowRead {
         for (Span span : view.spans()) {
             if (span.endOffset() > endOffset
                     && endOffset < limitOffset
-                    && byteCount < maxBytes
+                    && byteCount < limitBytes
                     && spanOffset <= endOffset) {
                 long eventBytes = Math.ceilDiv(span.byteCount(), span.endOffset() - spanOffset);
                 long count = Math.min(
                         Math.min(span.endOffset(), limitOffset) - endOffset,
-                        Math.ceilDiv(maxBytes - byteCount, eventBytes));
+                        Math.ceilDiv(limitBytes - byteCount, eventBytes));
                 for (int shardId : span.shardIds()) {
                     addRange(
                             shardId,
                             new OffsetRange(endOffset + jump, endOffset + count + jump),
                             Math.max(minMs, span.minMs()),
                             span.maxMs(),
-                            count * eventBytes);
+                            isProbe ? 0 : count * eventBytes);
                 }
                 endOffset += count;
                 byteCount += count * eventBytes;
@@ -71,8 +77,8 @@ final class WindowRead {
             spanOffset = span.endOffset();
         }
         offsets = new OffsetRange(cursor + jump, endOffset + jump);
-        estimatedBytes = byteCount;
-        reachesInbox = endOffset == mailbox.inbox.getFirstOffset();
+        estimatedBytes = isProbe ? 0 : byteCount;
+        reachesInbox = !isProbe && endOffset == mailbox.inbox.getFirstOffset();
         pendingCount = rangesByShardId.size();
     }
 
