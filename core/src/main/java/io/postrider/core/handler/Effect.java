@@ -80,9 +80,9 @@ public sealed interface Effect {
     @Tag(9)
     record DetachGroup(String mailbox, String group, boolean force) implements Effect {}
 
-    /** The leader replaces the effects of a replayed task or of a shadow group with this one. */
+    /** The leader replaces the effects of a replayed task or of a shadow group with this one. The group then keeps {@code maxBytes} of effects. */
     @Tag(220)
-    record Recorded(RecordedEffects effects) implements Effect {}
+    record Recorded(RecordedEffects effects, long maxBytes) implements Effect {}
 
     /** Returns the form in which clients see {@code effect}, which must not concern a timer. */
     static RecordedEffect describeEffect(Effect effect, long offset, long nowMs) {

@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.heap.HeapLevel;
 import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.OffsetRange;
 import io.postrider.protocol.history.ReplayOptions;
@@ -21,7 +23,8 @@ public final class Replay {
 
     private static final int OBJECT_BYTES = 320;
     private static final int GAP_BYTES = 64;
-    private static final long SHARD_EFFECT_BYTES = 32L << 20;
+    private static final long MAX_SHARD_EFFECT_BYTES = 32L << 20;
+    private static final int HEAP_DIVISOR = 64;
     private static final long MIN_EFFECT_BYTES = 1 << 10;
     private static final long MAX_EFFECT_BYTES = 256 << 10;
 
@@ -118,9 +121,12 @@ public final class Replay {
                 listEffects());
     }
 
-    /** Returns the size of the effects that one group keeps in a shard with {@code mailboxCount} mailboxes. */
-    public static long computeEffectLimitBytes(int mailboxCount) {
-        return Math.clamp(SHARD_EFFECT_BYTES / mailboxCount, MIN_EFFECT_BYTES, MAX_EFFECT_BYTES);
+    /** Returns the size of the effects that the group may keep in a shard with {@code mailboxCount} mailboxes. They do not grow in a full heap. */
+    public long computeEffectLimitBytes(HeapBudget budget, int mailboxCount) {
+        long shardBytes = Math.min(MAX_SHARD_EFFECT_BYTES, budget.getUsage().maxBytes() / HEAP_DIVISOR);
+        return budget.getFreeBytes(HeapLevel.CREATION) < 0
+                ? effectBytes
+                : Math.clamp(shardBytes / mailboxCount, MIN_EFFECT_BYTES, MAX_EFFECT_BYTES);
     }
 
     /** Returns whether the group runs beside those that serve the mailbox, which must not wait for it. */

@@ -10,7 +10,6 @@ import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
-import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.List;
@@ -98,14 +97,6 @@ final class ReplayApplier {
             skipGap(group, gap);
         }
         return gap != null;
-    }
-
-    void recordEffects(Group group, RecordedEffects effects) {
-        Objects.requireNonNull(group.replay)
-                .recordEffects(
-                        effects,
-                        Replay.computeEffectLimitBytes(state.getMailboxes().size()));
-        group.markResized();
     }
 
     void apply(Command.ReplayCommand command) {

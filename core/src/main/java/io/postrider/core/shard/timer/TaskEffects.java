@@ -6,7 +6,6 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Expirations;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Replay;
 import io.postrider.core.mailbox.SenderHash;
 import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.core.shard.term.Leadership;
@@ -21,6 +20,7 @@ import io.postrider.protocol.model.TimerOrigin;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +84,11 @@ public final class TaskEffects {
             leadership.proposeLazily(new Command.RecordTimeout(group.mailbox.id, timeoutMs, TimerUsage.UNKNOWN));
         }
         if (recorded != null && !recorded.isEmpty()) {
-            long maxBytes = Replay.computeEffectLimitBytes(
-                    leadership.state.getMailboxes().size());
-            return List.of(new Effect.Recorded(new RecordedEffects(recorded, 0).limitBytes(maxBytes)));
+            long maxBytes = Objects.requireNonNull(group.replay)
+                    .computeEffectLimitBytes(
+                            leadership.growth.budget,
+                            leadership.state.getMailboxes().size());
+            return List.of(new Effect.Recorded(new RecordedEffects(recorded, 0).limitBytes(maxBytes), maxBytes));
         }
         return otherEffects;
     }
