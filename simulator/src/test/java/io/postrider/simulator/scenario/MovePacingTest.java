@@ -8,6 +8,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.environment.SimulatedNetwork;
+import io.postrider.simulator.history.SendStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,26 @@ class MovePacingTest {
         assertThat(reservationCount).isBetween(1, MAILBOX_COUNT / 3);
         assertThat(scenario.cluster.await(moves)).hasSize(MAILBOX_COUNT);
         scenario.finishAndCheck();
+    }
+
+    @Test
+    void bulkMoveOfBusyMailboxesStartsFewMovesAtOnce() {
+        createMailboxes(MAILBOX_COUNT / 2);
+        for (int index = 0; index < MAILBOX_COUNT / 2; index++) {
+            SendStream stream = scenario.openStream("rig/" + index);
+            scenario.sendMessages(stream, 2500);
+            scenario.waitUntilAnswered(stream);
+        }
+        scenario.waitUntilHandled("rig/*");
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> !isReservation(type, frame);
+        scenario.cluster.getNetwork().addFilter(filter);
+
+        var moves = scenario.startMove("rig/*", scenario.getMachine(1));
+        scenario.scheduler.runFor(500);
+
+        assertThat(reservationCount).isBetween(1, MAILBOX_COUNT / 3);
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.cluster.await(moves);
     }
 
     @Test

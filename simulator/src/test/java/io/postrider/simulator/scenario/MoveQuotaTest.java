@@ -107,6 +107,32 @@ class MoveQuotaTest {
     }
 
     @Test
+    void moveThatIsQueuedForASilentDestinationDoesNotBlockMoveOfTheSameSize() {
+        List.of("delayed", "idle").forEach(name -> createMailbox(name, 300_000));
+        for (int index = 0; index < 20; index++) {
+            scenario.createMailbox("small/" + index, scenario.getMachine(0));
+        }
+        long endMs = scenario.scheduler.getNowMs() + 10_000;
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> type != FrameType.REQUEST
+                        || scenario.scheduler.getNowMs() > endMs
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve reserve
+                                && !reserve.name().equals("idle")));
+        CompletableFuture<?> smallMoves = scenario.startMove("small/*", scenario.getMachine(1));
+        scenario.scheduler.runFor(200);
+        CompletableFuture<?> delayedMove = scenario.startMove("delayed", scenario.getMachine(1));
+        scenario.scheduler.runFor(300);
+        CompletableFuture<?> idleMove = scenario.startMove("idle", scenario.getMachine(2));
+        scenario.scheduler.runFor(5000);
+
+        assertThat(delayedMove).isNotDone();
+        assertThat(idleMove).isCompleted();
+        scenario.cluster.await(CompletableFuture.allOf(smallMoves, delayedMove));
+        scenario.finishAndCheck();
+    }
+
+    @Test
     void largeMailboxesOfABulkMoveAreCopiedOneAtATime() {
         List.of("large/1", "large/2", "large/3").forEach(name -> createMailbox(name, 300_000));
         MailboxHistory neighbor = scenario.createMailbox("neighbor", scenario.getMachine(1));

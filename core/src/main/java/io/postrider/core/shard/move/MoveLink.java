@@ -10,7 +10,6 @@ import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -92,8 +91,12 @@ final class MoveLink {
 
     /** Sends a reservation request. The time that the destination takes to warm a mailbox's code is no sign of a queue. */
     Cancellable sendReservation(Request request, boolean mayWarmUp, Consumer<Response> callback) {
-        int byteCount = Math.ceilDiv(leadership.context.settings().chunkBytes(), MOVES_PER_CHUNK);
-        return sendRequest(request, byteCount, !mayWarmUp, callback);
+        return sendRequest(request, getReservationBytes(), !mayWarmUp, callback);
+    }
+
+    /** Occupies the window for a reservation request that is sent shortly. */
+    Cancellable announceReservation() {
+        return requestTurnOnCancel(acquirePermit(getReservationBytes()));
     }
 
     /** Sends {@code request} even if the window is full. */
@@ -102,8 +105,7 @@ final class MoveLink {
     }
 
     private Cancellable sendRequest(Request request, int byteCount, boolean isSampled, Consumer<Response> callback) {
-        lastProgressMs = getLastProgressMs();
-        BackgroundWindow.Permit permit = window.acquirePermit(byteCount);
+        BackgroundWindow.Permit permit = acquirePermit(byteCount);
         Cancellable call = leadership.callShard(destinationShardId, request, response -> {
             lastProgressMs = leadership.getMonotonicMs();
             if (isSampled && !(response instanceof Failure)) {
@@ -114,9 +116,24 @@ final class MoveLink {
             callback.accept(response);
             requestTurn();
         });
-        return () -> {
+        return requestTurnOnCancel(() -> {
             call.cancel();
             permit.cancel();
+        });
+    }
+
+    private int getReservationBytes() {
+        return Math.ceilDiv(leadership.context.settings().chunkBytes(), MOVES_PER_CHUNK);
+    }
+
+    private BackgroundWindow.Permit acquirePermit(int byteCount) {
+        lastProgressMs = getLastProgressMs();
+        return window.acquirePermit(byteCount);
+    }
+
+    private Cancellable requestTurnOnCancel(Cancellable request) {
+        return () -> {
+            request.cancel();
             if (!flows.isEmpty()) {
                 leadership.execute(this::requestTurn);
             }
@@ -146,13 +163,18 @@ final class MoveLink {
         requestTurn();
     }
 
-    /** Queued moves fail with the started ones, instead of waiting one timeout for each window. */
+    /** Queued moves release their heap quota and fail with the started ones, instead of taking one timeout for each window. */
     private void checkProgress() {
-        if (leadership.getMonotonicMs() - getLastProgressMs() >= OutgoingMove.STALL_TIMEOUT_MS) {
-            for (CallerQueue queue : List.copyOf(queuesBySessionId.values())) {
-                queue.moves.stream().filter(OutgoingMove::isQueued).forEach(OutgoingMove::abortStalledMove);
-                queue.moves.clear();
-            }
+        long idleMs = leadership.getMonotonicMs() - getLastProgressMs();
+        if (idleMs >= STALL_CHECK_INTERVAL_MS) {
+            queuesBySessionId.values().stream()
+                    .flatMap(queue -> queue.moves.stream())
+                    .filter(OutgoingMove::isQueued)
+                    .toList()
+                    .forEach(
+                            idleMs >= OutgoingMove.STALL_TIMEOUT_MS
+                                    ? OutgoingMove::abortStalledMove
+                                    : OutgoingMove::releaseHeap);
         }
         requestTurn();
     }

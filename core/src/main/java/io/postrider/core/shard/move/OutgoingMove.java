@@ -157,6 +157,7 @@ public final class OutgoingMove {
             // Between batches the inbox has no sample for the warm-up. The batch's response also starts the sender's
             // connection.
             steps.beginStep("sample");
+            reservation = link.announceReservation();
             streamWait.awaitAcceptance(this::reserveDestination);
         } else {
             reserveDestination();
@@ -173,6 +174,7 @@ public final class OutgoingMove {
                 mailbox.countRecentMessages() < leadership.context.settings().busyMessageCount()
                         ? List.of()
                         : RunSampler.copySamples(mailbox);
+        reservation.cancel();
         reservation = link.sendReservation(
                 new DataRequest.Reserve(
                         mailbox.id,
@@ -284,7 +286,7 @@ public final class OutgoingMove {
         }
     }
 
-    private void releaseHeap() {
+    void releaseHeap() {
         isHeapReleased |= heapReservation != Cancellable.NONE;
         heapReservation.cancel();
         heapReservation = Cancellable.NONE;
