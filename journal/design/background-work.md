@@ -1,0 +1,70 @@
+# Background work
+
+## Problem
+
+Moves and repairs had one fixed pace each, and none knew what limited it.
+
+| Work | Pace | Effect |
+|---|---|---|
+| Starting moves | Four per entry interval, and more in proportion to the queue | 50,000 moves under load: p99 of 8 s. Converging on one machine: 45 s, and leaders resigned in turn until the load ended. |
+| A mailbox's copy | Six chunks of 256 KiB | 30 MiB over 20 Mbit/s: 0.7 to 2.7 s for other mailboxes, and two failovers |
+| Snapshot, missed log, history | 1 MiB, 8 MiB and 512 KiB in flight | Not measured |
+| Repair | After 5 s of silence | A planned restart of 12 s copied 291 MiB for 144 MiB of data. |
+
+## One window
+
+A queue at a link, a disk or an event loop shows in the response time, so `BackgroundWindow` needs no other signal. It halves the
+unanswered bytes at 50 ms above the lowest response time, and otherwise grows up to fourfold per round trip. Requests shrink with it. A reservation counts as 4 KiB.
+
+| Rule | Reason |
+|---|---|
+| A flow may always send more than its own new messages: twice for a mailbox, 1.25 times for a log. | A queue that others cause would keep the window at its minimum, and the copy would never end. |
+| The remainder of a departed mailbox and entries that the quorum needs do not wait. | Senders wait for them. |
+| Callers and copies take turns. | A single move would wait for a bulk move. |
+| After 16 starts or reservations, the next run as background tasks. | A source has one window for each destination, and a destination many sources. |
+| Queued moves fail with the started ones. | A silent destination would cost 15 s per window. |
+
+`SendWindow` stays. It bounds live entries, which cannot yield.
+
+The caller also repeated up to 4,000 unfinished moves per shard after each result. It now has 1,000 in flight, and the leader holds them for 250 ms.
+The destination hashed each move's code, which took 5% of the node's time. These two changes were not measured alone.
+
+## Measurements
+
+Three machines with one core each and one core for the clients, on a host that other jobs kept busy. All runs were exact. Each figure is one run.
+The mailboxes have two groups and get 50,000 messages/s.
+
+| Case | Before | After |
+|---|---|---|
+| 50,000 move to the next site: the call | 16.3, 16.7 s | 16.2 s |
+| The p99 of its seconds | Up to 7.9 and 8.8 s | 270 to 410 ms |
+| `bench background`: the call and its p99 for `rotate`, `converge` and `crash` | | 15.9 s, 272 ms; 14.8 s, 310 ms; 14.9 s, 498 ms |
+| 400 move off a saturated leader | 2.0, 2.3 s | 0.4, 0.4 s |
+| 30 MiB over 20 Mbit/s: the slowest send of another mailbox, and failovers | 724 ms, 2 | 82 ms, 0 |
+| That move's duration. The link needs 25 s for two copies. | 24 s, shortened by the failover | 28 s |
+| A planned restart of 12 s: bytes copied | 291 MiB | 0 |
+
+**The floor of a bulk move's latency is batching, not a queue.** These machines are 55 to 60% busy without moves, and `CpuPressure` lengthens
+batches from 65%. During the call they are 75 to 85% busy, and an output of a moved mailbox passes four batches of 30 to 50 ms. Moves take half of the node's
+samples, in a flat profile: 19% apply them, and up to 19% collect garbage, because each arrival promotes about 4 KiB on each replica.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Add the source's batching delay to the target, so that moves relieve a saturated source | It was no faster there (0.4 to 0.5 s). The 50,000 took 13.1 s, but with a p99 of 380 to 540 ms. |
+| A target of 30 or 20 ms | `rotate` took 35 and 55 s with the same p99, because the destination's entry interval alone exceeds the target. `converge` had 174 and 138 ms. |
+| Halve only after 25 ms above the target | A simulated move over 8 Mbit/s took 13.0 instead of 13.3 s, where the link needs 8.2. The bursts to a deferred follower still empty the pipeline. |
+
+The slower ramp exposed a wrong estimate: the remainder was the number of new events times the mean size of the whole backlog.
+
+## Restarts
+
+A node that gets SIGTERM tells all members, because the leader may change while it is away. Its replicas are then replaced after 60 s. A drain, a second
+silent member or any message from its next process ends that wait. The price is that a machine which is stopped for good leaves its shards
+with two replicas for 55 s longer. Ending the wait at the first message added a learner, because a recovering replica answers no heartbeat yet.
+
+After a crash, repair still starts at 5 s. A replaced replica that its plan still lists now keeps its data for 30 s after it learns of the removal.
+The leader adds it as a learner in that time, and it needs only what it has missed. A replica that was added again before it learned of its removal always took that path.
+
+A member gets the snapshot if its missing log is 8 MiB larger. Before, it got the log whenever the leader still had it.
