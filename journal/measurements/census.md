@@ -59,5 +59,5 @@ The median share of outputs above 60 ms was 8.9, 6.4, 8.3, 6.0 and 6.8% in the o
 ## What stands in the way
 
 - **Small batches** are most of a site's packets. A [C program](../design/datagrams.md) needs 9 to 15 points at each end for them. Relays cannot merge them: eight messages a tick go to a hundred shards.
-- **C1's code** takes 15 to 16 of the 19 to 22 points of a leader's loop, with no method above 0.3.
+- **C1's code** takes 15 to 16 of the 20 to 23 points of a leader's loop, with no method above 0.3.
 - **About 30 entries a second beside the stream's**, of which outboxes cause 11, commits 6 and lazy commands 4. All but the last would make an output wait.
