@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Spreads the replicas and leaders of the catalog and the directory. A replica moves only if that lowers its cost, so
@@ -19,9 +20,10 @@ final class SystemPlacement {
     /** Five voters and a substitute, so that the cluster still repairs itself. */
     private static final int MIN_DOMAINS_FOR_MAX_VOTERS = Membership.MAX_SYSTEM_VOTER_COUNT + 1;
 
-    // In descending priority: no quorum in one site, one replica per machine, one region, distinct sites, distinct
-    // nodes.
+    // In descending priority: no quorum in one site, none of the directory in one region, one replica per machine, few
+    // regions, distinct sites, distinct nodes.
     private static final int SITE_QUORUM_COST = 1 << 20;
+    private static final int REGION_QUORUM_COST = 1 << 18;
     private static final int SAME_MACHINE_COST = 2048;
     private static final int OTHER_REGION_COST = 384;
     private static final int SAME_SITE_COST = 32;
@@ -31,6 +33,7 @@ final class SystemPlacement {
     private final boolean isLegacy;
     private final int voterCount;
     private final int maxVotersPerSite;
+    private final int maxDirectoryVotersPerRegion;
     private final Map<String, Integer> countsByMachine = new HashMap<>();
     private final Long2IntOpenHashMap countsByNode = new Long2IntOpenHashMap();
 
@@ -50,6 +53,16 @@ final class SystemPlacement {
                 : Membership.REPLICA_COUNT;
         // With two sites, a voter at the second lets a forced recovery survive the loss of the first.
         maxVotersPerSite = spansSites ? voterCount / 2 : isLegacy ? voterCount : voterCount - 1;
+        maxDirectoryVotersPerRegion = !isLegacy && canSpanRegions() ? voterCount / 2 : voterCount;
+    }
+
+    private boolean canSpanRegions() {
+        return activeNodes.stream().collect(Collectors.groupingBy(NodeInfo::region)).values().stream()
+                        .mapToInt(nodes -> failureDomain
+                                .selectIndependent(nodes, voterCount / 2)
+                                .size())
+                        .sum()
+                >= voterCount;
     }
 
     private boolean canSpreadMaxVoters() {
@@ -82,9 +95,12 @@ final class SystemPlacement {
         while (hasChanged) {
             hasChanged = false;
             for (List<NodeInfo> replicas : replicaSets.reversed()) {
-                int firstIndex = keepsCatalogLeader && replicas == replicaSets.getFirst() ? 1 : 0;
+                boolean isCatalog = replicas == replicaSets.getFirst();
+                int firstIndex = keepsCatalogLeader && isCatalog ? 1 : 0;
+                // Moves read from the catalog, and continue without it. A first send cannot do without the directory.
+                int maxPerRegion = isCatalog ? voterCount : maxDirectoryVotersPerRegion;
                 for (int index = firstIndex; index < Math.min(replicas.size() + 1, voterCount); index++) {
-                    hasChanged |= improveReplica(replicas, index);
+                    hasChanged |= improveReplica(replicas, index, maxPerRegion);
                 }
             }
         }
@@ -94,26 +110,29 @@ final class SystemPlacement {
         countsByMachine.clear();
         countsByNode.clear();
         for (List<NodeInfo> replicas : replicaSets) {
-            NodeInfo leader = Collections.min(replicas, Comparator.comparingInt(node -> computeCost(node, List.of())));
+            NodeInfo leader = Collections.min(
+                    replicas, Comparator.comparingInt(node -> computeCost(node, List.of(), voterCount)));
             Collections.swap(replicas, 0, replicas.indexOf(leader));
             addCount(leader, 1);
         }
     }
 
     /** Returns whether the replica at {@code index} was added or replaced. */
-    private boolean improveReplica(List<NodeInfo> replicas, int index) {
+    private boolean improveReplica(List<NodeInfo> replicas, int index, int maxPerRegion) {
         NodeInfo current = index < replicas.size() ? replicas.remove(index) : null;
         int bestCost = Integer.MAX_VALUE;
         if (current != null) {
             addCount(current, -1);
-            bestCost = failureDomain.isIndependent(current, replicas) ? computeCost(current, replicas) : bestCost;
+            bestCost = failureDomain.isIndependent(current, replicas)
+                    ? computeCost(current, replicas, maxPerRegion)
+                    : bestCost;
         }
         NodeInfo best = current;
         for (NodeInfo candidate : activeNodes) {
             if (bestCost == 0) {
                 break;
             }
-            int cost = computeCost(candidate, replicas);
+            int cost = computeCost(candidate, replicas, maxPerRegion);
             if (cost < bestCost && failureDomain.isIndependent(candidate, replicas)) {
                 best = candidate;
                 bestCost = cost;
@@ -126,11 +145,14 @@ final class SystemPlacement {
         return best != current;
     }
 
-    private int computeCost(NodeInfo node, List<NodeInfo> others) {
+    private int computeCost(NodeInfo node, List<NodeInfo> others, int maxPerRegion) {
         int cost = SAME_MACHINE_COST * countsByMachine.getOrDefault(node.machine(), 0) + countsByNode.get(node.id());
+        int sameRegionCount = 0;
         for (NodeInfo other : others) {
-            cost += other.region().equals(node.region()) ? 0 : OTHER_REGION_COST;
+            sameRegionCount += other.region().equals(node.region()) ? 1 : 0;
         }
+        cost += OTHER_REGION_COST * (others.size() - sameRegionCount);
+        cost += sameRegionCount >= maxPerRegion ? REGION_QUORUM_COST : 0;
         int sameSiteCount = node.countInSameSite(others);
         return cost + SAME_SITE_COST * sameSiteCount + (sameSiteCount >= maxVotersPerSite ? SITE_QUORUM_COST : 0);
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,18 @@ class PlacementTest {
                 .flatMap(shard -> catalog.listDesired(shard).stream())
                 .toList();
         assertThat(systemReplicas).map(NodeInfo::machine).hasSize(45).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void noRegionHasTheQuorumOfADirectoryShard() {
+        joinSites(32);
+        for (ShardRecord shard : catalog.state.listSystemShards()) {
+            Map<String, Long> countsByRegion = catalog.listDesired(shard).stream()
+                    .collect(Collectors.groupingBy(NodeInfo::region, Collectors.counting()));
+            if (shard.shardId() != ShardIds.CATALOG) {
+                assertThat(countsByRegion.values()).containsExactlyInAnyOrder(2L, 2L, 1L);
+            }
+        }
     }
 
     @Test
