@@ -80,6 +80,7 @@ public final class OutgoingMove {
     private boolean isHeapReleased;
 
     private boolean wasCopyDiscarded;
+    private boolean wasReservationSlow;
     boolean isBusy;
     private boolean hasAwaitedGap;
     private boolean isEvacuating;
@@ -167,6 +168,7 @@ public final class OutgoingMove {
 
     private void reserveDestination() {
         steps.beginStep("reserve");
+        roundStartMs = leadership.getMonotonicMs();
         List<GroupSpec> groups = Arrays.stream(mailbox.groups)
                 .map(group -> group.getLatestDefinition().toSpec())
                 .toList();
@@ -213,7 +215,9 @@ public final class OutgoingMove {
         long remainingBytes = transfer.estimateRemainingBytes() + (hasAwaitedGap ? 0 : proposedBytes);
         int chunkBytes = leadership.context.settings().chunkBytes();
         // A mailbox above TCP's initial window gets a round, which widens the window before the pause.
-        boolean isRemainderSmall = remainingBytes
+        boolean isRemainderSmall = (mayDrainWithoutRound()
+                        ? transfer.estimateRemainingBytes() - mailbox.inbox.getByteCount()
+                        : remainingBytes)
                 <= (roundCount == 0 ? Math.min(chunkBytes, TcpSlowStart.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
         if (tryEvacuate(remainingBytes)) {
             if (handlerWait.tryStopGroups(getElapsedMs())) {
@@ -260,6 +264,17 @@ public final class OutgoingMove {
             driver.throttledMailboxIds.add(mailbox.id);
         }
         return isEvacuating;
+    }
+
+    /** A round would cost a slow link's round trip, and copy only messages that the handlers consume before the departure. */
+    private boolean mayDrainWithoutRound() {
+        return roundCount == 0
+                && wasReservationSlow
+                && isBusy
+                && hasOnlyFastGroups()
+                && mailbox.history == null
+                && mailbox.subscriptions.isEmpty()
+                && mailbox.inbox.getByteCount() <= leadership.context.settings().chunkBytes();
     }
 
     private boolean isSaturated() {
@@ -420,6 +435,7 @@ public final class OutgoingMove {
     private void onReserved(Response response) {
         if (response instanceof DataResponse.Reserved reserved) {
             phase = Phase.COPYING;
+            wasReservationSlow = leadership.getMonotonicMs() - roundStartMs >= SLOW_ROUND_MS;
             reservationId = reserved.reservationId();
             transfer = new MailboxTransfer(leadership, link, mailbox, destinationShardId, reservationId);
             transfer.addCredit(isBusy ? leadership.context.settings().chunkBytes() : 0);
