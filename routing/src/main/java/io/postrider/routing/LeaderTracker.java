@@ -145,8 +145,9 @@ final class LeaderTracker {
         return leader != null && relays.isRemote(leader);
     }
 
-    boolean isRelayingHandshake() {
-        return isRelayingHandshake;
+    /** The confirmation of such a leader is not worth a round trip of waiting. */
+    boolean hasPathToRemoteLeader() {
+        return leader != null && (isRelayingHandshake || (caller.isConnected(leader, shardId) && hasRemoteLeader()));
     }
 
     /** Starts the connection to the assumed leader, if a relay can pass on the calls meanwhile. */

@@ -27,6 +27,7 @@ public final class Locator {
     private final TemplateBatcher templates;
     private final DirectoryMonitor directory;
     private final SiteLookup sites;
+    private final @Nullable LocationHints hints;
     private final TopologySource topology;
 
     public Locator(
@@ -34,12 +35,14 @@ public final class Locator {
             DirectoryMonitor directory,
             Batcher.RequestSender shards,
             SiteLookup sites,
+            @Nullable LocationHints hints,
             TopologySource topology,
             int cacheCapacity) {
         this.loop = loop;
         this.cacheCapacity = cacheCapacity;
         this.directory = directory;
         this.sites = sites;
+        this.hints = hints;
         this.topology = topology;
         templates = new TemplateBatcher(loop, shards, this);
         lookups = new LookupBatcher((shardId, request, callback) ->
@@ -97,6 +100,16 @@ public final class Locator {
                 step.setStep(templates.createMailbox(name, result.templateVersion(), site, onCreated));
             }
         }));
+    }
+
+    /** Runs {@code onCached} if a nearby replica of the directory supplies a location, which may be stale. */
+    Cancellable requestHint(String name, Runnable onCached) {
+        return hints == null
+                ? Cancellable.NONE
+                : hints.readHint(name, location -> {
+                    suggestLocation(name, location);
+                    onCached.run();
+                });
     }
 
     private void searchSites(int directoryShardId) {

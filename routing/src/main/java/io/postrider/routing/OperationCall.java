@@ -7,6 +7,7 @@ import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
 
 /** One operation on one mailbox, repeated through redirects and {@code Pending} results until it has a final result. */
@@ -19,6 +20,7 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     private final Operation operation;
     private final ClusterAccess.OperationCallback callback;
     private Batcher<?, ?>.@Nullable Entry attempt;
+    private Cancellable hintRequest = Cancellable.NONE;
     private long resumeToken;
     private long progress;
     private boolean isResumed;
@@ -48,12 +50,21 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
 
     void startByName() {
         boolean anyId = getMailboxId() == 0;
-        if (mayUseCache(anyId) && adoptCachedLocation()) {
+        if (!mayUseCache(anyId)) {
+            lookUpLocation();
+        } else if (!tryCachedLocation(anyId)) {
+            lookUpLocation();
+            hintRequest = dispatcher.getLocator().requestHint(getName(), () -> tryCachedLocation(anyId));
+        }
+    }
+
+    private boolean tryCachedLocation(boolean anyId) {
+        boolean isAdopted = adoptCachedLocation();
+        if (isAdopted) {
             provisionalId = anyId;
             onLocated();
-        } else {
-            lookUpLocation();
         }
+        return isAdopted;
     }
 
     /** A cached id may belong to a mailbox that was deleted before this call or during it, and nobody can tell which. */
@@ -181,6 +192,8 @@ public final class OperationCall extends MailboxTracker implements PendingItem {
     @Override
     public void cancel() {
         cancelLookup();
+        hintRequest.cancel();
+        hintRequest = Cancellable.NONE;
         if (attempt != null) {
             dispatched |= attempt.isInDoubt();
             mayHaveApplied |= attempt.hasUnansweredCopy();

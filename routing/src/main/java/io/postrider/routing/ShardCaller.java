@@ -55,6 +55,10 @@ public final class ShardCaller {
         getRoute(shardId).connectToLeader();
     }
 
+    boolean isRemoteNode(NodeInfo node) {
+        return relays.isRemote(node);
+    }
+
     /** Returns whether the assumed leader of {@code shardId} is in another region. */
     public boolean isRemoteShard(int shardId) {
         return getRoute(shardId).getTracker().hasRemoteLeader();

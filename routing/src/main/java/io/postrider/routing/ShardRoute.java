@@ -81,11 +81,15 @@ final class ShardRoute implements LeaderTracker.Listener {
     }
 
     boolean isConnected() {
-        return tracker.isRelayingHandshake() || tracker.getConfirmedLeader(MAX_RETRANSMIT_TIMEOUT_MS) != null;
+        return isConfirmed() || tracker.hasPathToRemoteLeader();
+    }
+
+    private boolean isConfirmed() {
+        return tracker.getConfirmedLeader(MAX_RETRANSMIT_TIMEOUT_MS) != null;
     }
 
     void connectToLeader() {
-        if (calls.isEmpty() && !isConnected()) {
+        if (calls.isEmpty() && !isConfirmed()) {
             ShardCall ping = callLeader(new ClusterRequest.Ping(), _ -> {});
             loop.schedule(RETRANSMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS, ping::cancel);
         }

@@ -198,6 +198,15 @@ public final class DirectoryShard implements ShardService {
                 names.stream().map(this::lookUpName).toList())));
     }
 
+    @Override
+    public Response readHints(List<String> names) {
+        Failure refusal = checkNames(names);
+        return refusal != null
+                ? refusal
+                : new DirectoryResponse.Locations(
+                        names.stream().map(this::lookUpName).toList());
+    }
+
     private void fenceNames(List<String> names, Consumer<Response> responder) {
         Failure refusal = checkNames(names);
         if (refusal == null) {

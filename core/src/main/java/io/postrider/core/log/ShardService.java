@@ -25,6 +25,11 @@ public interface ShardService extends StateMachine {
      */
     void onRequest(Request request, Principal principal, Consumer<Response> responder);
 
+    /** Looks up {@code names} in the applied state of any replica. Only the directory has some. */
+    default Response readHints(List<String> names) {
+        return Response.DONE;
+    }
+
     /** Warms a follower that is about to become the leader, and then runs {@code onReady}. */
     default void prepareLeadership(Runnable onReady) {
         onReady.run();

@@ -23,6 +23,7 @@ public sealed interface ClusterRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case Ping _, CheckEligibility _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
+            case ReadHints _ -> Role.DEVICE;
             case CallWitness call -> call.request() instanceof DataRequest.QueryClient ? Role.NODE : Role.DEVICE;
             case GetNodeReport _, CollectReports _, RecoverReplica _, RecordReconciliation _ -> Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _, AllocateVersion _ -> Role.OPERATOR;
@@ -34,6 +35,10 @@ public sealed interface ClusterRequest extends Request {
 
     /** A request that only the catalog's leader answers. */
     sealed interface CatalogRequest extends ClusterRequest {}
+
+    /** Answered with {@code Locations} by any replica of a directory shard, from state that may be stale. */
+    @Tag(143)
+    record ReadHints(List<String> names) implements ClusterRequest {}
 
     /** A {@code PollQueries}, {@code CloseClient} or {@code QueryClient} for this node as a witness of the client. */
     @Tag(250)

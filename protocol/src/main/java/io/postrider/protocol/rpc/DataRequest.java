@@ -12,7 +12,6 @@ import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.LimitsRevision;
-import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
@@ -114,7 +113,7 @@ public sealed interface DataRequest extends Request {
      * Nodes only. Step 2 of a move, answered with {@code Reserved} or a refusal.
      *
      * @param samples runs that warm the groups' code; empty unless the mailbox is busy
-     * @param destinations some of the mailboxes to which the groups send
+     * @param destinations some of the mailboxes to which the groups send, where the source believes them to be
      * @param costPercent the part of a core that the mailbox takes at the source
      */
     @Tag(5)
@@ -127,7 +126,7 @@ public sealed interface DataRequest extends Request {
             List<GroupSpec> groups,
             @Nullable String controller,
             List<RunSample> samples,
-            List<Destination> destinations,
+            List<DirectoryRequest.NamedLocation> destinations,
             int costPercent)
             implements DataRequest {
         Reserve withGroups(List<GroupSpec> newGroups) {
@@ -144,9 +143,6 @@ public sealed interface DataRequest extends Request {
                     costPercent);
         }
     }
-
-    /** {@code location} is the one that the source has cached. */
-    record Destination(String name, @Nullable MailboxLocation location) {}
 
     /**
      * Nodes only. Steps 3 and 5 of a move, answered with {@code Copied}. Chunk 0 of a higher {@code streamId} restarts

@@ -30,6 +30,7 @@ import io.postrider.routing.DirectoryCaller;
 import io.postrider.routing.DirectoryMonitor;
 import io.postrider.routing.DirectoryRelay;
 import io.postrider.routing.FenceDispatcher;
+import io.postrider.routing.LocationHints;
 import io.postrider.routing.Locator;
 import io.postrider.routing.OperationDispatcher;
 import io.postrider.routing.PageFetcher;
@@ -93,6 +94,8 @@ public final class Router implements ClusterAccess {
                 new DirectoryMonitor(loop, directory),
                 shards::callUntilAvailable,
                 new SiteLookup(loop, shards, topology),
+                // Nodes avoid connections to the directory.
+                self == null ? new LocationHints(loop, caller, shards, topology) : null,
                 topology,
                 self == null ? CLIENT_CACHE_CAPACITY : NODE_CACHE_CAPACITY);
         operations = new OperationDispatcher(loop, shards, locator);

@@ -184,6 +184,15 @@ final class RequestDispatcher implements Network.Receiver {
                     responder.accept(revocation);
                 }
             }
+            case ClusterRequest.ReadHints read -> {
+                ShardSupervisor supervisor = supervisors.get(shardId);
+                Failure revocation = agent.getRevocations().checkToken(principal);
+                if (supervisor == null || revocation != null) {
+                    responder.accept(revocation != null ? revocation : createRedirect(shardId));
+                } else {
+                    supervisor.onRequest(read, responder);
+                }
+            }
             case ClusterRequest.CheckEligibility _ ->
                 responder.accept(Objects.requireNonNullElse(loop.checkEligibility(), Response.DONE));
             case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);

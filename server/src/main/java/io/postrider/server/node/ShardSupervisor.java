@@ -258,6 +258,7 @@ final class ShardSupervisor {
                 replica.probeLeader();
                 heldPings.addPing(responder);
             }
+            case ClusterRequest.ReadHints read -> responder.accept(service.readHints(read.names()));
             case ClusterRequest.GetHealth query -> health.answerQuery(query, responder);
             case ClusterRequest.GetCachedPlan _ -> responder.accept(new ClusterResponse.PlanResult(plan, false));
             case ClusterRequest.GetMembership _ ->

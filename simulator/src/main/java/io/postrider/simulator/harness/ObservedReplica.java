@@ -231,6 +231,11 @@ public final class ObservedReplica implements ShardService {
     }
 
     @Override
+    public Response readHints(List<String> names) {
+        return service.readHints(names);
+    }
+
+    @Override
     public int getMailboxCount() {
         return service.getMailboxCount();
     }

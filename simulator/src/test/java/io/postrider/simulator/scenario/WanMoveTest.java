@@ -3,17 +3,23 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +47,8 @@ class WanMoveTest {
         connectMachines(sourceIndex, 3);
         for (int machineIndex = siteIndex; machineIndex < 36; machineIndex += 12) {
             connectMachines(machineIndex, 4);
+            // An arrival also connects to the catalog.
+            connectMachines(4, machineIndex);
         }
         separateRegions();
         SendStream stream = sender.getStream("rig");
@@ -57,7 +65,6 @@ class WanMoveTest {
 
         double duration = (double) (scenario.cluster.await(endNs) - startNs) / ROUND_TRIP_NS;
         double latency = probe.takeLatenciesMicros().getMax() * 1000.0 / ROUND_TRIP_NS;
-        System.out.println("RESULT " + sourceIndex + " " + siteIndex + " " + duration + " " + latency);
         assertThat(duration).isLessThan(moveRoundTrips + LOCAL_ROUND_TRIPS);
         assertThat(latency).isLessThan(outputRoundTrips + LOCAL_ROUND_TRIPS);
         scenario.finishAndCheck();
@@ -66,11 +73,20 @@ class WanMoveTest {
     @ParameterizedTest
     @CsvSource({"true, 1", "false, 4"})
     void firstCallTakesOneRoundTripOrElseAwaitsTheHandshake(boolean isRelayReachable, double roundTrips) {
-        MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(33));
         separateRegions();
-        if (!isRelayReachable) {
-            caller.host().blockFramesTo(scenario.getMachine(6).getHost());
-        }
+        List<SimulatedMachine> region = scenario.cluster.getMachines().stream()
+                .filter(machine -> machine.getHost().getRegion().equals("region-0"))
+                .toList();
+        SimulatedMachine host = region.stream()
+                .filter(machine -> !caller.endpoint()
+                        .getPeer(machine.getNodes().getFirst().getInfo(), 0)
+                        .isConnected())
+                .findFirst()
+                .orElseThrow();
+        MailboxHistory rig = scenario.createMailbox("rig", host);
+        region.stream()
+                .filter(machine -> !isRelayReachable && !machine.equals(host))
+                .forEach(machine -> caller.host().blockFramesTo(machine.getHost()));
         long startNs = scenario.scheduler.getNowNanos();
         CompletableFuture<Response> response = new CompletableFuture<>();
         caller.router().callShard(rig.shardId, new ClusterRequest.Ping(), response::complete);
@@ -79,6 +95,19 @@ class WanMoveTest {
         assertThat((double) (scenario.scheduler.getNowNanos() - startNs) / ROUND_TRIP_NS)
                 .isBetween(roundTrips, roundTrips + LOCAL_ROUND_TRIPS);
         scenario.finishAndCheck();
+    }
+
+    @Test
+    void firstOperationLocatesItsMailboxWithinTheRegion() {
+        scenario.createMailbox("rig", scenario.getMachine(1));
+        separateRegions();
+        long startNs = scenario.scheduler.getNowNanos();
+        CompletableFuture<OperationResult> result = new CompletableFuture<>();
+        caller.router()
+                .execute("rig", 0, RequestId.NONE, new Operation.Locate(), (_, located) -> result.complete(located));
+        assertThat(scenario.cluster.await(result)).isInstanceOf(OperationResult.Located.class);
+        assertThat((double) (scenario.scheduler.getNowNanos() - startNs) / ROUND_TRIP_NS)
+                .isLessThan(LOCAL_ROUND_TRIPS);
     }
 
     private SimulatedClient addClient(Role role) {

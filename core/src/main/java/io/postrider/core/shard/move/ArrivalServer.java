@@ -12,9 +12,9 @@ import io.postrider.core.state.Command;
 import io.postrider.core.state.Reservation;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.routing.ClusterAccess;
@@ -131,9 +131,8 @@ public final class ArrivalServer {
         boolean isBusy = !request.samples().isEmpty();
         ClusterAccess cluster = leadership.context.cluster();
         List<String> destinations = new ArrayList<>();
-        for (DataRequest.Destination destination : request.destinations()) {
-            MailboxLocation location = destination.location();
-            boolean isReady = location != null && cluster.prepareRoute(destination.name(), location);
+        for (NamedLocation destination : request.destinations()) {
+            boolean isReady = cluster.prepareRoute(destination.name(), destination.location());
             if (!isReady && (isBusy || !cluster.isConnectedTo(destination.name()))) {
                 destinations.add(destination.name());
             }

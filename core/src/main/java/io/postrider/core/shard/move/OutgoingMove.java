@@ -2,6 +2,7 @@ package io.postrider.core.shard.move;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.Route;
 import io.postrider.core.shard.scheduling.LanePolicy;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.warmup.RunSampler;
@@ -10,13 +11,16 @@ import io.postrider.core.state.Departure;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.rpc.RunSample;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.TcpSlowStart;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -187,15 +191,25 @@ public final class OutgoingMove {
                         groups,
                         mailbox.controller,
                         samples,
-                        mailbox.getRoutes().stream()
-                                .limit(ArrivalServer.MAX_DESTINATIONS)
-                                .map(route -> new DataRequest.Destination(
-                                        route.destination,
-                                        leadership.context.cluster().getCachedLocation(route.destination)))
-                                .toList(),
+                        listDestinations(),
                         (int) leadership.rates.estimateCostPercent(mailbox)),
                 !samples.isEmpty(),
                 this::onReserved);
+    }
+
+    /** Omits the routes that this leader has not used, whose lookups would delay the move in vain. */
+    private List<NamedLocation> listDestinations() {
+        List<NamedLocation> destinations = new ArrayList<>();
+        for (Route route : mailbox.getRoutes()) {
+            Mailbox local = leadership.state.findMailbox(route.destinationId);
+            MailboxLocation location = local != null
+                    ? leadership.state.getLocation(local)
+                    : leadership.context.cluster().getCachedLocation(route.destination);
+            if (location != null && destinations.size() < ArrivalServer.MAX_DESTINATIONS) {
+                destinations.add(new NamedLocation(route.destination, location));
+            }
+        }
+        return destinations;
     }
 
     /** Starts the next round or proposes the departure, if the current round and the running handlers are done. */
