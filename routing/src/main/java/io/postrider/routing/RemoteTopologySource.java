@@ -129,6 +129,13 @@ public final class RemoteTopologySource implements TopologySource {
         return first.port() == second.port() && first.host().equals(second.host());
     }
 
+    /** A seed's labels are known only from the topology. */
+    private boolean isInOtherRegion(NodeInfo node, NodeInfo localNode) {
+        return activeNodes.stream()
+                .anyMatch(active ->
+                        hasSameAddress(active, node) && !active.region().equals(localNode.region()));
+    }
+
     private void startFetch() {
         if (!fetching && !queuedCallbacks.isEmpty()) {
             fetching = true;
@@ -162,6 +169,10 @@ public final class RemoteTopologySource implements TopologySource {
         if (nextNode != null) {
             candidates.add(nextNode);
             nextNode = null;
+        }
+        if (!localNodes.isEmpty() && lastResponder != null && isInOtherRegion(lastResponder, localNodes.getFirst())) {
+            // The node asks the catalog, which may be in a third region.
+            candidates.add(localNodes.getFirst());
         }
         if (lastResponder != null && (others.contains(lastResponder) || knownNodes.contains(lastResponder))) {
             candidates.add(lastResponder);
