@@ -184,6 +184,13 @@ public final class Group extends GroupExecution {
                         || (proposedOffset < commitTargetOffset && hasUncommittedRuns()));
     }
 
+    /** Returns whether the work that {@link #hasWork} has found is one event that is not a message, usually a tick. */
+    public boolean hasOnlyTick() {
+        return executedOffset + 1 == observedNextOffset
+                && replay == null
+                && !mailbox.store.isMessage(mailbox.getReference(executedOffset));
+    }
+
     /** Returns an offset below which the leader has run, or is running, every event. */
     public long getStartedOffset() {
         return Math.min(executedOffset + (runningLaneIndex == NONE ? 0 : 1), mailbox.inbox.getNextOffset());

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PostponedCommitTest {
     private static final int COMMIT_AGE_MS = 2000;
     private static final int MESSAGES_PER_PERIOD = 4;
-    private static final PostponementSettings PERMISSIVE = new PostponementSettings(2, 1, 16, 1_000_000_000);
+    private static final PostponementSettings PERMISSIVE = new PostponementSettings(2, 1, 16, 1_000_000_000, 0);
 
     private static final class Fixture {
         final Scenario scenario;
@@ -79,7 +79,7 @@ class PostponedCommitTest {
     })
     void eachLimitBoundsTheUncommittedRuns(
             int maxCount, int minGroupCount, int maxRunCount, int maxReplayNs, int expectedPeriodCount) {
-        Fixture fixture = new Fixture(new PostponementSettings(maxCount, minGroupCount, maxRunCount, maxReplayNs));
+        Fixture fixture = new Fixture(new PostponementSettings(maxCount, minGroupCount, maxRunCount, maxReplayNs, 0));
         assertPeriodCount(fixture.sendMessages(12), expectedPeriodCount);
     }
 
