@@ -4,10 +4,12 @@ import io.postrider.core.handler.Effect;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,18 +19,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's view of a group's timers, which includes the uncommitted runs. Times are on the mailbox's clock. */
 public final class LiveTimers {
+    static final int PREFETCH_DEPTH = 3;
+
     private static final int UNSORTED_CAPACITY = 4;
 
     /** The timers that are due earlier need no further tick. */
     long proposedTickMs;
 
     /** These are searched linearly, so that a reset changes no reference. See journal/measurements/large-machine-latency.md. */
-    private final List<Entry> unsortedEntries = new ArrayList<>(2);
+    private final ArrayList<Entry> unsortedEntries = new ArrayList<>(2);
 
-    // The further timers.
-    private final Map<String, Entry> entriesByName = new HashMap<>(2);
-    private final TreeSet<Entry> setEntries = new TreeSet<>();
-    private final List<Entry> changedEntries = new ArrayList<>(1);
+    // The further timers. Few groups have any, and each empty collection would be a cache miss.
+    private boolean hasFurtherTimers;
+    private Map<String, Entry> entriesByName = Map.of();
+    private NavigableSet<Entry> setEntries = Collections.emptyNavigableSet();
+    private List<Entry> changedEntries = List.of();
 
     /** An index of {@link #setEntries}, from the first postponement. */
     private @Nullable Int2ObjectOpenHashMap<Set<Entry>> entriesBySender;
@@ -88,11 +93,25 @@ public final class LiveTimers {
     }
 
     public int getCount() {
-        int count = setEntries.size();
+        int count = hasFurtherTimers ? setEntries.size() : 0;
         for (int index = 0; index < unsortedEntries.size(); index++) {
             count += unsortedEntries.get(index).isSet ? 1 : 0;
         }
         return count;
+    }
+
+    /** Reads the objects at {@code depth}, which is below {@link #PREFETCH_DEPTH}. The result has no meaning. */
+    long prefetchState(int depth) {
+        if (depth < 2) {
+            return depth == 0 ? proposedTickMs + (expirations == null ? 0 : 1) : unsortedEntries.size();
+        }
+        return unsortedEntries.isEmpty()
+                ? 0
+                : prefetchEntry(unsortedEntries.getFirst()) + prefetchEntry(unsortedEntries.getLast());
+    }
+
+    private static long prefetchEntry(Entry entry) {
+        return entry.dueMs + entry.name.length();
     }
 
     /** Returns the earliest due time that is at least {@code fromMs}, or {@link Long#MAX_VALUE}. */
@@ -118,7 +137,7 @@ public final class LiveTimers {
     }
 
     private @Nullable Entry findFirstEntry(long fromMs) {
-        Entry first = setEntries.isEmpty() ? null : setEntries.ceiling(new Entry("", fromMs));
+        Entry first = hasFurtherTimers ? setEntries.ceiling(new Entry("", fromMs)) : null;
         for (int index = 0; index < unsortedEntries.size(); index++) {
             Entry entry = unsortedEntries.get(index);
             if (entry.isSet && entry.dueMs >= fromMs && (first == null || entry.dueMs < first.dueMs)) {
@@ -258,7 +277,7 @@ public final class LiveTimers {
 
     /** Returns the changes since the last call, which can then no longer be rolled back. */
     public List<TimerChange> takeChanges(long clockJumpMs) {
-        List<TimerChange> changes = new ArrayList<>(changedEntries.size() + 1);
+        List<TimerChange> changes = new ArrayList<>(2);
         finishChanges(entry -> {
             if (entry.isSet || entry.wasSet) {
                 changes.add(new TimerChange(
@@ -285,11 +304,18 @@ public final class LiveTimers {
     private Entry getOrCreateEntry(String name) {
         Entry entry = findEntry(name);
         if (entry == null) {
-            entry = new Entry(name, 0);
+            // A name that all mailboxes share stays in the processor's cache.
+            entry = new Entry(unsortedEntries.size() < 2 ? name.intern() : name, 0);
             entry.isUnsorted = unsortedEntries.size() < UNSORTED_CAPACITY;
             if (entry.isUnsorted) {
                 unsortedEntries.add(entry);
             } else {
+                if (!hasFurtherTimers) {
+                    hasFurtherTimers = true;
+                    entriesByName = new HashMap<>(2);
+                    setEntries = new TreeSet<>();
+                    changedEntries = new ArrayList<>(1);
+                }
                 entriesByName.put(name, entry);
             }
         }
@@ -349,6 +375,9 @@ public final class LiveTimers {
             if (!entry.isSet) {
                 unsortedEntries.remove(index);
             }
+        }
+        if (!hasFurtherTimers) {
+            return;
         }
         for (Entry entry : changedEntries) {
             action.accept(entry);

@@ -28,7 +28,9 @@ final class PageWriteBuffer {
             flush();
             page = target;
             pagePosition = position;
-            array = length > array.length ? new byte[length] : array;
+            if (length > array.length) {
+                array = new byte[length];
+            }
         }
         size += length;
         return size - length;

@@ -191,13 +191,40 @@ public final class Prefetcher {
         for (int index = fromIndex; index < toIndex; index++) {
             sum += groups.get(index).mailbox.prefetchInputState();
         }
+        int commitCount = 0;
+        Object[] committing = new Object[toIndex - fromIndex];
         for (int index = fromIndex; index < toIndex; index++) {
             if (batch.getTask(index).mustCommit) {
                 Group group = groups.get(index);
+                committing[commitCount++] = group;
                 sum += group.mailbox.prefetchFields()
                         + group.mailbox.epoch
                         + group.proposedVersion
                         + group.prefetchReplicatedFields();
+            }
+        }
+        checksum += sum;
+        prefetchLiveTimers(committing, commitCount);
+    }
+
+    /** Loads all that an examination of the groups' timers uses. */
+    public void prefetchForTimers(Object[] groups) {
+        prefetchGroupFields(groups);
+        long sum = 0;
+        for (Object element : groups) {
+            Group group = (Group) element;
+            sum += group.timerWakeMs + group.mailbox.prefetchFields() + group.mailbox.inputPauseCount;
+        }
+        checksum += sum;
+        prefetchLiveTimers(groups, groups.length);
+    }
+
+    private void prefetchLiveTimers(Object[] groups, int count) {
+        long sum = 0;
+        for (int depth = 0; depth < LiveTimers.PREFETCH_DEPTH; depth++) {
+            for (int index = 0; index < count; index++) {
+                LiveTimers timers = ((Group) groups[index]).liveTimers;
+                sum += timers == null ? 0 : timers.prefetchState(depth);
             }
         }
         checksum += sum;

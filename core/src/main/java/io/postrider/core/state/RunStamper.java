@@ -69,7 +69,11 @@ public final class RunStamper {
 
     /** Precedes the messages of the selected channel, which are accepted at these times of the shard's two clocks. */
     public void beginRun(Mailbox mailbox, long shardClockMs, long acceptedAtMs) {
-        mode = getMode(mailbox);
+        Mode runMode = getMode(mailbox);
+        // Storing a reference in an old object costs a memory fence.
+        if (mode != runMode) {
+            mode = runMode;
+        }
         isLink = hasStamps && mailbox.isSelectedChannelLink();
         presentMs = shardClockMs + mailbox.clockOffsetMs;
         wallClockMs = acceptedAtMs;

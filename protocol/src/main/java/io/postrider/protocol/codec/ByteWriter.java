@@ -7,6 +7,9 @@ import java.util.Arrays;
 public final class ByteWriter {
     private static final int MAX_BYTES = Integer.MAX_VALUE - 8;
 
+    /** The fields that follow a large one must not copy it again. */
+    private static final int TRAILER_BYTES = 256;
+
     private byte[] array;
     private int size;
 
@@ -46,7 +49,7 @@ public final class ByteWriter {
             throw new IllegalArgumentException(
                     "the encoding has at least " + requiredBytes + " bytes; the limit is " + MAX_BYTES);
         }
-        return Math.clamp(2L * capacity, (int) requiredBytes, MAX_BYTES);
+        return (int) Math.min(Math.max(2L * capacity, requiredBytes + TRAILER_BYTES), MAX_BYTES);
     }
 
     public void writeByte(int value) {
