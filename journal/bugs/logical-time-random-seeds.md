@@ -39,6 +39,8 @@ Stepping by the wall clock's lead at the start of a term was not built. It is si
 early by that error, and nothing could take the step back. Here a wrong wall clock costs one round trip.
 
 **N162 remains** for a relay's batch, whose reading is as old as its message, and for Python, whose batches never have an exact reading.
+It also remains if the wall clock is set back around the outage. The step is then not confirmed, a merging mailbox lowers the offset instead, and delayed messages overtake timers (seed 33000948, one of 4,500).
+Trusting any client's lead would let one device move the timers of all others.
 
 The first version forced an alignment for every run of such a mailbox, and read a stamp at position -1 in a run without one. Replicas diverged in 12 of about 700 seeds.
 

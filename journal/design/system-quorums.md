@@ -51,3 +51,6 @@ and removed it 76 ms later. A leader now replaces no lost voter in its first 2 s
 
 With 2 or 3 of 128 seeds a data shard fails over. In the one trace, its leader had also won the catalog, and opened 70 connections within 0.6 s, at 10 ms each in the model: 31 at once for undelivered assignments, and most others for the
 45 mirrors. Its followers heard nothing for 0.4 s. An initial window of 24 or 12 first calls instead of 36 gave 0 and 1 such seeds, which is no evidence of a gain, so it stays.
+
+A later sample of 106 seeds had 6 failures, with the same two causes. Three exceeded the limit with 753 to 791 frames, of which 474 to 524 were those of replication. Three had a failover of a data shard; in the two logs that were read, it
+followed the catalog's election, and preceded the transfer of that leadership. Neither is fixed.
