@@ -37,17 +37,17 @@ The hosts took 9 to 11 points on average. One hot mailbox's sender had a machine
 | Mean load, with steal | 49.6 | 52.0 |
 | The two slowest moves of the other senders, in milliseconds | 1,507; 1,469, both during changes of leader | 623; 473 |
 
-The remaining elections followed a leader's silence, on machines with 40% of steal time and more.
+The remaining elections followed a leader's silence, on machines with about 40% of steal time.
 
 **Slow machines are those with steal time.** A fixed loop took 240 to 350 us on nearly all machines, whatever their load. Steal time was up to 49 points over the minute, and nearly as high on idle machines
-as on leaders, so it adds to a machine's load and does not multiply it. Arrivals of busy rigs on leaders with 38 to 53 points of it took 255 to 623 ms, against about 40 elsewhere.
+as on leaders, so it adds to a machine's load and does not multiply it. Arrivals of busy rigs on leaders with 38 to 53 points of it took 121 to 623 ms, against about 40 elsewhere.
 
 **A split rarely helps.** Loads are without steal time, from 6 s before a round to 4 to 12 s after it.
 
 | Round | Source | Destination |
 |---|---|---|
 | All mailboxes move | From about 50 to 25 | An idle machine: from about 20 to 55, and 65 to 75 during the moves |
-| The 6 to 34 costliest move | Falls by 0 to 5 | Rises by 15 to 28 |
+| The 6 to 34 costliest move | Mostly falls by under 5 | Mostly rises by 15 to 25 |
 
 The source then follows a second active shard, and its own batches get smaller as it gets time. The planner now charges both, so it splits only for the work of messages and handlers.
 
