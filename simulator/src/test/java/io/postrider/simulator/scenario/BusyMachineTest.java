@@ -101,6 +101,15 @@ class BusyMachineTest extends LoadedSiteScenario {
     }
 
     @Test
+    void mailboxesLeaveAMachineWithStealTimeAtALowerLoad() {
+        startSite(2);
+        basePercents.put(owner, 20);
+        stealPercents.put(owner, 10);
+        scenario.scheduler.runFor(10_000);
+        assertThat(countMailboxes(neighbor)).isEqualTo(MAILBOX_COUNT);
+    }
+
+    @Test
     void loadThatLastsOnlySecondsMovesNothing() {
         startSite(2);
         for (int cycle = 0; cycle < 30; cycle++) {

@@ -15,6 +15,7 @@ import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess.SiteLoads;
+import io.postrider.routing.placement.PlacementRule;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -78,6 +79,8 @@ public final class LoadBalancer {
         int sustainedPercent =
                 samples.stream().mapToInt(LoadSample::cpuPercent).min().orElseThrow();
         boolean fillsCore = load.isPacked() && saturatedCheckCount >= MIN_SATURATED_CHECK_COUNT;
+        boolean isOverloaded =
+                sustainedPercent > 0 && sustainedPercent + PlacementRule.computePenaltyPercent(load) > OVERLOAD_PERCENT;
         if (!load.isActive() || !load.isPacked()) {
             nextMergeMs = Math.max(nextMergeMs, nowMs + settings.mergeIntervalMs());
         }
@@ -85,7 +88,7 @@ public final class LoadBalancer {
             postponeRounds();
         } else if (!leadership.rates.hasObservedCosts()) {
             return;
-        } else if ((fillsCore || sustainedPercent > OVERLOAD_PERCENT) && nowMs >= nextReliefMs) {
+        } else if ((fillsCore || isOverloaded) && nowMs >= nextReliefMs) {
             nextReliefMs = nowMs + settings.roundIntervalMs();
             startRound(
                     load, loads -> fillsCore ? planSpreading(load, loads) : planRelief(load, sustainedPercent, loads));
