@@ -73,3 +73,8 @@ A node and its worker used 5.0 instead of 4.0 CPU seconds in their first 22 s, o
 
 V8 still discarded code at two of the four first arrivals that we traced, mostly because a sample had not taken a branch of the user's handler. That cost the worker about 20 ms.
 The leader's side of Raft with large entries, and TLS handshakes, are still cold.
+
+## A node that returns to a backlog
+
+In a full-size run, a restarted node got its shard back 8 s after its start, and ran its last hops for another 6 s on a saturated core. The hops that
+only serve the compilers now wait until 30% of the machine is idle, and end with the warm-up's timeout. The gain was not measured alone.

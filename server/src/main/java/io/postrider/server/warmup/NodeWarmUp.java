@@ -26,8 +26,12 @@ public final class NodeWarmUp {
 
     private static final int COMPILER_POLL_INTERVAL_MS = 25;
     private static final int MAX_COMPILER_POLL_COUNT = 20;
+    private static final int IDLE_POLL_INTERVAL_MS = 100;
 
-    /** Ends a warm-up whose worker cannot start. */
+    /** The other hops wait for this, because a node that has returned may already lead a backlog. */
+    private static final double MIN_IDLE_CPU_SHARE = 0.3;
+
+    /** Ends a warm-up whose worker cannot start, or whose machine stays busy. */
     private static final int TIMEOUT_SECONDS = 30;
 
     private final EventLoop loop;
@@ -82,9 +86,18 @@ public final class NodeWarmUp {
                 } else if (completedCount < LINKING_HOP_COUNT) {
                     runHops(load, completedCount + 1);
                 } else {
-                    waitForCompiler(-1, MAX_COMPILER_POLL_COUNT, () -> runHops(load, completedCount + 1));
+                    waitForCompiler(
+                            -1, MAX_COMPILER_POLL_COUNT, () -> waitForIdleCpu(() -> runHops(load, completedCount + 1)));
                 }
             });
+        }
+    }
+
+    private void waitForIdleCpu(Runnable onIdle) {
+        if (loop.getIdleCpuShare() >= MIN_IDLE_CPU_SHARE) {
+            onIdle.run();
+        } else if (!completion.isDone()) {
+            loop.schedule(IDLE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> waitForIdleCpu(onIdle));
         }
     }
 
