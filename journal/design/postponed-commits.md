@@ -1,11 +1,11 @@
-# Commits by replay work (rejected)
+# Commits by replay work
 
 ## Problem
 
 Almost every group of the campaign commits once in 2 s, most of them after a few runs. An age limit of 10 s for all groups had saved 10% of the
 servers' CPU time in release 0.6.0, but it [doubles the delay after a crash](failover-time.md#bounds-for-the-deferred-commit).
 
-## Design
+## The first design (rejected)
 
 The commit "Postpone the commits of groups with few runs" has the code and its tests, and the next one removes them.
 
@@ -32,15 +32,34 @@ than the gain, so the third row divides by the generator's CPU time, whose code 
 | Acknowledgements resume | 66, 76, 109, 80, 173, 75 | 90, 98, 120, 109, 114, 119 |
 | Highest output latency | 290, 106, 192, 182, 257, 170 | 169, 109, 209, 188, 177, 273 |
 
-## Decision
+## Why it was rejected
 
-The age limit stays. The gain is 2 to 3%, and the median outage rose from 78 to 111 ms, against a target of 100. Six kills do not prove that rise, but the gain does not
+The age limit stayed. The gain is 2 to 3%, and the median outage rose from 78 to 111 ms, against a target of 100. Six kills do not prove that rise, but the gain does not
 justify the risk or six more settings. It would be smaller still on 499 machines, where a shard has a fifth of these groups.
 
 The wrong guess was that a commit's cost is fixed. With 45% fewer commits, `CommitApplier` fell only from 4.5 to 3.9% of the profile. The suspects, not confirmed, are the release of each message
 and the commits with effects, which both remain. Pages also lived long enough to be compacted, which raised `Inbox.compact` from 0.2 to 0.45%.
 
-## What else the profile shows
+## The second design
+
+With C2 and a large shard, commits are a larger share. An age of 12 s for all groups took 7,161 ns per message against 8,204, in one simultaneous pair with 10,000 groups per shard.
+
+Nearly all groups of such a shard have an uncommitted run at any time, so its successor loads them all whatever the age. A few more runs add little to that.
+`PostponementRule` gives a commit up to three more periods if it has at most 24 runs, which at the shard's mean take at most 32 us. It does so only on a shard with
+8,192 uncommitted groups and spare memory for pages, and not during checkpoints or handovers. A timer that counts from its run prevents it.
+Pages are compacted after four sweeps instead of two, unless their memory is scarce.
+
+| Two alternating runs of three kills, with the sizes above and a threshold of 2,048 groups | By age | Postponed |
+|---|---|---|
+| Acknowledgements resume, ms | 142, 111, 102, 107, 117, 123 | 123, 116, 144, 136, 119, 131 |
+| Highest output latency, ms | 181, 153, 160, 157, 166, 148 | 187, 188, 245, 198, 176, 295 |
+
+So the first trial's suspicion was right: on one core, a failover takes about 13 ms longer, and its outputs 35 ms. That is why the threshold is 8,192, twice the groups of a shard when the main job runs on 100 machines.
+
+**It costs memory.** One uncommitted message keeps its page, so the peak resident memory of the campaign on 32 cores rose from 13 to 17 GiB.
+[message-cost.md](message-cost.md) has the gain and the failover on that machine.
+
+## What else the first profile showed
 
 No method has over 2.2% of these nodes' time. C1's calls through interfaces take 4.2%, spread over dozens of callers, and its allocation of capturing lambdas
 through `Unsafe.allocateInstance` takes 2.5%. LZ4 takes 2.5%, and 6.4% with a mailbox of 150,000 messages/s.

@@ -12,5 +12,5 @@ package io.postrider.core.context;
  */
 public record PostponementSettings(
         int maxCount, int minGroupCount, int maxRunCount, int maxReplayNs, int maxTimerWaitMs) {
-    public static final PostponementSettings DEFAULT = new PostponementSettings(3, 2048, 24, 32_000, 8);
+    public static final PostponementSettings DEFAULT = new PostponementSettings(3, 8192, 24, 32_000, 8);
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the heaps of a busy worker into huge pages, because nearly each briefcase otherwise misses the TLB. V8 maps its heap in steps
- * that are too small to get them at a page fault. See journal/design/message-path.md.
+ * that are too small to get them at a page fault. See journal/design/message-cost.md.
  */
 final class HeapPages {
     /** V8's compressed heap takes 4 GiB of addresses, and the buffers follow it. */

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when the work that timers cause waits for the batch of the next entry. On a busy shard, nearly each entry has a tick or a
- * message that follows a due timer, and each would start a batch of its own. See journal/design/message-path.md.
+ * message that follows a due timer, and each would start a batch of its own. See journal/design/message-cost.md.
  */
 final class TimerBatching {
     private static final int SMOOTHING_COUNT = 8;
