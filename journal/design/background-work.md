@@ -36,15 +36,26 @@ The mailboxes have two groups and get 50,000 messages/s.
 
 | Case | Before | After |
 |---|---|---|
-| 50,000 move to the next site: the call | 16.3, 16.7 s | 16.2 s |
-| The p99 of its seconds | Up to 7.9 and 8.8 s | 270 to 410 ms |
+| 50,000 move to the next site: the call | 16.3, 16.7 s | 16.2, 18.6 s |
+| The p99 of its seconds | Up to 7.9 and 8.8 s | 270 to 410, and 210 to 490 ms |
+| They converge on one site: the call, and the p99 of its seconds | 17.4 s; up to 45 s, also after the call | 14.4 s; 210 to 430 ms |
+| 500,000 with one group move at 30,000 messages/s | | 108 s; mostly 260 to 400 ms, and two periods of 2 to 3 s that were not traced. A third came after the call. |
 | `bench background`: the call and its p99 for `rotate`, `converge` and `crash` | | 15.9 s, 272 ms; 14.8 s, 310 ms; 14.9 s, 498 ms |
 | 400 move off a saturated leader | 2.0, 2.3 s | 0.4, 0.4 s |
-| 30 MiB over 20 Mbit/s: the slowest send of another mailbox, and failovers | 724 ms, 2 | 82 ms, 0 |
+| 30 MiB over 20 Mbit/s: the slowest send of another mailbox, and failovers | 724 ms, 2 | 82, 100, 81 ms; 0 |
 | That move's duration. The link needs 25 s for two copies. | 24 s, shortened by the failover | 28 s |
-| A planned restart of 12 s: bytes copied | 291 MiB | 0 |
+| A planned restart of 12 s: bytes copied | 291 MiB | 0, 0, 0 |
 
-**The floor of a bulk move's latency is batching, not a queue.** These machines are 55 to 60% busy without moves, and `CpuPressure` lengthens
+The main job ran alternately without and with these changes, with 6,000 mailboxes, 50,000 messages/s and 1,200 moves a minute:
+
+| Figure | Before | After |
+|---|---|---|
+| p99 while moving, ms | 25, 44, 65 | 27, 27, 23 |
+| A move's median duration, ms | 8.5, 9.3, 8.8 | 9.4, 8.7, 10.2 |
+| Messages per CPU second | 33,832, 33,743, 34,275 | 33,477, 33,547, 33,195 |
+| `hot-move` at 20,000 messages/s with a backlog, and with a briefcase of 16 MiB: median duration, ms | 106, 97; 146, 140 | 104, 108; 129, 136 |
+
+**The target of 250 ms is missed.** A slower pace does not lower the p99, so the likely floor is batching. These machines are 55 to 60% busy without moves, and `CpuPressure` lengthens
 batches from 65%. During the call they are 75 to 85% busy, and an output of a moved mailbox passes four batches of 30 to 50 ms. Moves take half of the node's
 samples, in a flat profile: 19% apply them, and up to 19% collect garbage, because each arrival promotes about 4 KiB on each replica.
 

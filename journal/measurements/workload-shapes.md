@@ -60,7 +60,7 @@ A lower cost per message also raises the capacity, and so the rate. It cannot re
 
 ## Each change's own gain
 
-**Moves are paced** (`MovePacer`), and **wait out a peak** (`PeakDetector`). The p99 in milliseconds of the 2 s around a bulk move, with four or five moves per variant:
+**Moves are paced** (`MovePacer`, since [replaced](../design/background-work.md)), and **wait out a peak** (`PeakDetector`). The p99 in milliseconds of the 2 s around a bulk move, with four or five moves per variant:
 
 | Seed | Neither | Paced | Both |
 |---|---|---|---|
