@@ -91,6 +91,8 @@ The first two keep their strict forms as tests of N161.
 ## Open problems
 
 - **N160:** a relay stamps only after it has learned of a timer downstream. Stamps in every young mailbox would fix it, at a cost for all that have no timer.
+  With event times in every mailbox that has one input, `bench shapes` without timers handled 226,235, 227,318 and 224,605 messages per CPU second, against 227,048, 230,184 and 231,546 (three cores, alternating).
+  That was not kept: it would not cover a relay with several senders, whose sorting needs the timeout downstream, and its effect on blocked time and prediction was not tested.
 - **N161:** each relay can add its tolerance to the time of a delayed message. Only a cycle needs that lookahead, but a replica does not know whether its mailbox is in one.
 - A message to a quiet mailbox with an idle second channel costs a round trip to that client, and an entry. In the campaign on 120 VMs, those queries rose from 12 to 43 a second per site within 80 s,
   as rigs relocated. A dormant input could hold the limit only at the next due time. That would hide at most a silence that follows its first message.
