@@ -31,7 +31,7 @@ Three nodes shared four cores of a busy host, with 26,000 mailboxes, 260,000 mes
 | No call of `getPrototypeOf` after each task | 23 ns | Profiles |
 | [Postponed commits](postponed-commits.md) | At most 10% | The bound is one pair with an age of 12 s for all groups |
 | Due commits join the batch of an entry | Batches per entry fell from 1.73 to 1.56 | With the postponement, at fixed pacing |
-| A long inbox has its own pages | Not timed alone. New pages had cost a hot mailbox 140 ns per message. | In `MessageStoreTest`, 2 pages instead of one for each batch |
+| A hot mailbox has its own pages | Peak memory fell from 1,488 to 1,226 MiB, and new pages from 33 to 13 ns per message. The total did not change. | One simultaneous pair on one-core nodes, with 100,000 messages/s to one mailbox |
 | **The rows above, on 32 cores** | **8,069, 7,060, 7,014 to 6,382, 6,298, 6,344** | Alternating; the host starved the first run. The workers fell from 2,040 to 1,510. |
 | Timers' runs join the next entry's batch (`TimerBatching`); live timers are prefetched, and their queue is hashed | Batches per entry fell from 2.2 to 1.7, and the total from 6,178 to 6,127 | One pair on 32 cores; the host starved two more. It had 20% more entries, and a p50 / p99 of 27 / 71 ms instead of 31 / 117. |
 | A request's buffer is not copied again for its last fields | 40 of the client's 660 ns on one core | The profile before the change |
@@ -44,11 +44,18 @@ of any briefcase with a few timestamps became megamorphic for good. `--log-ic` s
 **The copy alone made things worse.** It added a hidden class, and the decoder's arrays boxed every number, because their allocation site had seen strings.
 Write barriers rose from 28 to 65 ns. Arrays of numbers now have a site of their own, which also helps every mailbox that has moved.
 
+### Pages
+
+The first rule gave every long inbox the hot pages, and **memory rose to 1,741 MiB**. The inbox of the results is long too, because its subscriber acknowledges after 8 s. Its
+few messages kept every page, and for longer than before, since compaction now starts later. The unit test had passed; a listing of the pages showed the cause.
+
 ## Tried without a gain
 
 | Option | Result |
 |---|---|
 | Followers apply 100 ms of entries together, so that mailboxes and code stay in the cache | 3,284 ns for applying against 3,157, in one simultaneous pair with C1. Most mailboxes of an entry do not recur within 100 ms. |
+| C1 inlines methods of up to 100 bytes, 15 levels deep | The loops took the same, relative to the generator, and the compiler 23 times as much |
+| A timer effect of a task's last run skips the walk over the records | 52 ns against 43. Each send of a hot mailbox is followed by a timer effect, so the walk remains. |
 | Huge pages for all of a node's native memory | 0 to 3% of a loop when collapsed during a run; 6,570 ns against 6,178 with `glibc.malloc.hugetlb=1` |
 
 Rejected on estimates from the profile, each at most 1.3%: a mailbox's hot fields in four cache lines instead of six, one pass over a batch for admission instead of four,

@@ -403,8 +403,15 @@ public class Inbox {
         indexMask = capacity - 1;
     }
 
+    /** A subscriber acknowledges its messages only after seconds. */
+    boolean hasSubscription() {
+        return false;
+    }
+
     private MessageStore.Lifetime getLifetime() {
-        return indexMask + 1 >= MIN_BUSY_CAPACITY ? MessageStore.Lifetime.BUSY : MessageStore.Lifetime.ORDINARY;
+        return indexMask + 1 >= MIN_BUSY_CAPACITY && !hasSubscription()
+                ? MessageStore.Lifetime.BUSY
+                : MessageStore.Lifetime.ORDINARY;
     }
 
     private int getIndex(long offset) {

@@ -59,7 +59,7 @@ public final class MessageStore {
     /** A page has records of one kind, because its last record keeps all of it. */
     enum Lifetime {
         ORDINARY,
-        /** Of a long inbox. A hot mailbox thus reuses a few pages, which stay in the cache and need no page fault. */
+        /** Of a long inbox without a subscription. A hot mailbox thus reuses a few pages, which stay in the cache and need no page fault. */
         BUSY,
         COMPACTED
     }

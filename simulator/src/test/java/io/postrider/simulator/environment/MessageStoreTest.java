@@ -6,13 +6,13 @@ import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.mailbox.Subscription;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,13 +50,20 @@ class MessageStoreTest {
         }
     }
 
-    @Test
-    void theMessagesOfAQuietMailboxRetainNoPageOfAHotOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theMessagesOfAQuietMailboxRetainNoPageOfAHotOne(boolean hasUnreadMessages) {
         SimulatedPages pages = new SimulatedPages(64 << 10);
         MessageStore store = new MessageStore(pages);
         Inbox hot = new Mailbox(1, "hot", store).inbox;
-        Inbox quiet = new Mailbox(2, "quiet", store).inbox;
+        Mailbox quiet = new Mailbox(2, "quiet", store);
         byte[] body = new byte[100];
+        if (hasUnreadMessages) {
+            quiet.subscriptions = List.of(new Subscription("reader", 0, false, 0, "", 0, "", false, 0, null));
+            for (int count = 0; count < 1500; count++) {
+                quiet.addMessage(EventTimes.createUnstamped(7), 0, new byte[0], body, 0, 1);
+            }
+        }
         for (int batch = 0; batch < 100; batch++) {
             for (int count = 0; count < 1500; count++) {
                 hot.addMessage(EventTimes.createUnstamped(7), 0, new byte[0], body, 0, body.length);
@@ -65,7 +72,7 @@ class MessageStoreTest {
             hot.clear();
         }
         // The first batch has made the inbox long.
-        assertThat(pages.getAllocatedCount()).isLessThanOrEqualTo(2);
+        assertThat(pages.getAllocatedCount()).isLessThanOrEqualTo(hasUnreadMessages ? 3 : 2);
     }
 
     /** Returns the record that the message must have. */

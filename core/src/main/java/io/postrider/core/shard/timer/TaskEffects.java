@@ -113,13 +113,6 @@ public final class TaskEffects {
 
     private void selectRun(int laterRunCount) {
         int index = Math.clamp(task.runCount - 1L - laterRunCount, 0, Math.max(0, task.runCount - 1));
-        if (index == task.runCount - 1
-                && index > runIndex
-                && task.handler == Handler.MESSAGE
-                && task.lastRecordPosition >= 0) {
-            runIndex = index;
-            recordPosition = task.lastRecordPosition;
-        }
         for (; runIndex < index; runIndex++) {
             if (task.handler == Handler.MESSAGE) {
                 recordPosition += LittleEndian.getInt(batch.records.getArray(), recordPosition + EventRecord.LENGTH);
