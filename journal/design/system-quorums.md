@@ -8,7 +8,7 @@ that site's loss stopped lookups, creations and glob calls for all others. Model
 | Three voters, at distinct sites | Survives a site, but not two machines. Kept for small clusters. |
 | Five voters from five machines | Every machine would host all nine shards, and a lost voter would have no substitute. |
 | **Five from six machines, at most two at a site** | Chosen. A lost voter without a substitute is removed, down to three. |
-| Voters in several regions | Not built. Every creation and lookup would cross regions. A region's partition still stops the directory shards in it. |
+| **Directory voters in three regions** | Rejected at first, because every creation and lookup crosses regions. Chosen after a region's partition [raised false alarms in the others](../measurements/four-regions.md#faults). The catalog stays in one, since moves read from it. |
 
 The limit per site is a cost above all others, and not a filter, so that inconsistent labels cannot leave a shard with too few voters.
 

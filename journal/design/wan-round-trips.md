@@ -54,7 +54,7 @@ The highest latency of an output was 1.3, 1.8 and 2.2 round trips in every row, 
 ## Wrong guesses, and what remains
 
 - We expected TCP's slow start to dominate. With an MTU of 60,000 it does not; an MTU of 1,500 was not run.
-- The first build gained only a sixth at the median. The test's caller knew the location, and the campaign's does not.
+- The first build gained only a sixth at the median. We blamed the lookup, which the test's caller does not need, but hints left the median unchanged.
 - A route counted as connected only if its leader had answered within 15 s, so a destination still waited a round trip for an open connection. Another seed of the test showed that, and also the seed's detour to the catalog.
 - The ticket costs a move toward its caller one round trip of three. The mailbox's epoch could replace it until the first move of that epoch is logged, but that needs replicated state, and changes when a call is in doubt. Not built.
 - A reservation before the move is logged is unsafe: the source would answer the audit that no move is active, and then depart.

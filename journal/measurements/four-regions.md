@@ -6,3 +6,48 @@ Only separate machines have a kernel that delays packets, so TCP's windows canno
 
 1. Which steps make a move across regions slow, and which its messages?
 2. Is the campaign exact through a region's cut, a site's outage, the loss of two machines of a site, and a power loss on a tenth of the machines?
+
+## Method
+
+80 one-core machines in 32 sites, with two nodes each. Round trips are A-B 20, A-C and B-C 80, C-D 100, and A-D and B-D 150 ms, with 2 to 5 ms of jitter and an MTU of 60,000.
+
+```sh
+postrider bench campaign --cluster operator.json --remote-devices --machines 80 --sites 32 --nodes-per-machine 2 \
+    --rate 210000 --mailboxes 16000 --moves-per-minute 400 --warm-up-seconds 30 --duration-seconds 60 --seed 7
+```
+
+## Moves
+
+Pairs are p50 / p99 in milliseconds. All runs were exact. Only the last three shared their machines.
+
+| Build | Steal | A move | While moving | All messages | Cluster start |
+|---|--:|---|---|---|--:|
+| 2112a0a4 | 1.8% | 415 / 1,290 | 104 / 353 | 23 / 238 | 11 s |
+| [Fewer round trips](../design/wan-round-trips.md), without hints | 7.3% | 343 / 947 | 112 / 428 | 26 / 304 | 19 s |
+| With hints, 38098edf | 5.4% | 346 / 937 | 131 / 588 | 24 / 374 | 20 s |
+| 2112a0a4 | 7.1% | 503 / 1,215 | 109 / 445 | 25 / 320 | 11 s |
+| 38098edf, seed 9: **not sustained** | 7.3% | 364 / 3,777 | 1,333 / 7,991 | 25 / 7,578 | 20 s |
+
+Moves are shorter, and miss their target of 300 / 600. The source now takes two round trips and 25 ms at the median. The caller's steps were not traced, and hints show no gain here.
+The slowest moves are those of the hot mailbox, whose outbox still needs a copy round.
+
+The p99 while moving did not improve, and may be worse. In the third run the hot sender's machine lost 55 to 60% of its core to steal during several of the slowest moves, and a shorter move has fewer undisturbed samples.
+Senders also no longer wait for their direct connection; these runs cannot separate that. In the last run the hot mailbox reached a site whose two machines were saturated, with up to 47% steal, and took 8 s to leave.
+
+The builds differ in other changes too, so the slower start is only suspected to come from the directory's replicas in other regions. The campaign does not report local mailboxes apart.
+
+## Faults
+
+| Build and load | Faults | Result |
+|---|---|---|
+| 2112a0a4 | In one run: D cut off for 30 s; two sites cut off for 60 s; two machines of a site down for 20 s; eight machines without power | **Not exact:** at least 20 false alarms, which is as many as the gate lists |
+| Directory in three regions, `--open-all-channels` | The same | Exact, and no alarm was excused. The highest latencies were 32.4 s after the region's cut, and 62.0 s after the sites'. |
+| 38098edf, default load | D cut off for 30 s | **Not exact:** at least 20 false alarms. The highest latency was 33.3 s. |
+
+Every listed rig had a device that relocated during a partition, and could not open the channel at its new site. There were two causes.
+
+- **Directory shards lay inside one region**, two of them in D. In the first run, 8 of the 20 relocations were between regions that stayed connected. Each directory shard now spans three regions, and in the last run all 20 crossed the cut.
+- **A mailbox cannot know of a channel that is not open.** Its old channel is idle and promises so. Waiting for every unreachable site would let one lost site stop all timers. The manual lists this alarm, which has no mark, and tells a
+  device to flush on its new client first. The campaign's devices do not. `--open-all-channels` avoids the case, and is therefore an easier load.
+
+A script that should have counted these alarms and read their marks timed out.
