@@ -227,6 +227,10 @@ public final class HistoryReplica implements HistoryArchive {
         return copier.getCopiedBytes();
     }
 
+    boolean hasArchivedEvents() {
+        return owner != null && owner.getPosition() > 0;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
@@ -237,7 +241,7 @@ public final class HistoryReplica implements HistoryArchive {
 
     void onTick() {
         startIfRestored();
-        if (owner != null && owner.getPosition() > 0) {
+        if (owner != null && hasArchivedEvents()) {
             copier.onTick();
             compactor.onTick(owner);
             scrubber.onTick();

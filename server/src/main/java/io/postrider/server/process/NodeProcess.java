@@ -233,7 +233,8 @@ final class NodeProcess implements NodeMonitor {
                     scripts.createControllerEvaluator(loop, self),
                     pages,
                     new HttpWebhookClient(loop::execute, HttpWebhookClient.DEFAULT_TIMEOUT),
-                    onDone -> warmUp.warmUpNode(() -> loop.execute(onDone))));
+                    onDone -> warmUp.warmUpNode(() -> loop.execute(onDone)),
+                    warmUp::warmUpReplays));
         }
         return environments;
     }
