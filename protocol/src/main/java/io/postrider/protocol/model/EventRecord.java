@@ -69,14 +69,6 @@ public final class EventRecord {
                 (maxCount == Long.MAX_VALUE ? end : skipRecords(records.array(), start, end, maxCount)) - start);
     }
 
-    public static int countRecords(Slice records) {
-        int count = 0;
-        for (int position = 0; position < records.length(); count++) {
-            position += LittleEndian.getInt(records.array(), records.offset() + position + LENGTH);
-        }
-        return count;
-    }
-
     private static int skipRecords(byte[] array, int start, int end, long count) {
         int position = start;
         for (long index = 0; index < count && position < end; index++) {

@@ -4,7 +4,6 @@ import io.postrider.core.log.PageAllocator;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.OffsetRange;
-import io.postrider.protocol.model.EventRecord;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -63,7 +62,7 @@ final class EventBuffer {
                 }
                 ByteWriter writer = new ByteWriter(0);
                 copyRecords(matches[index], writer);
-                int eventCount = EventRecord.countRecords(writer.toSlice());
+                int eventCount = HistoryFileWriter.countRecords(writer.toSlice());
                 if (firstOffset + eventCount > offsets.fromOffset()
                         && !visitor.visitRun(firstOffset, eventCount, writer.toSlice())) {
                     return;
@@ -81,7 +80,7 @@ final class EventBuffer {
                     visitor.accept(new HistoryFileReader.Run(
                             mailboxIds[index],
                             getFirstOffset(locations[index]),
-                            EventRecord.countRecords(records),
+                            HistoryFileWriter.countRecords(records),
                             records));
                 }
             }

@@ -33,6 +33,14 @@ final class HistoryFileWriter {
         this.settings = settings;
     }
 
+    static int countRecords(Slice records) {
+        int count = 0;
+        for (int position = 0; position < records.length(); count++) {
+            position += LittleEndian.getInt(records.array(), records.offset() + position + EventRecord.LENGTH);
+        }
+        return count;
+    }
+
     /** Skips the records that an earlier run had too. */
     void addRun(long runMailboxId, long firstOffset, Slice records) throws IOException {
         byte[] array = records.array();

@@ -227,10 +227,6 @@ public final class HistoryReplica implements HistoryArchive {
         return copier.getCopiedBytes();
     }
 
-    boolean hasArchivedEvents() {
-        return owner != null && owner.getPosition() > 0;
-    }
-
     boolean isClosed() {
         return isClosed;
     }
@@ -241,7 +237,7 @@ public final class HistoryReplica implements HistoryArchive {
 
     void onTick() {
         startIfRestored();
-        if (owner != null && hasArchivedEvents()) {
+        if (owner != null && owner.getPosition() > 0) {
             copier.onTick();
             compactor.onTick(owner);
             scrubber.onTick();

@@ -49,7 +49,6 @@ public final class HistoryVolume {
     final HistorySettings settings;
 
     private final Disk disk;
-    private final Runnable replayWarmUp;
     private final long reserveBytes;
     private final Map<Integer, FileSet> fileSets = new ConcurrentSkipListMap<>();
     private final Map<Integer, HistoryReplica> replicas = new TreeMap<>();
@@ -67,7 +66,6 @@ public final class HistoryVolume {
             throws IOException {
         loop = environment.loop();
         disk = environment.disk();
-        replayWarmUp = environment.replayWarmUp();
         pages = environment.pages();
         settings = nodeSettings.history();
         // A snapshot is written on the same executor, and therefore becomes durable after the events that it no longer
@@ -111,9 +109,6 @@ public final class HistoryVolume {
 
     public void onTick() {
         replicas.values().forEach(HistoryReplica::onTick);
-        if (replicas.values().stream().anyMatch(HistoryReplica::hasArchivedEvents)) {
-            replayWarmUp.run();
-        }
         if (!isCheckingSpace && fileSets.values().stream().anyMatch(set -> set.sumEventBytes() > 0)) {
             isCheckingSpace = true;
             queue.submitQuery(

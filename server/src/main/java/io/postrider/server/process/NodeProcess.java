@@ -233,8 +233,7 @@ final class NodeProcess implements NodeMonitor {
                     scripts.createControllerEvaluator(loop, self),
                     pages,
                     new HttpWebhookClient(loop::execute, HttpWebhookClient.DEFAULT_TIMEOUT),
-                    onDone -> warmUp.warmUpNode(() -> loop.execute(onDone)),
-                    warmUp::warmUpReplays));
+                    onDone -> warmUp.warmUpNode(() -> loop.execute(onDone))));
         }
         return environments;
     }

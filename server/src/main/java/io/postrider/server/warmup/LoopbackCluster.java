@@ -5,6 +5,7 @@ import io.postrider.core.context.ShardSettings;
 import io.postrider.core.context.WebhookClient;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.history.HistoryArchive;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.core.policy.RequestValidator;
 import io.postrider.core.shard.DataShard;
@@ -80,7 +81,7 @@ final class LoopbackCluster implements TopologySource, PageAllocator {
                     this,
                     new RequestValidator(Limits.DEFAULT, false),
                     SETTINGS,
-                    new LoopbackArchive(),
+                    HistoryArchive.NONE,
                     WebhookClient.NONE));
         }
     }

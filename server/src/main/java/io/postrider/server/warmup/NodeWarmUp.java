@@ -24,7 +24,6 @@ public final class NodeWarmUp {
 
     private static final int HOP_COUNT = 12;
 
-    private static final int REPLAY_COUNT = 4;
     private static final int COMPILER_POLL_INTERVAL_MS = 25;
     private static final int MAX_COMPILER_POLL_COUNT = 20;
     private static final int IDLE_POLL_INTERVAL_MS = 100;
@@ -39,7 +38,6 @@ public final class NodeWarmUp {
     private final HandlerEngine engine;
     private final NodeInfo node;
     private final AtomicBoolean isStarted = new AtomicBoolean();
-    private final AtomicBoolean hasHistory = new AtomicBoolean();
     private final CompletableFuture<Boolean> linking = new CompletableFuture<>();
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
@@ -59,37 +57,6 @@ public final class NodeWarmUp {
             loop.execute(this::startLoad);
         }
         var _ = linking.thenRun(onLinked);
-    }
-
-    /**
-     * Runs a few replays once, when the node first stores history. The compiled code of messages omits their branches, and a real replay
-     * would otherwise discard it under load. A node without retention keeps that leaner code.
-     */
-    public void warmUpReplays() {
-        if (!node.isSecondary() && !hasHistory.getAndSet(true)) {
-            loop.execute(() -> {
-                SyntheticLoad load = new SyntheticLoad(loop, engine, node);
-                CompletableFuture<Boolean> end = new CompletableFuture<>();
-                loop.schedule(TIMEOUT_SECONDS, TimeUnit.SECONDS, () -> end.complete(false));
-                var _ = end.thenRun(load::close);
-                load.start(() -> runReplays(load, REPLAY_COUNT, end));
-            });
-        }
-    }
-
-    private void runReplays(SyntheticLoad load, int remainingCount, CompletableFuture<Boolean> end) {
-        if (remainingCount == 0 || end.isDone()) {
-            end.complete(true);
-            return;
-        }
-        var _ = load.runReplay().whenComplete((result, exception) -> {
-            if (exception != null || result instanceof Failure) {
-                LOGGER.warn("The warm-up of replays failed: {}", exception != null ? exception : result);
-                end.complete(false);
-            } else {
-                waitForCompiler(-1, MAX_COMPILER_POLL_COUNT, () -> runReplays(load, remainingCount - 1, end));
-            }
-        });
     }
 
     private void startLoad() {

@@ -4,9 +4,6 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
-import io.postrider.protocol.history.ReplayOptions;
-import io.postrider.protocol.history.Retention;
-import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
@@ -38,7 +35,6 @@ final class SyntheticLoad {
     private final List<SendChannel> channels = new ArrayList<>();
     private CompletableFuture<Boolean> traffic = new CompletableFuture<>();
     private int hopCount;
-    private int requestCount;
     private int remainingBatchCount;
     private long sentCount;
     private long batchStartNs;
@@ -68,41 +64,6 @@ final class SyntheticLoad {
         return traffic.thenCompose(_ -> move)
                 .thenCompose(_ -> execute(RequestId.NONE, new Operation.WaitUntilHandled(false)))
                 .thenCompose(_ -> move);
-    }
-
-    /** Under load, replays the history of every mailbox for a shadow and for a replacement. Returns a failure, if there is one. */
-    CompletableFuture<OperationResult> runReplay() {
-        traffic = new CompletableFuture<>();
-        remainingBatchCount = Integer.MAX_VALUE;
-        sendBatch();
-        GroupDefinition monitor = SyntheticGroups.DEFINITIONS.getFirst();
-        GroupSpec shadow = new GroupSpec("shadow", monitor.code(), monitor.params(), null, 0);
-        ReplayOptions options = ReplayOptions.FROM_START.withForce(true);
-        CompletableFuture<OperationResult> result = CompletableFuture.completedFuture(OperationResult.COMPLETED);
-        for (Operation operation : List.of(
-                new Operation.SetRetention(Retention.ofBytes(Integer.MAX_VALUE)),
-                new Operation.WaitUntilHandled(false),
-                new Operation.AttachGroups(List.of(shadow), false, options.withShadow(true)),
-                new Operation.ReplaceGroup(SyntheticGroups.DEFINITIONS.getLast().toSpec(), false, options),
-                new Operation.WaitUntilHandled(false),
-                new Operation.DetachGroup(shadow.name(), false, true))) {
-            result = result.thenCompose(previous -> previous instanceof Failure
-                    ? CompletableFuture.completedFuture(previous)
-                    : executeOnAll(operation));
-        }
-        CompletableFuture<OperationResult> replay = result;
-        var _ = replay.thenRun(() -> remainingBatchCount = 0);
-        return traffic.thenCompose(_ -> replay);
-    }
-
-    private CompletableFuture<OperationResult> executeOnAll(Operation operation) {
-        RequestId requestId =
-                operation instanceof Operation.Deduplicated ? new RequestId(2, ++requestCount) : RequestId.NONE;
-        return IntStream.range(0, MAILBOX_COUNT)
-                .mapToObj(index -> execute("input/" + index, requestId, operation))
-                .reduce((first, second) ->
-                        first.thenCombine(second, (left, right) -> left instanceof Failure ? left : right))
-                .orElseThrow();
     }
 
     void close() {
@@ -171,12 +132,8 @@ final class SyntheticLoad {
     }
 
     CompletableFuture<OperationResult> execute(RequestId requestId, Operation operation) {
-        return execute(MOVING_MAILBOX, requestId, operation);
-    }
-
-    private CompletableFuture<OperationResult> execute(String mailbox, RequestId requestId, Operation operation) {
         CompletableFuture<OperationResult> future = new CompletableFuture<>();
-        cluster.router.execute(mailbox, 0, requestId, operation, (_, result) -> future.complete(result));
+        cluster.router.execute(MOVING_MAILBOX, 0, requestId, operation, (_, result) -> future.complete(result));
         return future;
     }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class SyntheticLoadTest {
     @Test
-    void movesTheMailboxAndHandlesAndReplaysItsMessagesWithoutErrors() {
+    void movesTheMailboxAndHandlesItsMessagesWithoutErrors() {
         NodeInfo node = new NodeInfo(1, "localhost", 0, 1, "region", "site", "machine");
         ClusterFile cluster = ClusterFile.generate(List.of(), Limits.DEFAULT, false, FailureDomain.MACHINE);
         try (Transport transport = Transport.openClient(cluster, 1);
@@ -35,13 +35,10 @@ class SyntheticLoadTest {
                     .thenCompose(_ -> load.runHop());
             CompletableFuture<OperationResult> wait =
                     lastMove.thenCompose(_ -> load.execute(RequestId.NONE, new Operation.WaitUntilHandled(false)));
-            CompletableFuture<OperationResult> replay =
-                    wait.thenCompose(_ -> load.runReplay()).thenCompose(_ -> load.runReplay());
 
             loop.execute(() -> load.start(() -> started.complete(true)));
 
             assertThat(wait).succeedsWithin(Duration.ofMinutes(1)).isNotInstanceOf(Failure.class);
-            assertThat(replay).succeedsWithin(Duration.ofMinutes(1)).isInstanceOf(OperationResult.Detached.class);
             assertThat(lastMove.join())
                     .isInstanceOfSatisfying(
                             OperationResult.Located.class,

@@ -237,8 +237,7 @@ public final class SimulatedNode {
                 engine,
                 pages,
                 cluster.getWebhooks().createClient(loop),
-                Runnable::run,
-                () -> {});
+                Runnable::run);
     }
 
     /** Ends the process as SIGKILL does: its connections close, and its unsynced writes stay in the page cache. */

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
  * What one event loop of a node runs on. {@code HostEnvironment} describes the disk and the executors.
  *
  * @param warmUp warms the code of a data shard's leader unless it has done so, and then runs its argument on {@code loop}
- * @param replayWarmUp warms the code of replays unless it has done so
  */
 public record LoopEnvironment(
         EventLoop loop,
@@ -26,20 +25,9 @@ public record LoopEnvironment(
         ControllerEvaluator evaluator,
         PageAllocator pages,
         WebhookClient webhooks,
-        Consumer<Runnable> warmUp,
-        Runnable replayWarmUp) {
+        Consumer<Runnable> warmUp) {
     public LoopEnvironment withNetwork(Network newNetwork) {
         return new LoopEnvironment(
-                loop,
-                newNetwork,
-                disk,
-                logExecutor,
-                bulkExecutor,
-                engine,
-                evaluator,
-                pages,
-                webhooks,
-                warmUp,
-                replayWarmUp);
+                loop, newNetwork, disk, logExecutor, bulkExecutor, engine, evaluator, pages, webhooks, warmUp);
     }
 }
