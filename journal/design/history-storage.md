@@ -73,6 +73,9 @@ cores of a busy machine, alternately without and with `--retention`. The second 
 
 The mean is 8% and the medians differ by 11%, so the limit of 10% is not shown to hold. The p99s differ less than their noise. In a profile at 150,000 messages/s, history had 4.4% of the servers' time.
 
+Three later pairs of the same command, once retention also sorted the senders' messages and other costs had changed, gave 15.7 and 18.9 us (+21%), 16.5 and 19.5 (+18%), and 16.7 and 18.6 (+11%),
+with p99s of 26 and 32, 201 and 32, and 21 and 49 ms. Other programs used those cores at times. **So the limit of 10% is missed.** The increase was not profiled.
+
 Three pairs at 2,000,000 messages/s on 32 cores say nothing: the host withheld about half of the CPU time, and no run was sustained. All were exact. They handled 431,000, 771,000 and
 636,000 messages/s without retention, and 359,000, 438,000 and 748,000 with it.
 
@@ -84,5 +87,5 @@ in most later samples and once 92, and its resident size stayed at 700 MB from t
 
 ## For the replay
 
-`RunMerger` is the bulk read: it yields all runs of a shard by mailbox and offset, at 4.7 million messages/s or more per core. Records keep their event times, marks and ticks, and only
-`ExcerptBuilder` filters them. A replay of one mailbox at a time would not do, because each look-up decompresses a block of about 200 records for a run of four.
+Records keep their event times, marks and ticks, and only `ExcerptBuilder` filters them. A [replay](replay.md) of one mailbox at a time would not do, because each look-up decompresses
+a block of about 200 records for a run of four.
