@@ -147,6 +147,12 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         }
     }
 
+    /** Keeps batches short on a busy machine, for a gateway that spends little of its time in this client. */
+    public PostriderClient ignoreCpuPressure() {
+        transport.reactsToCpuPressure = false;
+        return this;
+    }
+
     public DeviceTokens getTokens() {
         return tokens;
     }

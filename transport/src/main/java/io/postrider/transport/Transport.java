@@ -39,6 +39,10 @@ public final class Transport implements AutoCloseable {
 
     final IdleTimeReader idleTime = new IdleTimeReader(Path.of("/proc"));
     final CpuPressure cpuPressure = new CpuPressure(idleTime::readIdleNs, System.nanoTime());
+
+    /** Whether CPU pressure lengthens the batches of its loops. */
+    public volatile boolean reactsToCpuPressure = true;
+
     private final ClusterFile cluster;
     private volatile int maxMessageBytes;
     private final long nodeId;

@@ -93,7 +93,7 @@ public final class TransportLoop implements EventLoop, Network {
 
     @Override
     public long getPressureDelayNs() {
-        return transport.cpuPressure.measureDelayNs(System.nanoTime());
+        return transport.reactsToCpuPressure ? transport.cpuPressure.measureDelayNs(System.nanoTime()) : 0;
     }
 
     @Override

@@ -30,6 +30,9 @@ public final class FileFollower implements AutoCloseable {
     /** How often the directory is searched while the file is empty. */
     private static final long SEARCH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** An unchanged partial line is then reported. */
+    private static final long PARTIAL_LINE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
     private final Path path;
     private final String key;
     private final LineSink sink;
@@ -104,6 +107,11 @@ public final class FileFollower implements AutoCloseable {
         }
         if (live != null && !live.key().equals(current.key())) {
             return finishIfEnded(current, live);
+        }
+        if (problem == null
+                && lastSize > position.getOffset()
+                && System.nanoTime() - lastGrowthNs > PARTIAL_LINE_TIMEOUT_NS) {
+            reportProblem("the last line has no line ending");
         }
         if (position.getOffset() == 0) {
             // Without a fingerprint, only a search shows that the file was copied and truncated.

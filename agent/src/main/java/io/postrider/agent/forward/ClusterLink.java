@@ -39,7 +39,7 @@ public final class ClusterLink implements AutoCloseable {
 
     /** Throws a {@link PostriderException} if no node accepts the connection. */
     public void connectNow() {
-        client.complete(PostriderClient.connect(cluster));
+        client.complete(PostriderClient.connect(cluster).ignoreCpuPressure());
     }
 
     /** Connects until it succeeds. The result is that of the first attempt. */
@@ -49,7 +49,8 @@ public final class ClusterLink implements AutoCloseable {
             ErrorCode lastCode = null;
             while (!client.isDone()) {
                 try {
-                    client.complete(PostriderClient.connect(cluster, CONNECT_TIMEOUT_MS));
+                    client.complete(
+                            PostriderClient.connect(cluster, CONNECT_TIMEOUT_MS).ignoreCpuPressure());
                     firstAttempt.complete(null);
                     if (lastCode != null) {
                         log.printLine("connected to the cluster");

@@ -20,8 +20,10 @@ public final class Forwarder {
     /** A longer time without a tick means that the agent was frozen, or that the wall clock has stepped. */
     private static final long MAX_TICK_DELAY_MS = 1000;
 
-    /** Bounds the time for which a backlog delays the devices' packets. */
-    private static final long MAX_TURN_NS = TimeUnit.MILLISECONDS.toNanos(3);
+    /** A turn may last as long as the loop's other work before it. So neither a backlog nor new messages starve the other. */
+    private static final long MIN_TURN_NS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private static final long MAX_TURN_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long LIVE_IDLE_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(10);
     private static final long SPOOLED_IDLE_TIMEOUT_MS = TimeUnit.DAYS.toMillis(1);
@@ -49,6 +51,7 @@ public final class Forwarder {
     private final Map<Key, SpooledChannel> channels = new HashMap<>();
     private final ArrayDeque<SpooledChannel> readyChannels = new ArrayDeque<>();
     private boolean isTurnScheduled;
+    private long turnEndNs = System.nanoTime();
     private long lastTickMs;
     private long lastCheckpointMs;
     private long lastStallReportMs;
@@ -146,10 +149,11 @@ public final class Forwarder {
     }
 
     private void runTurn() {
-        long deadlineNs = System.nanoTime() + MAX_TURN_NS;
+        long deadlineNs = System.nanoTime() + Math.clamp(System.nanoTime() - turnEndNs, MIN_TURN_NS, MAX_TURN_NS);
         while (!readyChannels.isEmpty() && System.nanoTime() < deadlineNs) {
             readyChannels.removeFirst().sendItems();
         }
+        turnEndNs = System.nanoTime();
         isTurnScheduled = !readyChannels.isEmpty();
         if (isTurnScheduled) {
             var _ = loop.schedule(1, this::runTurn);

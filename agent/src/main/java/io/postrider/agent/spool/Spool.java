@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ public final class Spool implements AutoCloseable {
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
     private static final int SEGMENTS_PER_CAPACITY = 128;
     private static final int MAX_FRAME_BYTES = 1 << 20;
+    private static final int RECENT_FRAME_COUNT = 6;
 
     /** A sync costs as much CPU time as ten messages. One after a pause starts at once. */
     private static final long MIN_COMMIT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -55,8 +57,8 @@ public final class Spool implements AutoCloseable {
     private Frame openFrame;
     private @Nullable Frame syncingFrame;
 
-    /** Its items are about to be sent, which then needs no read. */
-    private @Nullable Frame syncedFrame;
+    /** The latest frames, newest first, including the open one. Their items are about to be sent, which then needs no read. */
+    private final ArrayDeque<Frame> recentFrames = new ArrayDeque<>();
 
     private boolean isCommitScheduled;
     private long nextCommitNs = System.nanoTime();
@@ -107,6 +109,7 @@ public final class Spool implements AutoCloseable {
         }
         writer = new FrameWriter(directory, segmentBytes + 2 * MAX_FRAME_BYTES, log);
         openFrame = startSegment();
+        recentFrames.push(openFrame);
     }
 
     public <V> SpoolTable<V> openTable(SpoolTable.Id id, Class<V> type) {
@@ -192,17 +195,20 @@ public final class Spool implements AutoCloseable {
     Slice readItem(long address, int length) {
         Segment segment = segments.get((int) (address >>> Integer.SIZE));
         int offset = (int) address;
-        Frame frame = syncedFrame != null && syncedFrame.containsRecord(segment, offset)
-                ? syncedFrame
-                : syncingFrame != null && syncingFrame.containsRecord(segment, offset) ? syncingFrame : openFrame;
         try {
-            Slice bytes = frame.containsRecord(segment, offset)
-                    ? new Slice(frame.bytes.getArray(), offset - frame.offset, length)
-                    : segment.readBytes(offset, length);
-            return ((SpoolRecord.Append) SpoolRecord.CODEC.decode(bytes)).item();
+            return ((SpoolRecord.Append) SpoolRecord.CODEC.decode(readRecord(segment, offset, length))).item();
         } catch (IOException exception) {
             throw FileErrors.createReadError(segment.path, exception);
         }
+    }
+
+    private Slice readRecord(Segment segment, int offset, int length) throws IOException {
+        for (Frame frame : recentFrames) {
+            if (frame.containsRecord(segment, offset)) {
+                return new Slice(frame.bytes.getArray(), offset - frame.offset, length);
+            }
+        }
+        return segment.readBytes(offset, length);
     }
 
     void deleteQueue(SpoolQueue queue) {
@@ -246,6 +252,10 @@ public final class Spool implements AutoCloseable {
         // Only a segment that has ended can be deleted.
         int limitBytes = 2 * snapshotBytes + (writer.isDiskFull() ? MIN_SEGMENT_BYTES / 4 : segmentBytes);
         openFrame = frame.segment.size > limitBytes ? startSegment() : new Frame(frame.segment);
+        recentFrames.push(openFrame);
+        if (recentFrames.size() > RECENT_FRAME_COUNT) {
+            recentFrames.removeLast();
+        }
         writer.writeFrame(
                 frame.segment,
                 frame.offset,
@@ -256,7 +266,7 @@ public final class Spool implements AutoCloseable {
 
     private void finishCommit(Frame frame) {
         syncingFrame = null;
-        syncedFrame = frame;
+
         if (!openFrame.isEmpty()) {
             scheduleCommit();
         }

@@ -18,7 +18,9 @@ public final class AgentLoop implements Executor, AutoCloseable {
     private final EventLoop eventLoop = new MultiThreadIoEventLoopGroup(
                     1,
                     createThreadFactory("agent-loop"),
-                    Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                    executor -> new PacedIoHandler(
+                            (Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                                    .newHandler(executor)))
             .next();
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 

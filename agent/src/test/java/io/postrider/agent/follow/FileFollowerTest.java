@@ -87,6 +87,16 @@ class FileFollowerTest {
     }
 
     @Test
+    void partialLineIsReportedAndSentWhole() throws Exception {
+        appendText(file, "par");
+        while (!subject.output.toString().contains("no line ending")) {
+            expectLines();
+        }
+        appendText(file, "tial\n");
+        expectLines("partial");
+    }
+
+    @Test
     void truncatedFileStartsAgainEvenIfItHasGrown() throws Exception {
         appendText(file, "a\n");
         expectLines("a");
