@@ -101,7 +101,7 @@ class ConsoleTest {
         runTmux("new-session", "-d", "-x", "150", "-y", "80", "sh", launcher.toString());
         try {
             Commands.waitForText(this::captureScreen, "postrider>");
-            sendKeys("listMailboxes('ovens/north", "listMailb", "Tab", "('ov", "Tab");
+            sendKeys("listMailboxes('ovens/north", "listMailboxe", "Tab", "('ov", "Tab");
             sendKeys("│ 0 │ ovens/north │", "')", "Enter");
             sendKeys("... ]", "const counts = [40,", "Enter", "]", "Enter");
             sendKeys("\n41\n", "++coun", "Tab", "['\\n'.length - 1]", "Enter");
