@@ -7,6 +7,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 
 - [Abandoning a site](design/abandoned-sites.md)
 - [The cost of applying the log](design/apply-path.md)
+- [Background work](design/background-work.md)
 - [Batch once](design/batch-once.md)
 - [Blocked time is measured per channel](design/blocked-senders.md)
 - [Checkpoints](design/checkpoints.md)
@@ -24,6 +25,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Destinations by load](design/destinations-by-load.md) (superseded)
 - [Finding the late and the hottest mailboxes](design/diagnostics.md)
 - [Fan-in at the directory and the seeds](design/directory-relays.md)
+- [Divisible load](design/divisible-load.md)
 - [Pacing at full load](design/entry-pacing.md)
 - [Failover time](design/failover-time.md)
 - [Dead letters and replacements that do not wait](design/faulty-groups.md)
@@ -55,7 +57,9 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Timers in logical time](design/logical-time.md)
 - [Lost links](design/lost-links.md)
 - [The mailbox as the unit of scheduling](design/mailbox-scheduling.md)
+- [Each directory shard has all mailbox templates](design/mailbox-templates.md)
 - [Starting a large cluster](design/mass-start.md)
+- [The cost of a message, third attempt](design/message-cost.md)
 - [The cost of a message in the node](design/message-path.md)
 - [Where retained messages live](design/message-store.md)
 - [Move between batches](design/move-between-batches.md)
@@ -74,11 +78,12 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A hot mailbox with state for each sender](design/partial-pages.md)
 - [Followers that store without applying (rejected)](design/passive-followers.md)
 - [Replica placement and repair](design/placement.md)
-- [Commits by replay work (rejected)](design/postponed-commits.md)
+- [Commits by replay work](design/postponed-commits.md)
 - [Predicted messages](design/predicted-messages.md)
 - [Pushed outputs](design/pushed-outputs.md)
 - [Raft library or a core of our own](design/raft-library.md)
 - [Rebalancing and repair](design/rebalancing.md)
+- [Replay: a group whose cursor lies before the inbox](design/replay.md)
 - [Request routing](design/request-routing.md)
 - [Restart rule](design/restart-rule.md)
 - [Stalls after a restart](design/restart-time.md)
@@ -87,8 +92,12 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Segment store](design/segment-store.md)
 - [Sender batching](design/sender-batching.md)
 - [A sender to many shards](design/sender-fan-out.md) (superseded)
+- [The set-up of a large campaign](design/set-up-time.md)
 - [Shards, the catalog and the directory](design/shards.md)
+- [Promises that leaders pass on](design/shared-promises.md)
 - [The deterministic simulator](design/simulator.md)
+- [Sinks](design/sinks.md)
+- [The site agent keeps its exactly-once state in one local log](design/site-agent.md)
 - [Slow and flapping leaders](design/slow-leaders.md)
 - [Comparing the replicas' states](design/state-digests.md)
 - [Devices can supply their times](design/supplied-times.md)
@@ -100,16 +109,20 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [JavaScript on V8 in worker processes](design/v8-engine.md)
 - [Value format](design/value-format.md)
 - [Moves across a WAN](design/wan-moves.md)
+- [The round trips of a move between regions](design/wan-round-trips.md)
 - [Warm nodes](design/warm-nodes.md)
 - [Which run a worker's end fails](design/worker-crashes.md)
 - [The hand-off to the JavaScript worker](design/worker-hand-off.md)
 
 ## Measurements
 
+- [The agent misses its latency target, and has no reserve at 50,000 messages/s](measurements/agent-speed.md)
 - [Baseline](measurements/baseline.md)
+- [A census of a site's frames, entries and flushes](measurements/census.md)
 - [The Java client's cost per message](measurements/client-cost.md)
 - [Creations with their own params](measurements/creations-with-params.md)
 - [Faults on one-core machines](measurements/faults-on-small-machines.md)
+- [The campaign in four regions](measurements/four-regions.md)
 - [Independent check](measurements/independent-check.md)
 - [Latency of the campaign with timers on one large machine](measurements/large-machine-latency.md)
 - [The floor of the main job's latency](measurements/latency-floor.md)
@@ -131,6 +144,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The time of the test suite](measurements/test-time.md) (superseded)
 - [Where the main job's time goes in 0.6.0](measurements/time-budget-0.6.0.md)
 - [The main job after packing, warm nodes, pushed outputs and logical time](measurements/time-budget-by-change.md)
+- [The main job when mailboxes move for load, and leaders do not](measurements/time-budget-divisible-load.md)
 - [The main job with one timer mechanism and faster relief of saturated machines](measurements/time-budget-one-timer-mechanism.md)
 - [Workload shapes](measurements/workload-shapes.md)
 
@@ -337,6 +351,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N131: Concurrent uploads halted two of three nodes](bugs/partial-frames.md)
 - [N142: A proxy that answers only some unknown keys is copied without its traps](bugs/partial-proxy.md)
 - [A wait threw although it was asked to report](bugs/paused-group-report.md)
+- [A postponed timer never expired](bugs/postponed-timer-lost.md)
 - [Python sends to a distant owner slowed down or never finished](bugs/python-distant-owner.md)
 - [Positions that outlive their state](bugs/reader-positions.md)
 - [`recover` skipped a shard whose leader had outlived its followers](bugs/recover-skipped-a-shard.md)
