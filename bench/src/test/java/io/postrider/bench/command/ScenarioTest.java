@@ -62,7 +62,9 @@ class ScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"crash", "link --archive-mib 1"})
+    @ValueSource(
+            strings = {"crash", "link --archive-mib 1", "burst --noisy-mailboxes 4", "watchdogs --noisy-mailboxes 5000"
+            })
     void measuresBackgroundWork(String variant) throws IOException {
         JsonNode result = runScenario("background --variant " + variant + SMALL_LOAD);
         assertThat(result.get("workMs").asDouble()).isPositive();

@@ -116,6 +116,9 @@ public final class WorkBatch {
         /** Whether the scheduler only reads the effects of this {@code DETACH} task, and then discards the slot. */
         public boolean isPreview;
 
+        /** For the scheduler: whether the group has waited for this task in the fair queue. */
+        public boolean isFromBacklog;
+
         /** Set by the worker: the time of the watchdog's ticks that fell into this task. */
         public int sampledTimeMs;
 

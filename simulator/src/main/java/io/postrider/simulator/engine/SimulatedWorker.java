@@ -101,7 +101,9 @@ final class SimulatedWorker implements HandlerWorker {
         timeSliceMs = batch.isProbe ? WorkBatch.PROBE_MS : TIME_SLICE_MS;
         boolean timeSliceUsed = false;
         for (int taskIndex = 0; taskIndex < batch.getTaskCount(); taskIndex++) {
+            long startMs = batchDurationMs;
             TaskResult result = timeSliceUsed ? new TaskResult.Deferred(taskIndex) : runTask(batch, taskIndex);
+            batch.getTask(taskIndex).sampledTimeMs = (int) (batchDurationMs - startMs);
             if (result instanceof TaskResult.Failed || result instanceof TaskResult.Preempted) {
                 slots.remove(batch.getTask(taskIndex).slot);
             }

@@ -1,5 +1,6 @@
 package io.postrider.simulator.workload;
 
+import io.postrider.core.context.FairnessSettings;
 import io.postrider.core.context.PlacementSettings;
 import io.postrider.core.context.PostponementSettings;
 import io.postrider.core.context.ReplaySettings;
@@ -95,7 +96,12 @@ public final class RandomSpecs {
                         (int) scheduler.drawLogUniform(1, 64 << 10),
                         (int) scheduler.drawLogUniform(1, 1 << 20),
                         scheduler.drawElement(List.of(30, 30, 100)),
-                        (int) scheduler.drawLogUniform(50, 2000)));
+                        (int) scheduler.drawLogUniform(50, 2000)),
+                new FairnessSettings(
+                        scheduler.drawElement(List.of(0, FairnessSettings.DEFAULT.minRunNs())),
+                        scheduler.drawElement(List.of(0, FairnessSettings.DEFAULT.minBacklogNs())),
+                        scheduler.drawElement(List.of(0, 8, FairnessSettings.DEFAULT.maxLagMessages())),
+                        scheduler.drawElement(List.of(1, FairnessSettings.DEFAULT.minTickCount()))));
     }
 
     /** The workload has few messages, so only a high cost for each makes a leader shed mailboxes. */

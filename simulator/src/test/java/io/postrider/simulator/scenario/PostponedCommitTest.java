@@ -2,6 +2,7 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.context.FairnessSettings;
 import io.postrider.core.context.PlacementSettings;
 import io.postrider.core.context.PostponementSettings;
 import io.postrider.core.context.ReplaySettings;
@@ -39,7 +40,8 @@ class PostponedCommitTest {
                     SubscriptionSettings.DEFAULT,
                     PlacementSettings.DEFAULT,
                     TimeSettings.DEFAULT,
-                    ReplaySettings.DEFAULT);
+                    ReplaySettings.DEFAULT,
+                    FairnessSettings.DEFAULT);
             scenario = new Scenario(1, ClusterSpec.ofMachines(3).withShardSettings(settings));
             mailbox = scenario.createMailbox("rig", scenario.getMachine(0), "check");
             stream = scenario.openStream("rig");

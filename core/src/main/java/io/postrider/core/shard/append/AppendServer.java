@@ -9,6 +9,7 @@ import io.postrider.core.shard.move.MoveAnnouncement;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.report.ShardReporter;
+import io.postrider.core.shard.scheduling.FairQueue;
 import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
@@ -64,6 +65,9 @@ public final class AppendServer {
     // Outboxes do not wait for the handlers, so work that the cluster has accepted drains first.
     private final ArrayDeque<Batch> outboxBatches = new ArrayDeque<>();
     private final ArrayDeque<Batch> clientBatches = new ArrayDeque<>();
+    /** The clients' batches that would add to an overloaded backlog. The others pass them. */
+    private final ArrayDeque<Batch> backlogBatches = new ArrayDeque<>();
+
     private long queuedBytes;
 
     private record Batch(
@@ -215,7 +219,7 @@ public final class AppendServer {
     private void admitBatches() {
         while (leadership.getPendingBytes() < getMaxPendingBytes()) {
             boolean isFromOutbox = !outboxBatches.isEmpty() || scheduler.isOverloaded();
-            Batch batch = isFromOutbox ? outboxBatches.poll() : clientBatches.poll();
+            Batch batch = isFromOutbox ? outboxBatches.poll() : pollClientBatch();
             if (batch == null) {
                 break;
             }
@@ -241,9 +245,33 @@ public final class AppendServer {
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
             admission.request();
             leadership.entries.recordThrottling();
+        } else if (!backlogBatches.isEmpty()) {
+            admission.request();
         }
-        leadership.clock.setOldestQueuedMs(
-                Math.min(getFirstArrivalMs(outboxBatches), getFirstArrivalMs(clientBatches)));
+        leadership.clock.setOldestQueuedMs(Math.min(
+                getFirstArrivalMs(outboxBatches),
+                Math.min(getFirstArrivalMs(clientBatches), getFirstArrivalMs(backlogBatches))));
+    }
+
+    private @Nullable Batch pollClientBatch() {
+        FairQueue backlogs = scheduler.getBacklogs();
+        if (!backlogBatches.isEmpty()
+                && !backlogs.isOverloaded()
+                && backlogs.tryAdmitRuns(backlogBatches.getFirst().runs())) {
+            return backlogBatches.removeFirst();
+        }
+        while (!clientBatches.isEmpty()
+                && !backlogs.tryAdmitRuns(clientBatches.getFirst().runs())) {
+            Batch batch = clientBatches.removeFirst();
+            if (queuedBytes > leadership.growth.budget.getMaxQueuedAppendBytes() / 2) {
+                // The other senders need space in the queue.
+                addQueuedBytes(-batch.runs().length());
+                proposeExcept(batch, _ -> Reason.THROTTLED);
+            } else {
+                backlogBatches.add(batch);
+            }
+        }
+        return clientBatches.poll();
     }
 
     private static long getFirstArrivalMs(ArrayDeque<Batch> batches) {

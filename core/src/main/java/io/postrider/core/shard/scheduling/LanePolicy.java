@@ -51,6 +51,11 @@ public final class LanePolicy {
         return laneIndex < FIRST_LONG_RUN_LANE;
     }
 
+    /** The other lanes pace their groups, or run one at a time. */
+    static boolean usesFairQueue(int laneIndex) {
+        return laneIndex == SHARED_LANE || laneIndex == SLOW_LANE;
+    }
+
     static int getRunLimit(Group group) {
         return group.runLimit == 0 ? MAX_RUN_LIMIT : group.runLimit;
     }

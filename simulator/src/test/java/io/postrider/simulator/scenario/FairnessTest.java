@@ -1,0 +1,145 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.context.FairnessSettings;
+import io.postrider.core.context.ShardSettings;
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.Invocation;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FairnessTest {
+    private static final int BUSY_COUNT = 100;
+    private static final int BURST_MESSAGE_COUNT = 40;
+    private static final int WATCHDOG_COUNT = 1500;
+
+    /** The busy mailboxes take 1 ms per message, so their burst lasts 4 s. */
+    private static final class Fixture {
+        final Scenario scenario;
+        final SendStream quiet;
+        final List<SendStream> busyStreams;
+
+        Fixture(int busyCount, int maxLagMessages, int minTickCount) {
+            FairnessSettings defaults = FairnessSettings.DEFAULT;
+            scenario = new Scenario(
+                    1,
+                    ClusterSpec.ofMachines(3)
+                            .withShardSettings(ShardSettings.DEFAULT.withFairness(new FairnessSettings(
+                                    defaults.minRunNs(), defaults.minBacklogNs(), maxLagMessages, minTickCount))));
+            scenario.createMailbox("quiet", scenario.getMachine(0), "group");
+            List<GroupSpec> groups = List.of(HandlerRuntime.defineGroup("group", "busy code"));
+            Target target = Target.ofMachine(scenario.getMachine(0).getName());
+            scenario.cluster.await(scenario.operator.createMailboxes(IntStream.range(0, busyCount)
+                    .mapToObj(index -> new MailboxSpec("busy/" + index, target, groups, null))
+                    .toList()));
+            scenario.waitUntilHandled("busy/*");
+            quiet = scenario.openStream("quiet");
+            SenderHistory sender = scenario.openSender(null);
+            busyStreams = IntStream.range(0, busyCount)
+                    .mapToObj(index -> sender.getStream("busy/" + index))
+                    .toList();
+            sendToBusyMailboxes(1);
+            busyStreams.forEach(scenario::waitUntilAnswered);
+            scenario.waitUntilHandled("*");
+        }
+
+        void sendToBusyMailboxes(int messageCount) {
+            for (int index = 0; index < messageCount; index++) {
+                busyStreams.forEach(stream -> stream.sendMessage(20));
+            }
+        }
+
+        /** Returns when the lane has measured the busy code. */
+        void startBurst() {
+            scenario.cluster.getHandlers().setBehavior(run -> run.setDurationMs(isBusy(run) ? 1 : 0));
+            sendToBusyMailboxes(BURST_MESSAGE_COUNT);
+            scenario.scheduler.runFor(800);
+        }
+
+        long countRuns(String mailboxPrefix, Handler handler) {
+            return scenario.cluster.getHandlers().getRuns().stream()
+                    .map(Run::getInvocation)
+                    .filter(call -> call.handler() == handler && call.mailbox().startsWith(mailboxPrefix))
+                    .count();
+        }
+
+        /** Returns the number of busy runs between the send of a quiet message and its run. */
+        long countRunsBeforeQuietMessage() {
+            long quietCount = countRuns("quiet", Handler.MESSAGE);
+            long busyCount = countRuns("busy/", Handler.MESSAGE);
+            quiet.sendMessage(20);
+            scenario.cluster.waitUntil("the message has run", () -> countRuns("quiet", Handler.MESSAGE) > quietCount);
+            return countRuns("busy/", Handler.MESSAGE) - busyCount;
+        }
+    }
+
+    private static boolean isBusy(Run run) {
+        return run.getInvocation().mailbox().startsWith("busy/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "failover", "move"})
+    void aQuietMailboxPassesBacklogs(String event) {
+        Fixture fixture = new Fixture(BUSY_COUNT, Integer.MAX_VALUE, 1);
+        fixture.startBurst();
+        for (int index = 0; index < 3; index++) {
+            assertThat(fixture.countRunsBeforeQuietMessage()).isBetween(1L, 8L * BURST_MESSAGE_COUNT);
+        }
+        if (event.equals("failover")) {
+            fixture.scenario.getMachine(0).kill();
+            fixture.scenario.getMachine(0).start();
+        } else if (event.equals("move")) {
+            fixture.scenario.moveMailbox("busy/*", fixture.scenario.getMachine(1));
+        }
+        fixture.scenario.finishAndCheck();
+    }
+
+    @Test
+    void aBacklogSlowsOnlyItsOwnSenders() {
+        Fixture fixture = new Fixture(BUSY_COUNT, 0, 1);
+        fixture.startBurst();
+        SendStream busy = fixture.busyStreams.getLast();
+        fixture.sendToBusyMailboxes(1);
+        fixture.scenario.waitUntilAnswered(busy);
+
+        fixture.sendToBusyMailboxes(1);
+        fixture.scenario.scheduler.runFor(100);
+        fixture.scenario.sendMessages(fixture.quiet, 1);
+        fixture.scenario.scheduler.runFor(200);
+
+        assertThat(busy.getUnansweredCount()).isOne();
+        fixture.scenario.finishAndCheck();
+    }
+
+    @Test
+    void aTimerOfOtherCodePassesAMassExpiration() {
+        Fixture fixture = new Fixture(WATCHDOG_COUNT, Integer.MAX_VALUE, 1);
+        fixture.scenario.cluster.getHandlers().setBehavior(run -> {
+            Invocation call = run.getInvocation();
+            if (call.handler() == Handler.MESSAGE) {
+                run.emitEffect(new Effect.SetTimer("watchdog", isBusy(run) ? 2000 : 2005, false));
+            }
+        });
+        fixture.sendToBusyMailboxes(1);
+        fixture.quiet.sendMessage(20);
+        fixture.scenario.cluster.waitUntil("the timer has run", () -> fixture.countRuns("quiet", Handler.TIMER) > 0);
+
+        assertThat(fixture.countRuns("busy/", Handler.TIMER)).isBetween(1L, WATCHDOG_COUNT / 2L);
+        fixture.scenario.cluster.waitUntil(
+                "all timers have run", () -> fixture.countRuns("busy/", Handler.TIMER) == WATCHDOG_COUNT);
+        fixture.scenario.finishAndCheck();
+    }
+}
