@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.SuppliedTimes;
+import io.postrider.protocol.model.TimeFlags;
 
 /** The times of an event that is being stored. One instance can serve all messages of a batch. */
 public final class EventTimes {
@@ -22,6 +23,9 @@ public final class EventTimes {
     /** The time that the sender has supplied, or 0. */
     public long sentAtMs;
 
+    /** The mailbox's clock when the event gets its offset. Stored only with {@link TimeFlags#FROM_RUN}, for replays. */
+    public long runnableAtMs;
+
     public static EventTimes createUnstamped(long acceptedAtMs) {
         EventTimes times = new EventTimes();
         times.setUnstamped(acceptedAtMs);
@@ -36,12 +40,19 @@ public final class EventTimes {
 
     public int getExtensionLength() {
         if (sentAtMs != SuppliedTimes.NONE) {
-            return EventRecord.SUPPLIED_STAMP_BYTES;
+            return EventRecord.FULL_STAMP_BYTES;
         }
         if (eventTimeMs == EventRecord.UNSTAMPED) {
             return 0;
         }
-        return (flags | lagMs) == 0 ? EventRecord.STAMP_BYTES : EventRecord.LONG_STAMP_BYTES;
+        if ((flags | lagMs) == 0) {
+            return EventRecord.STAMP_BYTES;
+        }
+        return countsFromRun() ? EventRecord.FULL_STAMP_BYTES : EventRecord.LONG_STAMP_BYTES;
+    }
+
+    boolean countsFromRun() {
+        return (flags & TimeFlags.FROM_RUN) != 0;
     }
 
     int getNowOffsetMs() {

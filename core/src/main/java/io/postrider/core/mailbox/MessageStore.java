@@ -128,7 +128,9 @@ public final class MessageStore {
                 LittleEndian.putInt(header, index + EventRecord.FLAGS, times.flags);
                 LittleEndian.putInt(header, index + EventRecord.LAG_MS, times.lagMs);
             }
-            if (extensionLength == EventRecord.SUPPLIED_STAMP_BYTES) {
+            if (times.countsFromRun()) {
+                LittleEndian.putLong(header, index + EventRecord.RUNNABLE_AT_MS, times.runnableAtMs);
+            } else if (extensionLength == EventRecord.FULL_STAMP_BYTES) {
                 LittleEndian.putLong(header, index + EventRecord.SENT_AT_MS, times.sentAtMs);
             }
         }

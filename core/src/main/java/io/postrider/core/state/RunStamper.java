@@ -251,6 +251,7 @@ public final class RunStamper {
         }
         long nowMs =
                 (times.flags & TimeFlags.FROM_RUN) == 0 ? times.eventTimeMs + mailbox.wallOffsetMs : times.acceptedAtMs;
+        times.runnableAtMs = Math.max(presentMs, times.eventTimeMs);
         setNowMs(mailbox, nowMs);
     }
 
@@ -273,6 +274,7 @@ public final class RunStamper {
     static RunStamper createForMailbox(ShardState state, Mailbox mailbox) {
         RunStamper stamper = new RunStamper();
         stamper.mode = mailbox.isMerging() ? Mode.MERGING : Mode.SOLE_INPUT;
+        stamper.presentMs = state.clockMs + mailbox.clockOffsetMs;
         stamper.wallClockMs = state.timeMs;
         stamper.times.acceptedAtMs = state.timeMs;
         stamper.lastEventTimeMs = mailbox.lastEventTimeMs;

@@ -17,7 +17,7 @@ public final class EventRecord {
     /** Marks the kind of a message for one group only. The sequence is the group's id, and the body is the message's record. */
     public static final int REPLAY_FLAG = 0x80;
 
-    /** Position of the uint8 length of the extension, which is 0, {@link #STAMP_BYTES}, {@link #LONG_STAMP_BYTES} or {@link #SUPPLIED_STAMP_BYTES}. */
+    /** Position of the uint8 length of the extension, which is 0, {@link #STAMP_BYTES}, {@link #LONG_STAMP_BYTES} or {@link #FULL_STAMP_BYTES}. */
     public static final int EXTENSION_LENGTH = 5;
 
     /** Position of the uint16 length of the sender's name. */
@@ -45,10 +45,13 @@ public final class EventRecord {
 
     public static final int LONG_STAMP_BYTES = 20;
 
-    /** After a long stamp, the position of the int64 time that the sender has supplied. */
+    /** In a full stamp without {@link TimeFlags#FROM_RUN}, the position of the int64 time that the sender has supplied. */
     public static final int SENT_AT_MS = 44;
 
-    public static final int SUPPLIED_STAMP_BYTES = 28;
+    /** With that flag, the position of the int64 time on the mailbox's clock at which the message got its offset. */
+    public static final int RUNNABLE_AT_MS = 44;
+
+    public static final int FULL_STAMP_BYTES = 28;
 
     /** The event time of a record without a stamp. */
     public static final long UNSTAMPED = 0;
@@ -100,9 +103,20 @@ public final class EventRecord {
 
     /** Returns the supplied time, or {@link SuppliedTimes#NONE}. */
     public static long getSentAtMs(byte[] array, int position) {
-        return array[position + EXTENSION_LENGTH] < SUPPLIED_STAMP_BYTES
+        return array[position + EXTENSION_LENGTH] < FULL_STAMP_BYTES || countsFromRun(array, position)
                 ? SuppliedTimes.NONE
                 : LittleEndian.getLong(array, position + SENT_AT_MS);
+    }
+
+    public static boolean countsFromRun(byte[] array, int position) {
+        return (getFlags(array, position) & TimeFlags.FROM_RUN) != 0;
+    }
+
+    /** Returns the time on the mailbox's clock that {@link #getNowMs} denotes, or {@link #UNSTAMPED}. */
+    public static long getClockTimeMs(byte[] array, int position) {
+        return array[position + EXTENSION_LENGTH] == FULL_STAMP_BYTES && countsFromRun(array, position)
+                ? LittleEndian.getLong(array, position + RUNNABLE_AT_MS)
+                : getEventTimeMs(array, position);
     }
 
     /** Returns {@code ctx.nowMs}: the event time on the wall clock's scale, or without a stamp the time of acceptance. */

@@ -26,8 +26,10 @@ const SEQUENCE = 16;
 const RECORD_HEADER_BYTES = 24;
 const EVENT_TIME_MS = 24;
 const NOW_OFFSET_MS = 32;
+const FLAGS = 36;
+const FROM_RUN_FLAG = 1 << 16;
 const SENT_AT_MS = 44;
-const SUPPLIED_STAMP_BYTES = 28;
+const FULL_STAMP_BYTES = 28;
 
 // V8 folds the constants of a module into optimized code, but not its imports.
 const { TASK_INDEX, COMPLETED_COUNT, TICK_COUNT } = Word;
@@ -125,7 +127,9 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
       offset: firstOffset + index,
       acceptedAtMs,
     };
-    if (extensionLength === SUPPLIED_STAMP_BYTES) message.sentAtMs = readLong(view, position + SENT_AT_MS);
+    if (extensionLength === FULL_STAMP_BYTES && (view.getInt32(position + FLAGS, true) & FROM_RUN_FLAG) === 0) {
+      message.sentAtMs = readLong(view, position + SENT_AT_MS);
+    }
     task.nowMs = extensionLength === 0 ? acceptedAtMs : acceptedAtMs + view.getInt32(position + NOW_OFFSET_MS, true);
     beginStep(HANDLER);
     handler.call(object, message, context);

@@ -44,17 +44,26 @@ final class ReplayedTasks {
         }
         Inbox events = Objects.requireNonNull(group.findEvents());
         long wallClockMs = leadership.context.loop().getWallClockMs();
-        long nowMs = wallClockMs;
-        long eventTimeMs = EventRecord.UNSTAMPED;
-        if (group.executedOffset < events.getNextOffset()) {
-            byte[] header = events.readHeader(group.executedOffset);
-            nowMs = EventRecord.getNowMs(header, 0);
-            eventTimeMs = EventRecord.getEventTimeMs(header, 0);
-        }
+        long offset = group.executedOffset;
+        task.nowMs = offset < events.getNextOffset() ? EventRecord.getNowMs(events.readHeader(offset), 0) : wallClockMs;
         long presentMs = leadership.clock.getNowMs() + group.mailbox.clockOffsetMs;
-        task.replayedTimeMs = eventTimeMs != EventRecord.UNSTAMPED
-                ? eventTimeMs
-                : Math.max(1, presentMs - Math.max(0, wallClockMs - nowMs));
-        task.nowMs = nowMs;
+        task.replayedTimeMs = Math.max(1, task.nowMs - findWallOffsetMs(events, offset, wallClockMs - presentMs));
+    }
+
+    /**
+     * Returns the wall clock minus the mailbox's clock at {@code offset}. Outages and moves change that difference, so an event without
+     * a stamp takes it from a near successor, and only without one from the present.
+     */
+    private static long findWallOffsetMs(Inbox events, long offset, long presentOffsetMs) {
+        long lastOffset = events.getNextOffset() - 1;
+        for (long probeOffset = offset; probeOffset <= lastOffset; ) {
+            byte[] header = events.readHeader(probeOffset);
+            long timeMs = EventRecord.getClockTimeMs(header, 0);
+            if (timeMs != EventRecord.UNSTAMPED) {
+                return EventRecord.getNowMs(header, 0) - timeMs;
+            }
+            probeOffset = Math.max(probeOffset + 1, Math.min(lastOffset, 2 * probeOffset - offset));
+        }
+        return presentOffsetMs;
     }
 }

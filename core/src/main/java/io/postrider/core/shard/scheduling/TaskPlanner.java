@@ -280,7 +280,7 @@ final class TaskPlanner {
             Group group, long firstOffset, int recordPosition, int runCount, long lastInboxOffset) {
         WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, true);
         task.isSpeculative = true;
-        task.countsFromRun = countsFromRun(lane.batch.records.getArray(), recordPosition);
+        task.countsFromRun = EventRecord.countsFromRun(lane.batch.records.getArray(), recordPosition);
         task.lastRecordPosition = -1;
         task.lastEventTimeMs = getEvents(group).readEventTimeMs(lastInboxOffset);
         task.slot = lane.loadSlot(group, group.definition);
@@ -310,7 +310,7 @@ final class TaskPlanner {
         int position = copiedPosition;
         for (copiedCount = 0; copiedCount < maxCopiedCount; copiedCount++) {
             long eventTimeMs = EventRecord.getEventTimeMs(array, position);
-            boolean countsFromRun = countsFromRun(array, position);
+            boolean countsFromRun = EventRecord.countsFromRun(array, position);
             if (group.hasTimerBefore(eventTimeMs)
                     || eventTimeMs > limitMs
                     || (copiedCount > 0
@@ -336,10 +336,6 @@ final class TaskPlanner {
             }
         }
         return maxCount;
-    }
-
-    private static boolean countsFromRun(byte[] records, int position) {
-        return (EventRecord.getFlags(records, position) & TimeFlags.FROM_RUN) != 0;
     }
 
     private WorkBatch.Task addLifecycleTask(Group group) {

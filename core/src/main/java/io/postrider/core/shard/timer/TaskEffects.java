@@ -130,6 +130,18 @@ public final class TaskEffects {
                 : EventRecord.getEventTimeMs(batch.records.getArray(), recordPosition);
     }
 
+    /** Returns when the selected run could first have taken place. An event time with {@link TimeFlags#FROM_RUN} can be arbitrarily earlier. */
+    private long getReplayedTimeMs() {
+        if (task.handler != Handler.MESSAGE) {
+            return task.replayedTimeMs;
+        }
+        byte[] records = batch.records.getArray();
+        long timeMs = EventRecord.getClockTimeMs(records, recordPosition);
+        return timeMs != EventRecord.UNSTAMPED
+                ? timeMs
+                : task.replayedTimeMs + EventRecord.getNowMs(records, recordPosition) - task.nowMs;
+    }
+
     /** Returns the due time. Both it and {@code presentMs} are on the mailbox's clock. */
     private long setTimer(Effect.SetTimer timer, long presentMs) {
         selectRun(timer.laterRunCount());
@@ -140,9 +152,8 @@ public final class TaskEffects {
         } else if (task.handler == Handler.MESSAGE) {
             senderHash = SenderHash.hashRecord(batch.records.getArray(), recordPosition);
         }
-        // A replayed run takes place at the time of its event.
         boolean isReplayed = task.replayedTimeMs != 0;
-        eventTimeMs = isReplayed && eventTimeMs == EventRecord.UNSTAMPED ? task.replayedTimeMs : eventTimeMs;
+        eventTimeMs = isReplayed && expirations == null ? getReplayedTimeMs() : eventTimeMs;
         boolean isEventBased =
                 isReplayed || (eventTimeMs != EventRecord.UNSTAMPED && !task.countsFromRun && !countsFromRun(timer));
         long dueMs;
