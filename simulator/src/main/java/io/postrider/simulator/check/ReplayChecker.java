@@ -6,6 +6,7 @@ import io.postrider.core.mailbox.Replay;
 import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.model.Uncertainty;
@@ -34,6 +35,9 @@ public final class ReplayChecker extends Checker {
     /** The groups whose names start with this have deterministic handlers. */
     public static final String TWIN = "twin";
 
+    /** Exceeds the difference between two wall clocks after their jumps. */
+    private static final int MAX_WALL_ERROR_MS = 150_000;
+
     private final Map<GroupHistory, Model> models = new LinkedHashMap<>();
 
     /** For each mailbox, the runs of the twin that is furthest ahead. */
@@ -55,6 +59,9 @@ public final class ReplayChecker extends Checker {
 
         long lastMessageOffset = -1;
         long recordedCount;
+
+        /** The acceptance times of the messages without a send time that have set the pending timers. */
+        final Map<String, Long> timerStartsMs = new HashMap<>();
     }
 
     ReplayChecker(SimulatedCluster cluster, History history) {
@@ -107,7 +114,9 @@ public final class ReplayChecker extends Checker {
     public void onRunCommitted(GroupHistory group, Run run) {
         Replay replay = group.state.replay;
         if (replay != null) {
-            checkEffects(group, run, replay.options, Objects.requireNonNull(models.get(group)));
+            Model model = Objects.requireNonNull(models.get(group));
+            checkEffects(group, run, replay.options, model);
+            checkTimerStarts(group, run, model.timerStartsMs);
             if (replay.firstOffset != 0 || !replay.skippedGaps.isEmpty()) {
                 stepCounts.remove(group);
             }
@@ -133,6 +142,29 @@ public final class ReplayChecker extends Checker {
             cluster.getCoverage().count("replayed " + invocation.handler() + " run that equals its twin's");
         }
         stepCounts.put(group, count + 1);
+    }
+
+    /** Twins set no timer for a message without a send time, because a live timer then counts from the run. */
+    private void checkTimerStarts(GroupHistory group, Run run, Map<String, Long> startsMs) {
+        Invocation invocation = run.getInvocation();
+        Long startMs = invocation.handler() == Handler.TIMER ? startsMs.remove(invocation.timerName()) : null;
+        if (startMs != null) {
+            require(
+                    invocation.nowMs() >= startMs - MAX_WALL_ERROR_MS,
+                    () -> group + " ran timer " + invocation.timerName() + " with nowMs " + invocation.nowMs()
+                            + ", but the message that set it has acceptedAtMs " + startMs);
+            cluster.getCoverage().count("timer of a message without a send time in a group with a replay");
+        }
+        ReceivedMessage message = invocation.message();
+        for (Effect effect : run.getEffects()) {
+            if (effect instanceof Effect.SetTimer timer) {
+                if (message != null && (message.countsFromRun() || message.eventTimeMs() == EventRecord.UNSTAMPED)) {
+                    startsMs.put(timer.name(), message.acceptedAtMs());
+                } else {
+                    startsMs.remove(timer.name());
+                }
+            }
+        }
     }
 
     private void checkEffects(GroupHistory group, Run run, ReplayOptions options, Model model) {
