@@ -20,7 +20,7 @@ preemption, commits, moves and failovers are therefore the code that runs live g
 | Replacement | It never passes its predecessor's *committed* cursor, and takes over in the command in which it is level and inside the inbox. So exactly one of the two delivers each event's effects. A predecessor that is itself in the history is replaced at once. |
 | Failure | Replicas decide on the failed event, which only the leader has. It logs that record first. |
 | Gap | An offset is lost only if no file of any replica has it, and all have answered. A probe of the remaining history then finds the gap's end. |
-| Time | A replayed run has the time of its event, also for timers that count from the run. No period is skipped. |
+| Time | A replayed run has the time of its event, also for timers that count from the run, unless [its send time is unknown](../bugs/replayed-timer-base.md). No period is skipped. |
 | Order | Shadows, replacements and groups in the history bound no promise and no sibling. Otherwise a replay would stop the timers downstream. |
 | Recorded effects | The leader decides their limit from its heap, and logs it. The latest are kept, because a shadow's first ones soon say nothing. |
 
