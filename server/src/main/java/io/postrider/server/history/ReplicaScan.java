@@ -37,24 +37,29 @@ final class ReplicaScan {
         while (toIndex > fromIndex && files.get(toIndex - 1).minMs() >= query.toMs()) {
             toIndex--;
         }
-        // Only the offsets beyond an event that is known to be too early or too late are skipped, so a missing file
-        // leaves a gap.
+        // Only the offsets up to an event that is known to be too early, or between two that are too late, are skipped,
+        // so
+        // a missing file leaves a gap. The buffer can have earlier times than those, because a staged message gets its
+        // offset late.
         OffsetRange lastEarlyRun = findFirstRun(files.subList(0, fromIndex).reversed(), true);
-        OffsetRange firstLateRun = findFirstRun(files.subList(toIndex, files.size()), false);
+        List<HistoryFile> lateFiles = files.subList(toIndex, files.size());
+        OffsetRange firstLateRun = findFirstRun(lateFiles, false);
+        OffsetRange lastLateRun = firstLateRun == null ? null : findFirstRun(lateFiles.reversed(), true);
         OffsetRange early = new OffsetRange(0, lastEarlyRun == null ? 0 : lastEarlyRun.beforeOffset());
-        OffsetRange late =
-                new OffsetRange(firstLateRun == null ? Long.MAX_VALUE : firstLateRun.fromOffset(), Long.MAX_VALUE);
+        OffsetRange late = firstLateRun == null || lastLateRun == null
+                ? new OffsetRange(0, 0)
+                : new OffsetRange(firstLateRun.fromOffset(), lastLateRun.beforeOffset());
         List<HistoryFile> candidates = files.subList(fromIndex, toIndex);
-        builder.skipOffsets(query.isBackward() ? late : early);
         if (query.isBackward()) {
             scanSource(buffer);
+            skipOffsets(late);
             scanFiles(candidates.reversed());
+            skipOffsets(early);
         } else {
+            skipOffsets(early);
             scanFiles(candidates);
-            scanSource(firstLateRun == null ? buffer : (_, _, _, _) -> {});
-        }
-        if (!builder.isFinished()) {
-            builder.skipOffsets(query.isBackward() ? early : late);
+            skipOffsets(late);
+            scanSource(buffer);
         }
         Excerpt excerpt = builder.buildExcerpt();
         // These have gaps of their own, which a later one can fill.
@@ -66,6 +71,12 @@ final class ReplicaScan {
             }
         }
         return excerpt;
+    }
+
+    private void skipOffsets(OffsetRange offsets) {
+        if (!builder.isFinished()) {
+            builder.skipOffsets(offsets);
+        }
     }
 
     private void scanFiles(List<HistoryFile> files) throws IOException {

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A read of history returns exactly what was accepted, or names a gap that has a cause. Discarded history leaves the disks. */
@@ -58,10 +57,6 @@ public final class RetentionChecker extends Checker {
                 .map(MailboxHistory.AcceptedEvent::message)
                 .filter(Objects::nonNull)
                 .toList();
-        // A read by time finds its range as if the times of acceptance never decreased.
-        boolean isExact = (query.fromMs() == 0 && query.toMs() == Long.MAX_VALUE)
-                || IntStream.range(1, messages.size())
-                        .allMatch(index -> getTimeMs(messages.get(index - 1)) <= getTimeMs(messages.get(index)));
         long pendingOffset = result.gaps().stream()
                 .filter(gap -> gap.reason() == HistoryGap.Reason.PENDING)
                 .mapToLong(gap -> gap.offsets().fromOffset())
@@ -96,7 +91,7 @@ public final class RetentionChecker extends Checker {
                 checked.cluster().getCoverage().count("message in a gap of history: " + gap.reason());
             } else {
                 requireHistory(
-                        !isSelected || !isExact || !saved.contains(sent) || offset >= pendingOffset,
+                        !isSelected || !saved.contains(sent) || offset >= pendingOffset,
                         () -> subject.get() + " silently omits " + sent);
             }
         }

@@ -83,6 +83,25 @@ final class RetentionTest {
                 .isLessThan(2048);
     }
 
+    /** Staging has the same effect as these steps of the clock: an event with a later offset has an earlier time. */
+    @Test
+    void readByTimeFindsMessagesBehindLaterTimes() {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(1);
+        long toMs = readHistory(HistoryQuery.ALL).messages().getFirst().acceptedAtMs() + 1_800_000;
+        scenario.cluster.getMachines().forEach(machine -> machine.getHost().setWallClockOffsetMs(3_600_000));
+        for (int round = 0; round < 10; round++) {
+            sendAndHandle(50);
+        }
+        scenario.cluster.getMachines().forEach(machine -> machine.getHost().setWallClockOffsetMs(0));
+        sendAndHandle(2);
+
+        HistoryQuery query = HistoryQuery.ALL.withToMs(toMs);
+        for (HistoryQuery directed : List.of(query.withFromOffset(0), query.withLimit(10))) {
+            assertThat(readSequences(directed)).containsExactly(1L, 2L, 503L, 504L);
+        }
+    }
+
     @Test
     void historySurvivesPowerLossOfAllMachines() {
         startCluster(3, UNLIMITED);
