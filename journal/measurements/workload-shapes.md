@@ -137,3 +137,5 @@ Commit 9b3a4307 was **not exact in four shapes, and three more had not ended whe
 | Timers had not expired at the check | 22, 31, 34 |
 | Outputs had not arrived at the check | 17 |
 | Unfinished | 20, 25, 33 |
+
+The next question: are those seven exact once a [lost timer](../bugs/logical-time-random-seeds.md) is fixed, and what do the fresh seeds 116553018 to 116553037 give?
