@@ -14,8 +14,8 @@ and otherwise the lowest highest load. It acts if that gains 10 points. Delegati
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | How does a whole shard's load leave? | Its mailboxes move, in about 3 s | A transfer. The old leader then has no shard, so it cannot take a part when the new one is slow too. |
-| Several shards per site that are cheap to pass on? | Not built | Each active shard costs its leader 20 points and each follower 5. |
-| What does a mailbox cost? | 2 us per message, its handlers' time, and 0.25 ms per request for it alone | 3 us and 0.4 ms, in the first run. A hot mailbox added 12 to 15 points to a packed leader, where the model said 23. |
+| Several shards per site that are cheap to pass on? | Not built | Each active shard costs its leader 15 points and each follower 5. |
+| What does a mailbox cost? | 2.5 us per message, its handlers' time, and 0.25 ms per request for it alone | 3 us and 0.4 ms, and then 2 us. A hot mailbox added 12 to 15 points to a packed leader on 160 machines, and about 20 on 499. |
 | Which load does a caller see? | The higher of the mean and the last second | The mean over 8 s, which shows a quarter of the devices that arrived 2 s ago |
 | How slow is a machine? | Steal time counts twice. A leader also measures how much load left with its mailboxes. | Timing a fixed computation; see below. Without the measurement, mailboxes alternated between two slow machines in the simulator. |
 | Does a cheap mailbox avoid a busy shard? | Only above 85% | From 70%: one visitor activated a shard on the devices' machine. |
@@ -53,6 +53,39 @@ The source then follows a second active shard, and its own batches get smaller a
 
 **The devices' machine is a bad destination.** Six of seven hot mailboxes that arrived there had a highest latency of 118 to 279 ms, although it stayed below 75%. A shard also counted as active for 10 to 20 s
 after its traffic had left, which hid its fixed cost. That is now 2.5 s.
+
+## Saturated sources
+
+On 499 machines with a crash (a4b369d0, 7.7 points of steal time), the p99 while moving was **1,997 ms**, that of all messages 258, and there were 22 elections in 120 s. Twelve of the sixteen slowest moves left
+a machine that was 75 to 100% busy, and the worst left the survivor of the crash. Hot mailboxes saturated leaders that had been 70% busy, and about a fifth of those at 60%.
+
+| Cause | Change |
+|---|---|
+| The source accepted messages until it had the reservation, which took 60 to 430 ms. | It refuses them from the next batch, for at most 500 ms, and asks for no warm-up. |
+| Each of a hundred refused channels repeated up to 16 KiB, every 2 to 32 ms. | A throttled channel retries with one message. |
+| The penalties of the devices' machine outweighed the saturation of the leader. | Each predicted point above 70% counts 2.5 times. |
+| In a site of two, the third replica was on the next site's first machine, which runs devices in the benchmark. So the own devices' machine got each entry at once. | It goes to the next site's last machine, and packing avoids machines with more replicas. This order suits the benchmark's layout; it gains nothing where clients run on the last machine. |
+| A leader at another site passed the shard to the survivor, whatever its load. | On one core, only if the survivor stays within 70%, or below the leader. |
+
+The question for the cluster: do these shorten the episodes of a crash? 160 machines ran the load above for 60 s after 30 s. Three sites of two lost their leader for 10 s.
+Each build ran once, the new one first, and both were exact. **The changes were not measured separately.** Pairs are p50 / p99 in milliseconds.
+
+| | Before | After |
+|---|---|---|
+| While moving | 90 / 3,480 | 50 / **670** |
+| Ordinary mailboxes while moving | 47 / 2,077 | 32 / 288 |
+| All messages | 24 / 1,254 | 23 / 186 |
+| The first 30 s, without a fault: while moving; all | 42 / 219; 25 / 157 | **55 / 360; 26 / 239** |
+| Steal time in those 30 s; in the window | 2.7; 3.5 | 3.6; 2.6 |
+| Busy: with devices; without | 44.4; 40.7 | 39.9; 41.2 |
+| Unsustained sites | 1 | 0 |
+
+On loopback, with a real-time program that took 87% of the source's core, both builds had latencies of seconds and the leader resigned, so that experiment showed nothing.
+
+## What stands in the way
+
+Both machines of a site of two are often too busy for 50,000 messages/s: about 55% plus 20 points on the leader, or 40% plus 35 beside the devices, and hosts throttle from about 80%.
+One departure from such a machine has over 1% of a run's moving messages. In the last run it was 760 ms, of which the source waited 234 for its starved worker. A hot mailbox's sender with 30 points of steal time causes 150 to 470 ms alone.
 
 ## Wrong guesses
 

@@ -63,8 +63,13 @@ final class PlacementRing {
         Map<String, List<Cell>> siteRings = new HashMap<>();
         Map<String, List<Cell>> regionRings = new HashMap<>();
         List<Cell> clusterRing = new ArrayList<>();
-        cells.forEach((key, cell) -> {
-            cell.appendTo(siteRings.computeIfAbsent(key.site(), _ -> new ArrayList<>()));
+        cells.forEach((key, cell) -> cell.appendTo(siteRings.computeIfAbsent(key.site(), _ -> new ArrayList<>())));
+        // Other sites' replicas go to a site's last machines, because its first ones more often run clients and seeds.
+        Map<CellKey, Cell> reversedCells = new TreeMap<>(Comparator.comparing(CellKey::region)
+                .thenComparing(CellKey::site)
+                .thenComparing(CellKey::machine, Comparator.reverseOrder()));
+        reversedCells.putAll(cells);
+        reversedCells.forEach((key, cell) -> {
             cell.appendTo(regionRings.computeIfAbsent(key.region(), _ -> new ArrayList<>()));
             cell.appendTo(clusterRing);
         });

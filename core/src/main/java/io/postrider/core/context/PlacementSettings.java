@@ -11,6 +11,7 @@ package io.postrider.core.context;
  * @param overloadMs how long a machine is too busy before its leader moves mailboxes away
  * @param roundIntervalMs the least time between two rounds of such moves, in which the machines' mean loads adjust
  * @param mergeIntervalMs how often an active shard looks for a fuller one that has room for its mailboxes
+ * @param logsMoves whether the node logs the steps of busy and slow moves
  */
 public record PlacementSettings(
         int messageCostNs,
@@ -20,7 +21,11 @@ public record PlacementSettings(
         int warmMessageCount,
         int overloadMs,
         int roundIntervalMs,
-        int mergeIntervalMs) {
-    public static final PlacementSettings DEFAULT =
-            new PlacementSettings(2000, 250_000, 2000, 10, 20_000, 5000, 8000, 15_000);
+        int mergeIntervalMs,
+        boolean logsMoves) {
+    public static final PlacementSettings DEFAULT = createDefault(true);
+
+    public static PlacementSettings createDefault(boolean logsMoves) {
+        return new PlacementSettings(2500, 250_000, 2000, 10, 20_000, 5000, 8000, 15_000, logsMoves);
+    }
 }

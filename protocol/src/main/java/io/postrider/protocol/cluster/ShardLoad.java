@@ -8,6 +8,7 @@ package io.postrider.protocol.cluster;
  * @param slowdownPercent the duration of work on that machine, which is 100 on a typical one
  * @param coreCount the cores over which {@code cpuPercent} is measured
  * @param loopCount the event loops of the leader's node, which share those cores
+ * @param replicaCount the replicas of all shards on the leader's event loop
  * @param isActive whether the shard has traffic, and so already causes its fixed cost
  * @param isWarm whether this replica has led enough traffic for its code to be compiled
  * @param hasLocalClients whether a client on the leader's machine is connected to its node
@@ -19,13 +20,14 @@ public record ShardLoad(
         int slowdownPercent,
         int coreCount,
         int loopCount,
+        int replicaCount,
         int mailboxCount,
         boolean isActive,
         boolean isWarm,
         boolean hasLocalClients) {
     /** Stands for a shard whose leader has not reported. */
     public static ShardLoad createUnknown(int shardId) {
-        return new ShardLoad(shardId, 0, 0, 100, 0, 1, 0, false, false, false);
+        return new ShardLoad(shardId, 0, 0, 100, 0, 1, 0, 0, false, false, false);
     }
 
     /** Only on one core is the fixed cost of an active shard a large part of the machine. */

@@ -25,7 +25,7 @@ public final class PlacementRule {
     static final int SATURATED_PERCENT = 85;
 
     /** The part of a core that a leader spends on the entries and packets of one stream. */
-    public static final int ACTIVE_SHARD_PERCENT = 20;
+    public static final int ACTIVE_SHARD_PERCENT = 15;
 
     /** The same for each of its followers. */
     public static final int FOLLOWER_PERCENT = 5;
@@ -35,6 +35,9 @@ public final class PlacementRule {
 
     /** On one core, compiling the leader's code delays the first messages as much as this load does. */
     private static final int COLD_PENALTY_PERCENT = 15;
+
+    /** The additional weight of each point above {@link #MAX_BUSY_PERCENT}. */
+    private static final double EXCESS_WEIGHT = 1.5;
 
     /** Smaller differences between two loads are noise. */
     public static final int MARGIN_PERCENT = 5;
@@ -48,8 +51,13 @@ public final class PlacementRule {
     /** Devices take a part of their machine once they send, so a few earlier mailboxes there do not attract the rest. */
     private static final int LOCAL_CLIENT_PENALTY_COUNT = 100;
 
-    private static final Comparator<ShardUsage> FULLEST_FIRST = Comparator.comparingInt((ShardUsage usage) ->
-                    (usage.getLoad().hasLocalClients() ? LOCAL_CLIENT_PENALTY_COUNT : 0) - usage.getMailboxCount())
+    /** A machine that follows the shards of another site, or system shards, has other work too. */
+    private static final int REPLICA_PENALTY_COUNT = 5;
+
+    private static final Comparator<ShardUsage> FULLEST_FIRST = Comparator.comparingInt(
+                    (ShardUsage usage) -> (usage.getLoad().hasLocalClients() ? LOCAL_CLIENT_PENALTY_COUNT : 0)
+                            + REPLICA_PENALTY_COUNT * usage.getLoad().replicaCount()
+                            - usage.getMailboxCount())
             .thenComparingInt(ShardUsage::getShardId);
 
     private PlacementRule() {}
@@ -92,12 +100,19 @@ public final class PlacementRule {
         if (costPercent < MARGIN_PERCENT) {
             return chooseForCheapMailbox(proposed, candidates, costPercent);
         }
-        ToDoubleFunction<ShardUsage> predictor = usage -> usage.predictPercent(costPercent)
-                + (usage.getLoad().isPacked() && !usage.getLoad().isWarm() ? COLD_PENALTY_PERCENT : 0);
+        ToDoubleFunction<ShardUsage> predictor = usage -> rateDestination(usage, costPercent);
         ShardUsage best = Collections.min(candidates, Comparator.comparingDouble(predictor));
         return predictor.applyAsDouble(proposed) <= predictor.applyAsDouble(best) + MARGIN_PERCENT / 2.0
                 ? proposed
                 : best;
+    }
+
+    /** Returns a lower value for a better destination of a costly mailbox. Saturation delays its messages far more than any penalty. */
+    private static double rateDestination(ShardUsage usage, double costPercent) {
+        ShardLoad load = usage.getLoad();
+        double percent = usage.predictPercent(costPercent);
+        double excessPercent = Math.max(0, percent - computePenaltyPercent(load) - MAX_BUSY_PERCENT);
+        return percent + EXCESS_WEIGHT * excessPercent + (load.isPacked() && !load.isWarm() ? COLD_PENALTY_PERCENT : 0);
     }
 
     /** Activating a shard costs all its replicas more than a cheap mailbox costs a busy leader. */

@@ -62,6 +62,9 @@ public final class SendChannel extends MailboxTracker
     /** Shrinks to what a full backlog accepts, because refused messages occupy the log too. */
     private int windowBytes = WINDOW_BYTES;
 
+    /** A throttled channel retries with one message, because a busy leader must still receive all that it refuses. */
+    private boolean isThrottled;
+
     private int unansweredRunCount;
     private long acknowledgedSequence;
     /** The acknowledged sequence at the start of the current attempt. */
@@ -484,6 +487,7 @@ public final class SendChannel extends MailboxTracker
             isSettled = run.lastSequence() > unsettledSequence;
             needsRegistration = false;
             retryCount = 0;
+            isThrottled = false;
             windowBytes = Math.min(WINDOW_BYTES, windowBytes + run.byteCount());
             stallReason = null;
         }
@@ -531,6 +535,7 @@ public final class SendChannel extends MailboxTracker
             // A mailbox that accepts a part of each attempt is draining, so the delay must not keep growing.
             retryCount = 0;
         }
+        isThrottled = refusal.reason() == DataResponse.Reason.THROTTLED;
         switch (refusal.reason()) {
             case SEQUENCE_GAP -> onSequenceGap(refusal.lastSequence());
             case REPEATED -> throw new IllegalArgumentException("a repeated run is saved");
@@ -696,7 +701,7 @@ public final class SendChannel extends MailboxTracker
         if (paused) {
             return 0;
         }
-        int limitBytes = retryCount == 0 ? windowBytes : Math.min(windowBytes, PROBE_WINDOW_BYTES);
+        int limitBytes = retryCount == 0 ? windowBytes : Math.min(windowBytes, isThrottled ? 1 : PROBE_WINDOW_BYTES);
         return Math.min(buffer.getByteCount(), limitBytes) - buffer.getSentBytes();
     }
 

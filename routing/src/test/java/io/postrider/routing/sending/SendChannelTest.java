@@ -88,6 +88,23 @@ class SendChannelTest {
     }
 
     @Test
+    void throttledChannelRetriesWithOneMessage() {
+        RecordingChannel channel = openWarmChannel("box", 1);
+        channel.mailbox.isThrottled = true;
+        channel.sendValues(100, 100);
+        cluster.loop.runFor(100, TimeUnit.MILLISECONDS);
+        cluster.requests.clear();
+        cluster.loop.runFor(1, TimeUnit.SECONDS);
+
+        assertThat(cluster.requests)
+                .filteredOn(DataRequest.Append.class::isInstance)
+                .isNotEmpty()
+                .allMatch(request -> ((DataRequest.Append) request).runs().length() < 200);
+        channel.mailbox.isThrottled = false;
+        channel.awaitAcknowledgement();
+    }
+
+    @Test
     void batchesAcrossSendersAtHighRates() {
         List<RecordingChannel> channels = IntStream.range(0, 50)
                 .mapToObj(index -> openWarmChannel("box" + index, 1))

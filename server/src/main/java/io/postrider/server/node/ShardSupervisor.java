@@ -305,6 +305,7 @@ final class ShardSupervisor {
                 service.getSlowdownPercent(),
                 machine.coreCount(),
                 loop.getConfig().node().loopCount(),
+                loop.getHost().listReplicas().size(),
                 service.getMailboxCount(),
                 service.isActive(),
                 service.isWarm(),
@@ -350,7 +351,9 @@ final class ShardSupervisor {
         if (selection != null) {
             selection.stop();
         }
-        selection = shard.isLeader() ? new LeaderSelection(loop, replica, shard, health, this::getPlanOrDefault) : null;
+        selection = shard.isLeader()
+                ? new LeaderSelection(loop, replica, shard, service, health, this::getPlanOrDefault)
+                : null;
         reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica) : null;
         scheduleCheck();
     }

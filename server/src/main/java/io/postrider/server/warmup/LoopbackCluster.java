@@ -1,5 +1,6 @@
 package io.postrider.server.warmup;
 
+import io.postrider.core.context.PlacementSettings;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.context.ShardSettings;
 import io.postrider.core.context.WebhookClient;
@@ -46,7 +47,8 @@ final class LoopbackCluster implements TopologySource, PageAllocator {
 
     private static final int PAGE_BYTES = 64 << 10;
     /** With these values a small mailbox warms its destination and is copied in rounds. */
-    private static final ShardSettings SETTINGS = new ShardSettings(100, 64, 512, 60_000, 0, Integer.MAX_VALUE);
+    private static final ShardSettings SETTINGS = new ShardSettings(100, 64, 512, 60_000, 0, Integer.MAX_VALUE)
+            .withPlacement(PlacementSettings.createDefault(false));
 
     final Router router;
     final Router client;

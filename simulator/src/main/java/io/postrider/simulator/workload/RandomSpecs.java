@@ -116,7 +116,8 @@ public final class RandomSpecs {
                         50,
                         scheduler.drawElement(List.of(0, 0, 1000)),
                         (int) scheduler.drawLogUniform(100, 5000),
-                        (int) scheduler.drawLogUniform(100, 5000));
+                        (int) scheduler.drawLogUniform(100, 5000),
+                        true);
     }
 
     /** The limit of an input's lag stays above the length of a run, so that each mark has a cause that the checker knows. */

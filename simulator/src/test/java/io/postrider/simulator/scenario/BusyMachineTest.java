@@ -10,6 +10,7 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +104,7 @@ class BusyMachineTest extends LoadedSiteScenario {
     @Test
     void mailboxesLeaveAMachineWithStealTimeAtALowerLoad() {
         startSite(2);
-        basePercents.put(owner, 20);
+        basePercents.put(owner, 25);
         stealPercents.put(owner, 10);
         scenario.scheduler.runFor(10_000);
         assertThat(countMailboxes(neighbor)).isEqualTo(MAILBOX_COUNT);
@@ -163,6 +164,31 @@ class BusyMachineTest extends LoadedSiteScenario {
         basePercents.put(successor, 55);
         scenario.scheduler.runFor(10_000);
         assertThat(countMailboxes(successor)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, true", "45, false"})
+    void leaderAtAnotherSitePassesTheShardOnlyToASurvivorWithRoom(int neighborPercent, boolean isReturnExpected) {
+        startSite(2);
+        basePercents.put(neighbor, neighborPercent);
+        scenario.scheduler.runFor(2000);
+        // The voter at the other site gets the longer log.
+        long ownerId = owner.getNodes().getFirst().getInfo().id();
+        long neighborId = neighbor.getNodes().getFirst().getInfo().id();
+        AtomicBoolean isLinkDown = new AtomicBoolean(true);
+        scenario.cluster
+                .getNetwork()
+                .addFilter((source, destination, _, _, _) ->
+                        !isLinkDown.get() || source.getNodeId() != ownerId || destination.getNodeId() != neighborId);
+        scenario.scheduler.runFor(1500);
+        owner.cutPower();
+        scenario.scheduler.runFor(20_000);
+        assertThat(findMachine("rig-0")).isNotNull().matches(machine -> (machine == neighbor) == isReturnExpected);
+
+        isLinkDown.set(false);
+        owner.start();
+        scenario.scheduler.runFor(30_000);
+        assertThat(countMailboxes(owner)).isEqualTo(MAILBOX_COUNT);
     }
 
     @Test

@@ -59,7 +59,8 @@ abstract class LoadedSiteScenario {
                                 warmMessageCount,
                                 placement.overloadMs(),
                                 placement.roundIntervalMs(),
-                                placement.mergeIntervalMs()))));
+                                placement.mergeIntervalMs(),
+                                true))));
         scenario.cluster.setCoresPerMachine(coreCount);
         for (int index = 0; index < machineCount; index++) {
             addLabMachine();

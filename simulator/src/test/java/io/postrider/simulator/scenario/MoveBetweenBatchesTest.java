@@ -14,6 +14,7 @@ import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +103,28 @@ class MoveBetweenBatchesTest {
         assertThat(chunks).isNotEmpty().allMatch(DataRequest.CopyChunk::hasDeparted);
         isSenderConnecting = false;
         delayedFrames.forEach(Runnable::run);
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void saturatedSourceRefusesMessagesOnlyBrieflyWhileTheDestinationIsSilent() {
+        scenario.getMachine(0).setLoad(new MachineLoad(100));
+        scenario.scheduler.runFor(500);
+        AtomicBoolean dropsReservations = new AtomicBoolean(true);
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> !dropsReservations.get()
+                        || type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve));
+        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
+        scenario.scheduler.runFor(1000);
+        long refusalCount = scenario.countRefusals(DataResponse.Reason.THROTTLED);
+        assertThat(refusalCount).isPositive();
+
+        scenario.scheduler.runFor(1000);
+        assertThat(scenario.countRefusals(DataResponse.Reason.THROTTLED)).isEqualTo(refusalCount);
+        dropsReservations.set(false);
+        scenario.cluster.await(move);
         scenario.finishAndCheck();
     }
 

@@ -146,7 +146,9 @@ public final class MoveDriver {
     }
 
     private void logMove(OutgoingMove move) {
-        if ((move.isBusy || move.steps.getTotalMs() >= SLOW_MOVE_MS) && leadership.getMonotonicMs() >= nextLogMs) {
+        if (leadership.context.settings().placement().logsMoves()
+                && (move.isBusy || move.steps.getTotalMs() >= SLOW_MOVE_MS)
+                && leadership.getMonotonicMs() >= nextLogMs) {
             nextLogMs = leadership.getMonotonicMs() + LOG_INTERVAL_MS;
             LOGGER.info(
                     "Shard {}: moved '{}' to shard {} in {} ms: {}",

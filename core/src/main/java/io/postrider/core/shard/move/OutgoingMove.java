@@ -2,6 +2,7 @@ package io.postrider.core.shard.move;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.core.mailbox.Route;
 import io.postrider.core.shard.scheduling.LanePolicy;
 import io.postrider.core.shard.term.Leadership;
@@ -52,6 +53,9 @@ public final class OutgoingMove {
     private static final long SATURATED_PRESSURE_NS = TimeUnit.MILLISECONDS.toNanos(40);
 
     private static final long MAX_EVACUATED_BYTES = 16 << 20;
+
+    /** A destination that has not answered by then must not keep the mailbox from its messages. */
+    private static final long MAX_EARLY_THROTTLE_MS = 500;
 
     public final Mailbox mailbox;
     final long moveId;
@@ -158,6 +162,7 @@ public final class OutgoingMove {
             driver.scheduler.requestCommit(group, group.getStartedOffset());
         }
         isBusy = StreamWait.mayHaveStream(mailbox);
+        isEvacuating = mayEvacuate(MailboxWriter.estimateCopyBytes(mailbox));
         if (isBusy && !isSaturated()) {
             // Between batches the inbox has no sample for the warm-up. The batch's response also starts the sender's
             // connection.
@@ -176,10 +181,11 @@ public final class OutgoingMove {
         List<GroupSpec> groups = Arrays.stream(mailbox.groups)
                 .map(group -> group.getLatestDefinition().toSpec())
                 .toList();
-        List<RunSample> samples =
-                mailbox.countRecentMessages() < leadership.context.settings().busyMessageCount()
-                        ? List.of()
-                        : RunSampler.copySamples(mailbox);
+        List<RunSample> samples = isEvacuating
+                        || mailbox.countRecentMessages()
+                                < leadership.context.settings().busyMessageCount()
+                ? List.of()
+                : RunSampler.copySamples(mailbox);
         reservation.cancel();
         reservation = link.sendReservation(
                 new DataRequest.Reserve(
@@ -269,15 +275,34 @@ public final class OutgoingMove {
      * and the destination gets the whole backlog as the remainder.
      */
     private boolean tryEvacuate(long remainingBytes) {
-        isEvacuating = (isEvacuating || isSaturated())
+        boolean wasEvacuating = isEvacuating;
+        isEvacuating = mayEvacuate(remainingBytes);
+        if (isEvacuating) {
+            driver.throttledMailboxIds.add(mailbox.id);
+        } else if (wasEvacuating) {
+            driver.throttledMailboxIds.remove(mailbox.id);
+        }
+        return isEvacuating;
+    }
+
+    private boolean mayEvacuate(long remainingBytes) {
+        return (isEvacuating || isSaturated())
                 && isBusy
                 && remainingBytes <= MAX_EVACUATED_BYTES
                 && hasOnlyFastGroups()
                 && !awaitsTimer();
-        if (isEvacuating) {
-            driver.throttledMailboxIds.add(mailbox.id);
+    }
+
+    /** Frees the core for the reservation too. The response to the batch just proposed makes its sender connect to the destination. */
+    private void throttleEarly() {
+        if (isEvacuating && phase == Phase.RESERVING && driver.throttledMailboxIds.add(mailbox.id)) {
+            leadership.schedule(MAX_EARLY_THROTTLE_MS, () -> {
+                if (phase == Phase.RESERVING) {
+                    isEvacuating = false;
+                    driver.throttledMailboxIds.remove(mailbox.id);
+                }
+            });
         }
-        return isEvacuating;
     }
 
     /** A round would cost a slow link's round trip, and copy only messages that the handlers consume before the departure. */
@@ -337,6 +362,7 @@ public final class OutgoingMove {
             transfer.addCredit(2L * byteCount);
         }
         streamWait.onBatchProposed(isSenderConnecting);
+        throttleEarly();
     }
 
     void onBatchAccepted(int byteCount) {

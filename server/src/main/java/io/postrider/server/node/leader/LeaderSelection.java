@@ -1,5 +1,6 @@
 package io.postrider.server.node.leader;
 
+import io.postrider.core.log.ShardService;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse.Health;
@@ -35,6 +36,7 @@ public final class LeaderSelection {
 
     private final LoopContext loop;
     private final Replica replica;
+    private final ShardService service;
     private final ReplicaHealth health;
     private final Supplier<ShardPlan> planSource;
     private final HealthQueries queries;
@@ -44,7 +46,7 @@ public final class LeaderSelection {
     private record Voter(NodeInfo node, Locality locality, Follower follower) {
         /** Assumes the best of what only the voter itself knows. */
         VoterHealth estimateBestCase() {
-            return new VoterHealth(locality, true, follower.delay(), UNKNOWN_DELAY_MS);
+            return new VoterHealth(locality, true, follower.delay(), UNKNOWN_DELAY_MS, follower.cpuPercent());
         }
 
         VoterHealth estimateHealth(Health answer) {
@@ -53,7 +55,8 @@ public final class LeaderSelection {
                     locality,
                     true,
                     new Delay(Math.max(seen.sustainedMs(), answer.sustainedDelayMs()), seen.highMs()),
-                    UNKNOWN_DELAY_MS);
+                    UNKNOWN_DELAY_MS,
+                    follower.cpuPercent());
         }
     }
 
@@ -61,10 +64,12 @@ public final class LeaderSelection {
             LoopContext loop,
             Replica replica,
             HostedShard shard,
+            ShardService service,
             ReplicaHealth health,
             Supplier<ShardPlan> planSource) {
         this.loop = loop;
         this.replica = replica;
+        this.service = service;
         this.health = health;
         this.planSource = planSource;
         queries = new HealthQueries(loop.getRouter(), replica.getShardId(), this::selectLeader);
@@ -80,7 +85,7 @@ public final class LeaderSelection {
     public void selectLeader() {
         ShardPlan plan = planSource.get();
         ReplicaStatus status = replica.getStatus();
-        LeaderHealth leader = health.estimateAsLeader(plan, status);
+        LeaderHealth leader = health.estimateAsLeader(plan, status, service.isActive());
         List<Voter> voters = status.followers().stream()
                 .filter(Follower::isVoter)
                 .map(follower -> {
@@ -138,7 +143,7 @@ public final class LeaderSelection {
 
     /** A leader that harms its shard accepts a successor anywhere, and its own view of the voters' delays means nothing. */
     private static VoterHealth describeSuccessor(long commitDelayMs) {
-        return new VoterHealth(Locality.ELSEWHERE, true, new Delay(0, 0), commitDelayMs);
+        return new VoterHealth(Locality.ELSEWHERE, true, new Delay(0, 0), commitDelayMs, 0);
     }
 
     private static long estimateCommitDelayMs(Map<Voter, Health> answers) {

@@ -5,7 +5,7 @@ import io.postrider.replication.api.Delay;
 /**
  * Decides whether a voter should replace a shard's leader. The first criterion in which the two differ clearly decides.
  * The difference that makes a leader leave is larger than the one that keeps it from returning, so two never alternate.
- * A busy machine is no criterion, because {@code LoadBalancer} moves its mailboxes.
+ * A busy leader is no criterion, because {@code LoadBalancer} moves its mailboxes.
  */
 final class Ranking {
     private static final int DELAY_GAIN_FACTOR = 4;
@@ -34,16 +34,22 @@ final class Ranking {
     /**
      * @param delay of its commits
      * @param toleratedDelayMs the delay that is no reason to leave, because another leader would have it too
+     * @param maxVoterPercent the highest load of a voter that has room for the shard
      * @param hasRecentFailures whether the shard has repeatedly lost its leader
      */
     record LeaderHealth(
-            Locality locality, boolean isEligible, Delay delay, long toleratedDelayMs, boolean hasRecentFailures) {}
+            Locality locality,
+            boolean isEligible,
+            Delay delay,
+            long toleratedDelayMs,
+            int maxVoterPercent,
+            boolean hasRecentFailures) {}
 
     /**
      * @param delay how late it stores entries
      * @param commitDelayMs the delay that commits would have without the leader
      */
-    record VoterHealth(Locality locality, boolean isEligible, Delay delay, long commitDelayMs) {}
+    record VoterHealth(Locality locality, boolean isEligible, Delay delay, long commitDelayMs, int cpuPercent) {}
 
     private Ranking() {}
 
@@ -55,7 +61,9 @@ final class Ranking {
             return new Verdict(Criterion.DELAY, isLeaderSlow(leader, voter));
         }
         if (leader.locality() == Locality.ELSEWHERE || voter.locality() == Locality.ELSEWHERE) {
-            return new Verdict(Criterion.SITE, voter.locality() != Locality.ELSEWHERE);
+            boolean isBusySubstitute =
+                    voter.locality() != Locality.PREFERRED && voter.cpuPercent() > leader.maxVoterPercent();
+            return new Verdict(Criterion.SITE, voter.locality() != Locality.ELSEWHERE && !isBusySubstitute);
         }
         return new Verdict(Criterion.PREFERENCE, voter.locality() == Locality.PREFERRED);
     }

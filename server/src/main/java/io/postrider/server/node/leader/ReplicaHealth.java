@@ -12,7 +12,9 @@ import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Delay;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.api.ReplicaStatus;
+import io.postrider.routing.placement.PlacementRule;
 import io.postrider.server.node.config.LeaderSettings;
+import io.postrider.server.node.config.MachineLoad;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.support.Stopwatch;
 import java.util.List;
@@ -29,6 +31,9 @@ public final class ReplicaHealth {
     private static final int PREDECESSOR_DELAY_EXPIRY_MS = 300_000;
     private static final long RECONNECTION_MS_PER_NODE = 5;
     private static final int PEER_TIMEOUT_MS = 1000;
+
+    /** What the shard of a whole site costs a one-core machine. */
+    private static final int PACKED_SHARD_PERCENT = 40;
 
     final Hysteresis hysteresis;
 
@@ -71,7 +76,7 @@ public final class ReplicaHealth {
     }
 
     /** Requires leadership. */
-    Ranking.LeaderHealth estimateAsLeader(ShardPlan plan, ReplicaStatus status) {
+    Ranking.LeaderHealth estimateAsLeader(ShardPlan plan, ReplicaStatus status, boolean isActive) {
         NodeInfo node = loop.getConfig().node();
         long loadDelayMs = predecessorDelayAge.getElapsedMs() < PREDECESSOR_DELAY_EXPIRY_MS ? predecessorDelayMs : 0;
         long pressureMs = TimeUnit.NANOSECONDS.toMillis(eventLoop.getPressureDelayNs());
@@ -81,7 +86,16 @@ public final class ReplicaHealth {
                 new Delay(getCommitDelayMs(status, Delay::sustainedMs), getCommitDelayMs(status, Delay::highMs)),
                 Math.max(settings.minDelayMs() + TOLERATED_PRESSURE_DELAY_COUNT * pressureMs, 2 * loadDelayMs)
                         + getReconnectionCostMs(),
+                isActive ? computeMaxVoterPercent() : Integer.MAX_VALUE,
                 hysteresis.getHoldMs(false) > 0);
+    }
+
+    /** On one core, a voter has room if the shard would leave it within the limit of placement, or less busy than this leader. */
+    private int computeMaxVoterPercent() {
+        MachineLoad load = loop.getConfig().load().get();
+        return load.coreCount() == 1
+                ? Math.max(PlacementRule.MAX_BUSY_PERCENT, load.meanPercent()) - PACKED_SHARD_PERCENT
+                : Integer.MAX_VALUE;
     }
 
     /** The catalog's load follows its leader, and a successor must first accept a connection from each node. */
