@@ -79,6 +79,8 @@ class FaultInjector:
             self.cluster.signal_machines([machine], signal.SIGCONT)
             time.sleep(10)
         shutil.rmtree(copy)
+        for marker in (self.cluster.directory / machine).glob("node-*/superseded"):
+            marker.unlink()
 
     def inject_replace(self, machines):
         """Destroys a machine and drains it, before an empty one takes its name."""

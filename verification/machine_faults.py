@@ -153,6 +153,7 @@ class Machine:
         time.sleep(FAULT_SECONDS / 3)
         copy.kill_processes()
         shutil.rmtree(copy.data_directory)
+        (self.node.data_directory / "superseded").unlink(missing_ok=True)
 
     def inject_clock_jump(self):
         for offset_seconds in (25, -50, 25):

@@ -6,8 +6,10 @@ import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.history.MailboxHistory;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,8 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Waits for client calls, and checks that each error has a documented cause. */
 final class CallTracker {
-    private static final Pattern HISTORY_REFUSAL =
+    private static final Pattern REPLAY_REFUSAL =
             Pattern.compile("has no retention|is replaying its history|cannot replay from");
+
+    /** The only reasons for an expected {@code INVALID_ARGUMENT} or {@code GROUP_CONFLICT} of these calls. */
+    private static final Map<String, String> REASONS_BY_CALL = Map.of(
+            "readMessages", "has no retention",
+            "setRetention", "is replaying its history",
+            "setParams", "is still replaying");
 
     private final CheckedCluster checked;
     private final Scheduler scheduler;
@@ -53,7 +61,12 @@ final class CallTracker {
             pendingCalls.remove(call);
             if (future.isCompletedExceptionally()) {
                 scheduler.trace(() -> call + " fails: " + future.exceptionNow());
-                checkError(call, future.exceptionNow(), expected, List.of(expectedCodes));
+                List<ErrorCode> codes = new ArrayList<>(List.of(expectedCodes));
+                String reason = REASONS_BY_CALL.getOrDefault(name.split(" ", 2)[0], "");
+                if (!String.valueOf(future.exceptionNow().getMessage()).contains(reason)) {
+                    codes.removeAll(List.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.GROUP_CONFLICT));
+                }
+                checkError(call, future.exceptionNow(), expected, codes);
             } else {
                 scheduler.trace(() -> call + " returns");
                 onSuccess.accept(future.join());
@@ -76,7 +89,7 @@ final class CallTracker {
             case INVALID_ARGUMENT ->
                 String.valueOf(error.getMessage()).contains(RandomHandlers.COMPILE_ERROR)
                         || (expectedCodes.contains(code)
-                                && HISTORY_REFUSAL
+                                && REPLAY_REFUSAL
                                         .matcher(String.valueOf(error.getMessage()))
                                         .find());
             case LIMIT_EXCEEDED ->

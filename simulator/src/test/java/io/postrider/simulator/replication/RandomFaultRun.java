@@ -143,6 +143,7 @@ final class RandomFaultRun {
         SimulatedDisk previous = oldDirectories.put(unreliableNode, unreliableNode.disk.copyAfterProcessCrash());
         unreliableNode.disk =
                 previous == null || random.nextInt(3) == 0 ? unreliableNode.disk.copyAfterPowerLoss() : previous;
+        unreliableNode.hasReplacedDirectory = true;
         unreliableNode.start();
     }
 

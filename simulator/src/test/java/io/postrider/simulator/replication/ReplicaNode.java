@@ -30,6 +30,7 @@ final class ReplicaNode implements HostListener {
     final Map<Integer, DigestStateMachine> shards = new TreeMap<>();
     int cpuPercent;
     SimulatedDisk disk;
+    boolean hasReplacedDirectory;
     SimulatedProcess process;
     ReplicaHost host;
     long maxDiskLatencyNanos = 1_000_000;
@@ -106,6 +107,7 @@ final class ReplicaNode implements HostListener {
         byte[] watermark = disk.readWatermark();
         disk = backup.copyAfterProcessCrash();
         disk.writeWatermark(watermark);
+        hasReplacedDirectory = true;
     }
 
     ReplicaStatus getStatus(int shardId) {
@@ -136,8 +138,9 @@ final class ReplicaNode implements HostListener {
             throw new UncheckedIOException(cause);
         }
         kill();
-        if (cause instanceof SupersededException && cluster.isConverging) {
-            // An old directory may learn of its successor only when the partitions end. A service manager restarts it.
+        if (cause instanceof SupersededException && cluster.isConverging && hasReplacedDirectory) {
+            // An old directory may learn of its successor only when the partitions end. The operator restarts it once.
+            hasReplacedDirectory = false;
             cluster.scheduler.scheduleMs(1000, this::start);
         }
     }

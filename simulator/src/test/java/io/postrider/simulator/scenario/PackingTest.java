@@ -64,6 +64,15 @@ class PackingTest extends LoadedSiteScenario {
     }
 
     @Test
+    void shardBelowSaturationGetsNoCreation() {
+        startCluster(1);
+        createMailboxes("pinned", 2, getMachineTarget(0));
+        startTraffic("pinned", 35);
+        createMailboxes("rig", 5, LAB);
+        assertThat(countByMachine("")).containsExactlyInAnyOrder(2L, 5L, 0L);
+    }
+
+    @Test
     void costlyMailboxJoinsAWarmShardThatHasRoom() {
         warmMessageCount = 100;
         startCluster(1);

@@ -47,8 +47,6 @@ class WanMoveTest {
         connectMachines(sourceIndex, 3);
         for (int machineIndex = siteIndex; machineIndex < 36; machineIndex += 12) {
             connectMachines(machineIndex, 4);
-            // An arrival also connects to the catalog.
-            connectMachines(4, machineIndex);
         }
         separateRegions();
         SendStream stream = sender.getStream("rig");
