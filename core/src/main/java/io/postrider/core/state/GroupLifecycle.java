@@ -80,7 +80,9 @@ final class GroupLifecycle {
                 return new Failure(
                         ErrorCode.GROUP_CONFLICT,
                         "group '" + definition.name() + "' is attached to '" + mailbox.name
-                                + "' with other code, params or options; use replaceGroup");
+                                + (existing.isShadow()
+                                        ? "' as a shadow with other code, params or options; detach it first"
+                                        : "' with other code, params or options; use replaceGroup"));
             }
         }
         if (additions.isEmpty()) {
@@ -368,10 +370,17 @@ final class GroupLifecycle {
         }
     }
 
+    /** Counts every event that a replay has left in the history, whose kinds are not in the replicated state. */
+    private static long countUnhandledMessages(Group group) {
+        Inbox inbox = group.mailbox.inbox;
+        long releasedCount =
+                group.replay == null ? 0 : Math.min(inbox.getFirstOffset(), group.getDetachOffset()) - group.cursor;
+        return Math.max(0, releasedCount) + inbox.countMessages(group.cursor, group.getDetachOffset(), group.id);
+    }
+
     private OperationResult removeGroup(Group group) {
         OperationResult result = new OperationResult.Detached(
-                group.briefcase == null ? null : group.briefcase.read(),
-                group.mailbox.inbox.countMessages(group.cursor, group.getDetachOffset(), group.id));
+                group.briefcase == null ? null : group.briefcase.read(), countUnhandledMessages(group));
         completeDetachRequests(group, result);
         group.mailbox.removeGroup(group);
         state.listener.onGroupRemoved(group);

@@ -218,6 +218,24 @@ final class GroupReplayTest {
         assertThat(copy.countRuns(Handler.MESSAGE) == 2001).isEqualTo(!force);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void detachDuringAReplayCountsTheRestOfTheHistory(boolean force) {
+        startCluster(Retention.ofBytes(1L << 40));
+        sendAndHandle(2000);
+        attachCopy(ReplayOptions.FROM_START);
+        waitForProgress();
+        GroupHistory copy = getCopy();
+
+        long unhandledCount = scenario.cluster
+                .await(scenario.operator.detachGroup(RIG, COPY, force))
+                .get(NAME)
+                .unhandledCount();
+        scenario.finishAndCheck();
+        assertThat(unhandledCount > 0).isEqualTo(force);
+        assertThat(unhandledCount).isEqualTo(2001 - copy.countRuns(Handler.MESSAGE));
+    }
+
     private void startCluster(Retention retention) {
         ShardSettings shard = Scenario.createSpec(3).settings().shard().withReplay(SMALL_WINDOWS);
         scenario = new Scenario(
