@@ -99,6 +99,9 @@ class SinkScriptTest {
         cluster.getClient().createMailbox("alerts").join();
         Map.of(
                         "{ headers: { Authorization: secret } }", "'url' is missing",
+                        "'http://localhost/' + secret", "options must be an object",
+                        "{ url: [secret] }", "url must be a string",
+                        "{ url: 'http://localhost', headers: { a: [secret] } }", "header 'a' must be a string",
                         "{ url: 'localhost/' + secret }", "must start with http",
                         "{ url: 'http://localhost', headers: [secret] }", "headers must be an object",
                         "{ url: 'http://localhost', header: { Authorization: secret } }", "unknown option 'header'")

@@ -1,6 +1,7 @@
 package io.postrider.server.sink;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.postrider.core.context.WebhookClient;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.value.JsonValues;
@@ -8,6 +9,7 @@ import io.postrider.server.view.Trees;
 import io.postrider.server.view.Views;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.ProtocolException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -37,6 +39,7 @@ public final class HttpWebhookClient implements WebhookClient {
     private static final class Shared {
         static final HttpClient CLIENT =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        static final ObjectMapper MAPPER = new ObjectMapper();
     }
 
     public HttpWebhookClient(Executor loop, Duration timeout) {
@@ -85,8 +88,8 @@ public final class HttpWebhookClient implements WebhookClient {
                         URI.create(post.webhook().url()))
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", '"' + post.idempotencyKey() + '"')
-                .POST(HttpRequest.BodyPublishers.ofString(
-                        JsonValues.toJson(Trees.encodeTree(view)).toString()));
+                .POST(HttpRequest.BodyPublishers.ofByteArray(
+                        Shared.MAPPER.writeValueAsBytes(JsonValues.toJson(Trees.encodeTree(view)))));
         post.webhook().headers().forEach(header -> request.header(header.name(), header.value()));
         return request.build();
     }
@@ -96,6 +99,10 @@ public final class HttpWebhookClient implements WebhookClient {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
             if (cause instanceof UnresolvedAddressException) {
                 return "the host name is unknown";
+            }
+            // Its message quotes the response, which can repeat the URL's path or a header.
+            if (cause instanceof ProtocolException) {
+                return "the response is not valid HTTP";
             }
         }
         return failure instanceof ConnectException ? "cannot connect" : String.valueOf(failure);

@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,6 +61,28 @@ class HttpWebhookClientTest {
         assertThat(error.join()).isEqualTo("cannot connect");
     }
 
+    @Test
+    void invalidResponseIsReportedWithoutItsText() throws IOException {
+        try (ServerSocket server = openServer()) {
+            new HttpWebhookClient(Runnable::run, Duration.ofHours(1)).postMessage(createPost(server), error::complete);
+            try (Socket socket = server.accept()) {
+                socket.getOutputStream().write("POST /secret HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+                assertThat(error.join()).isEqualTo("the response is not valid HTTP");
+            }
+        }
+    }
+
+    @Test
+    void unpairedSurrogateIsEscaped() throws IOException {
+        try (ServerSocket server = openServer()) {
+            new HttpWebhookClient(Runnable::run, Duration.ofHours(1)).postMessage(createPost(server), error::complete);
+            try (Socket socket = server.accept();
+                    Scanner scanner = new Scanner(socket.getInputStream(), StandardCharsets.UTF_8)) {
+                assertThat(scanner.useDelimiter("}").next()).containsIgnoringCase("\"body\":\"hot\\ud83d\"");
+            }
+        }
+    }
+
     private static ServerSocket openServer() throws IOException {
         return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     }
@@ -70,6 +93,6 @@ class HttpWebhookClientTest {
                 "key",
                 "alerts",
                 "pager",
-                new Message(0, "probe", 1, 1, new EncodedValue(Trees.encodeTree("hot"))));
+                new Message(0, "probe", 1, 1, new EncodedValue(Trees.encodeTree("hot\ud83d"))));
     }
 }
