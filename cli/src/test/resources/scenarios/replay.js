@@ -142,6 +142,26 @@ sendAll('replay/watchdog', [5]);
 waitUntil(() => readRecorded('replay/watchdog/output').length === 1);
 assertEqual(readRecorded('replay/watchdog/output')[0] > alarms.at(-1), true);
 
+// An alarm that a buffered device has yet to confirm is live, also behind a relay.
+const relayedWatchdog = defineGroup('relayedWatchdog', {
+  onMessage: (_, ctx) => ctx.setTimer('silence', 5000),
+  onTimer: (_, ctx) => ctx.send('replay/relayed/output', 'silent'),
+});
+createMailbox('replay/relayed/output', { groups: recorder });
+createMailbox('replay/relayed', { groups: recorder, retention });
+createMailbox('replay/relay', { groups: forwarder, params: { output: 'replay/relayed' } });
+const device = openSender('replay/device');
+const startMs = Date.now() - 60_000;
+for (const timeMs of [0, 7000]) device.send('replay/relay', timeMs, { sentAtMs: startMs + timeMs });
+device.flush();
+waitUntilHandled('replay/relay', { transitive: true });
+attachGroup('replay/relayed', relayedWatchdog, { from: 'start' });
+assertEqual(listBodies('replay/relayed', relayedWatchdog), ['silent']);
+device.send('replay/relay', 14_000, { sentAtMs: startMs + 14_000 });
+device.flush();
+waitUntilHandled('replay/relay', { transitive: true });
+assertEqual(readRecorded('replay/relayed/output'), ['silent']);
+
 for (const [options, pattern] of [
   [{ from: 'begin' }, /from must be 'start'/],
   [{ from: { offset: 1, timeMs: 1 } }, /both/],

@@ -226,9 +226,12 @@ final class ReplayApplier {
                                 && group.getTimers().stream().allMatch(timer -> timer.dueMs() >= replay.liveTimeMs)));
     }
 
-    /** The time of a buffered device advances only with its messages. */
+    /** The time of a buffered device advances only with its messages, also behind a relay, whose progress is not replicated. */
     private long getPresentMs(Mailbox mailbox) {
-        return mailbox.findSuppliedChannel() == null ? state.clockMs + mailbox.clockOffsetMs : mailbox.lastEventTimeMs;
+        boolean followsSuppliedTimes = mailbox.findSuppliedChannel() != null
+                || (mailbox.hasHadSuppliedTimes
+                        && mailbox.channels.asList().stream().anyMatch(channel -> channel.isLink() && !channel.closed));
+        return followsSuppliedTimes ? mailbox.lastEventTimeMs : state.clockMs + mailbox.clockOffsetMs;
     }
 
     private static Replay createReplay(ReplayOptions options, ReplayStart start, long liveOffset) {
