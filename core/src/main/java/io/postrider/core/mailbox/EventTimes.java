@@ -17,7 +17,7 @@ public final class EventTimes {
     /** Its {@code TimeFlags}. */
     public int flags;
 
-    /** The mailbox's {@link MailboxClock#lagMs}, if it has timers downstream. */
+    /** The mailbox's {@link MailboxClock#lagMs}, if it has timers downstream or supplied times. */
     public int lagMs;
 
     /** The time that the sender has supplied, or 0. */

@@ -76,7 +76,12 @@ public final class ClockAligner {
         } else if (channel.isLink()) {
             int stampPosition = RunStamper.findLastStamp(array, position, 0);
             if (stampPosition >= 0) {
+                boolean isFirstRun = !channel.isBound();
                 alignLink(state, mailbox, array, stampPosition);
+                if (isFirstRun) {
+                    // A block between the messages of this run must count too.
+                    channel.lagMs = SendStamp.readLagMs(array, RunStamper.findFirstStamp(array, position));
+                }
             }
         } else if (clock == null) {
             updateWallOffset(state, mailbox, true);

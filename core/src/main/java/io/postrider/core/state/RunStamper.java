@@ -140,10 +140,18 @@ public final class RunStamper {
 
     /** Returns the position of the last stamp with all of {@code flags} in an outbox's run, or -1. */
     static int findLastStamp(byte[] array, int runPosition, int flags) {
+        return findStamp(array, runPosition, flags, false);
+    }
+
+    static int findFirstStamp(byte[] array, int runPosition) {
+        return findStamp(array, runPosition, 0, true);
+    }
+
+    private static int findStamp(byte[] array, int runPosition, int flags, boolean returnsFirst) {
         int stampPosition = -1;
         int position = runPosition + MessageRun.HEADER_BYTES;
         for (int remaining = LittleEndian.getInt(array, runPosition + MessageRun.MESSAGE_COUNT);
-                remaining > 0;
+                remaining > 0 && !(returnsFirst && stampPosition >= 0);
                 remaining--) {
             if (SendStamp.isPresent(array, position + Integer.BYTES)
                     && (SendStamp.readFlags(array, position + Integer.BYTES) & flags) == flags) {
@@ -257,7 +265,7 @@ public final class RunStamper {
 
     void setNowMs(Mailbox mailbox, long nowMs) {
         times.nowMs = lastNowMs > wallClockMs + MAX_NOW_LEAD_MS ? nowMs : Math.max(nowMs, lastNowMs);
-        times.lagMs = mailbox.feedsTimers() ? mailbox.lagMs : 0;
+        times.lagMs = mailbox.feedsTimers() || mailbox.hasHadSuppliedTimes ? mailbox.lagMs : 0;
         lastNowMs = times.nowMs;
         lastEventTimeMs = Math.max(lastEventTimeMs, times.eventTimeMs);
     }

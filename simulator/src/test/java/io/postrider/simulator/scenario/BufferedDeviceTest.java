@@ -34,6 +34,7 @@ class BufferedDeviceTest {
     private Scenario scenario;
     private Scheduler scheduler;
     private long lastSequence;
+    private int relayDelayMs;
     private final List<Alarm> alarms = new ArrayList<>();
 
     private final Map<SentMessage, Long> relayedSequences = new HashMap<>();
@@ -142,21 +143,7 @@ class BufferedDeviceTest {
     @CsvSource({"1, none", "1, relay/1", "1, rig", "2, none", "2, relay/1", "2, relay/2", "3, rig"})
     void firstUploadThroughRelaysRaisesTheAlarmsOfLiveReadings(int relayCount, String livePath) {
         SenderHistory device = startDevice(1, false, 15 * MINUTE_MS).sender;
-        for (int index = 1; index <= relayCount; index++) {
-            scenario.createMailbox("relay/" + index, scenario.getMachine(index / 2), "relay");
-        }
-        scenario.cluster.getHandlers().setBehavior(run -> {
-            String mailbox = run.getInvocation().mailbox();
-            if (run.getInvocation().message() != null && !mailbox.equals("rig")) {
-                int index = Integer.parseInt(mailbox.substring("relay/".length()));
-                SentMessage next = scenario.history.emitMessage(run, index == 1 ? "rig" : "relay/" + (index - 1), 0);
-                if (isReading(run)) {
-                    relayedSequences.put(next, findReadingSequence(run));
-                }
-            } else if (isReading(run)) {
-                run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, false));
-            }
-        });
+        createRelays(relayCount);
         if (!livePath.equals("none")) {
             scenario.startTraffic(scenario.openSender("console").getStream(livePath), 500_000);
         }
@@ -173,6 +160,29 @@ class BufferedDeviceTest {
         // A live sender's messages wait, which is a problem.
         assertThat(scenario.cluster.await(scenario.operator.getStatus()).isHealthy())
                 .isEqualTo(livePath.equals("none"));
+    }
+
+    /** A slow relay sends the readings from before and after the block in one run. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+    void blockInAFirstUploadThroughRelaysIsNoSilence(int relayCount, boolean isRelayDelayed) {
+        SenderHistory device = startDevice(1, false, 15 * MINUTE_MS).sender;
+        createRelays(relayCount);
+        scheduler.runFor(2 * MINUTE_MS);
+        relayDelayMs = isRelayDelayed ? 500 : 0;
+
+        SendStream stream = device.getStream("relay/" + relayCount);
+        stream.sendBufferedMessage(60_000);
+        stream.sendBufferedMessage(55_000);
+        scenario.waitUntilAnswered(stream);
+        stream.promiseTime(35_000, Kind.BLOCKED);
+        scheduler.runFor(50);
+        for (int ageSeconds : new int[] {34, 30, 20, 15}) {
+            stream.sendBufferedMessage(ageSeconds * 1000L);
+        }
+        scheduler.runFor(MINUTE_MS);
+
+        assertThat(alarms).extracting(Alarm::afterSequence).containsExactly(4L);
     }
 
     @Test
@@ -212,6 +222,27 @@ class BufferedDeviceTest {
             scenario.startTraffic(scenario.openSender("console").getStream("rig"), 2_000_000);
         }
         return scenario.openSender("device").getStream("rig");
+    }
+
+    private void createRelays(int relayCount) {
+        for (int index = 1; index <= relayCount; index++) {
+            scenario.createMailbox("relay/" + index, scenario.getMachine(index / 2), "relay");
+        }
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            String mailbox = run.getInvocation().mailbox();
+            if (run.getInvocation().message() != null && !mailbox.equals("rig")) {
+                int index = Integer.parseInt(mailbox.substring("relay/".length()));
+                SentMessage next = scenario.history.emitMessage(run, index == 1 ? "rig" : "relay/" + (index - 1), 0);
+                if (isReading(run)) {
+                    relayedSequences.put(next, findReadingSequence(run));
+                    if (relayDelayMs > 0 && findReadingSequence(run) == 1) {
+                        run.setDurationMs(relayDelayMs);
+                    }
+                }
+            } else if (isReading(run)) {
+                run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, false));
+            }
+        });
     }
 
     private boolean isReading(Run run) {
