@@ -21,11 +21,16 @@ final class RotatedFiles {
     /** Matches the names of logrotate, such as {@code console.log.1} and {@code console.log-20270110}. */
     private final Pattern numberedName;
 
+    /** Matches the logs of other devices, such as {@code rig10.log} and {@code rig1-2.log} beside {@code rig1.log}. */
+    private final Pattern siblingName;
+
     RotatedFiles(Path path) {
         this.path = path;
         String name = String.valueOf(path.getFileName());
         stem = name.lastIndexOf('.') > 0 ? name.substring(0, name.lastIndexOf('.')) : name;
         numberedName = Pattern.compile(Pattern.quote(name) + "[-._]\\d[-._:T\\d]*");
+        siblingName =
+                Pattern.compile(Pattern.quote(stem) + "[-_]?\\d{1,5}" + Pattern.quote(name.substring(stem.length())));
     }
 
     /** Returns the file with the content of {@code position}: the same one under any name, or else the oldest copy. */
@@ -34,8 +39,7 @@ final class RotatedFiles {
         List<Entry> candidates = listEntries().stream()
                 .filter(entry -> entry.key().equals(position.fileKey())
                         || entry.path().equals(path)
-                        || (entry.getName().startsWith(stem)
-                                && !position.rotation().coversEntry(entry)))
+                        || (mayBeCopy(entry.getName()) && !position.rotation().coversEntry(entry)))
                 .sorted(Comparator.comparing((Entry entry) -> !entry.key().equals(position.fileKey()))
                         .thenComparingLong(Entry::modifiedAtNs))
                 .toList();
@@ -67,6 +71,12 @@ final class RotatedFiles {
                 .findFirst()
                 .map(rotation::withEntry)
                 .orElse(rotation);
+    }
+
+    /** The content cannot tell, since devices of one kind print the same first lines. */
+    private boolean mayBeCopy(String name) {
+        return numberedName.matcher(name).matches()
+                || (name.startsWith(stem) && !siblingName.matcher(name).matches());
     }
 
     /** Any other name must differ from that of a known rotated file only in its numbers, since it could be another device's log. */

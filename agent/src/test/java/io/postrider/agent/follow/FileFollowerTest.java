@@ -124,6 +124,17 @@ class FileFollowerTest {
         expectLines("a");
     }
 
+    @ParameterizedTest
+    @CsvSource({"console2.log, false", "console-2.log, false", "console.log.old, true", "console-20270110.log, true"})
+    void logOfAnotherDeviceWithTheSameStartIsNoCopy(String name, boolean isCopy) throws Exception {
+        appendText(file, "boot\n");
+        expectLines("boot");
+        Thread.sleep(20);
+        appendText(directory.resolve(name), "boot\nrest\n");
+        Files.writeString(file, "a\n");
+        expectLines(isCopy ? new Object[] {"boot", "rest", "a"} : new Object[] {"boot", "a"});
+    }
+
     @Test
     void overlongLineIsSplitBetweenCharacters() throws Exception {
         String line = "€".repeat(MAX_LINE_BYTES / 2);
