@@ -35,6 +35,9 @@ public final class ReplayChecker extends Checker {
     /** The groups whose names start with this have deterministic handlers. */
     public static final String TWIN = "twin";
 
+    /** The timer that twins set for a message without a send time. Live, it counts from the run, so its expirations differ. */
+    public static final String RUN_TIMER = "run";
+
     /** Exceeds the difference between two wall clocks after their jumps. */
     private static final int MAX_WALL_ERROR_MS = 150_000;
 
@@ -123,7 +126,7 @@ public final class ReplayChecker extends Checker {
         }
         Invocation invocation = run.getInvocation();
         Integer count = stepCounts.get(group);
-        if (count == null || invocation.handler() == Handler.ATTACH) {
+        if (count == null || invocation.handler() == Handler.ATTACH || RUN_TIMER.equals(invocation.timerName())) {
             return;
         }
         ReceivedMessage message = invocation.message();
@@ -144,7 +147,7 @@ public final class ReplayChecker extends Checker {
         stepCounts.put(group, count + 1);
     }
 
-    /** Twins set no timer for a message without a send time, because a live timer then counts from the run. */
+    /** A message without a send time must not start a timer before its acceptance. */
     private void checkTimerStarts(GroupHistory group, Run run, Map<String, Long> startsMs) {
         Invocation invocation = run.getInvocation();
         Long startMs = invocation.handler() == Handler.TIMER ? startsMs.remove(invocation.timerName()) : null;

@@ -48,7 +48,9 @@ final class ReplayActions {
         }
         SplittableRandom random = new SplittableRandom(Arrays.hashCode(message.body()));
         String timerName = TIMER_NAMES.get(random.nextInt(TIMER_NAMES.size()));
-        if (message.eventTimeMs() == EventRecord.UNSTAMPED || message.countsFromRun() || random.nextInt(10) == 0) {
+        if (message.eventTimeMs() == EventRecord.UNSTAMPED || message.countsFromRun()) {
+            run.emitEffect(new Effect.SetTimer(ReplayChecker.RUN_TIMER, 1 + random.nextInt(1000), false));
+        } else if (random.nextInt(10) == 0) {
             run.emitEffect(new Effect.CancelTimer(timerName));
         } else {
             run.emitEffect(
