@@ -10,7 +10,7 @@
 ## Backlogs
 
 A lane whose batches fit their time works as before. After an overfull batch whose runs averaged 10 us, it estimates the cost of a run for each code
-(`RunCosts`). A group whose events cost 0.25 ms then waits in `FairQueue`, which fills the end of each batch. Estimates end 1 s after the contention.
+(`RunCosts`). A group whose events cost 0.25 ms then waits in `FairQueue`, which fills the end of each batch. The estimates end with the contention.
 
 | Rule | Reason |
 |---|---|

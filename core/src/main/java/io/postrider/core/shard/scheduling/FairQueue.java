@@ -4,7 +4,6 @@ import io.postrider.core.context.FairnessSettings;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Inbox;
-import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.MessageRun;
@@ -25,9 +24,6 @@ public final class FairQueue {
     /** The time after which a worker cuts a task short. */
     static final int TIME_SLICE_MS = 16;
 
-    private static final long ESTIMATE_TIMEOUT_MS = 1000;
-
-    private final Leadership leadership;
     private final FairnessSettings settings;
     private final RunCosts costs = new RunCosts();
     private final PriorityQueue<Entry> entriesByEndTime =
@@ -40,13 +36,11 @@ public final class FairQueue {
 
     private long nextSequence;
     private long admittedMessageCount;
-    private long lastContentionMs;
 
     record Entry(Group group, long costNs, long virtualEndNs, long sequence, long admittedMessageCount) {}
 
-    FairQueue(Leadership leadership) {
-        this.leadership = leadership;
-        settings = leadership.context.settings().fairness();
+    FairQueue(FairnessSettings settings) {
+        this.settings = settings;
     }
 
     /** Returns false if the sender of {@code runs} must wait. Otherwise counts the messages that add to a backlog. */
@@ -85,16 +79,10 @@ public final class FairQueue {
 
     /** {@code isOverfull} tells whether the worker had no time for some tasks. */
     void recordBatch(WorkBatch batch, List<Group> taskGroups, boolean isOverfull, long runCount) {
-        long nowMs = leadership.getMonotonicMs();
-        if (!isEmpty()
-                || (isOverfull && TimeUnit.MILLISECONDS.toNanos(batch.runTimeMs) >= runCount * settings.minRunNs())) {
-            lastContentionMs = nowMs;
-        } else if (costs.isEmpty()) {
-            return;
-        }
-        if (nowMs - lastContentionMs > ESTIMATE_TIMEOUT_MS) {
+        if (isEmpty() && !isOverfull) {
             costs.clear();
-        } else {
+        } else if (!costs.isEmpty()
+                || TimeUnit.MILLISECONDS.toNanos(batch.runTimeMs) >= runCount * settings.minRunNs()) {
             costs.recordBatch(batch, taskGroups);
         }
     }

@@ -30,7 +30,9 @@ final class RunCosts {
     }
 
     void clear() {
-        costsByCodeHash.clear();
+        if (!isEmpty()) {
+            costsByCodeHash.clear();
+        }
     }
 
     void recordBatch(WorkBatch batch, List<Group> taskGroups) {
