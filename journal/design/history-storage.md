@@ -74,7 +74,22 @@ cores of a busy machine, alternately without and with `--retention`. The second 
 The mean is 8% and the medians differ by 11%, so the limit of 10% is not shown to hold. The p99s differ less than their noise. In a profile at 150,000 messages/s, history had 4.4% of the servers' time.
 
 Three later pairs of the same command, once retention also sorted the senders' messages and other costs had changed, gave 15.7 and 18.9 us (+21%), 16.5 and 19.5 (+18%), and 16.7 and 18.6 (+11%),
-with p99s of 26 and 32, 201 and 32, and 21 and 49 ms. Other programs used those cores at times. **So the limit of 10% is missed.** The increase was not profiled.
+with p99s of 26 and 32, 201 and 32, and 21 and 49 ms. Other programs used those cores at times. **So the limit of 10% is missed.**
+
+One more pair, at 70,000 messages/s on three cores, had a profiler on all nodes for 15 s. It gave 15.6 and 17.5 us (+12%), with p99s of 1,405 and 203 ms, so the first run was disturbed.
+Of the second run's 3,573 samples, 652 (18%) were in history's code. Each replica pays this cost:
+
+| Step | Samples |
+|---|---|
+| Cache misses on the released records, which the inbox already prefetches | 153 |
+| Copying them out of the inbox | 86 |
+| Copying them into the event buffer and out again | 89 |
+| LZ4 | 145 |
+| Writing the file | 41 |
+| The rest: spans, offsets and blocks | 138 |
+
+No step is half of the cost, and nothing was changed. Copying from the inbox directly to the buffer's pages, and from there directly to the block, would save two of four copies, but only warm ones.
+The misses could be avoided only by copying a record while it is being accepted.
 
 Three pairs at 2,000,000 messages/s on 32 cores say nothing: the host withheld about half of the CPU time, and no run was sustained. All were exact. They handled 431,000, 771,000 and
 636,000 messages/s without retention, and 359,000, 438,000 and 748,000 with it.
