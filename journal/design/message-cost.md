@@ -60,3 +60,7 @@ few messages kept every page, and for longer than before, since compaction now s
 
 Rejected on estimates from the profile, each at most 1.3%: a mailbox's hot fields in four cache lines instead of six, one pass over a batch for admission instead of four,
 a result item for a repeated watchdog, and a compiled encoder for briefcases. One task per mailbox remains at [3%](mailbox-scheduling.md), and was not built.
+
+## The main job on 100 machines
+
+Question: is the whole load sustained on 100 one-core machines, and if not, what fills their cores?
