@@ -29,7 +29,7 @@ Three nodes shared four cores of a busy host, with 26,000 mailboxes, 260,000 mes
 | One hidden class for the briefcases of a code | Megamorphic loads fell from 123 to under 16 ns | Profiles |
 | No sender's name for a message that only passes to another method | 66 ns | Profiles |
 | No call of `getPrototypeOf` after each task | 23 ns | Profiles |
-| [Postponed commits](postponed-commits.md) | At most 10% | The bound is one pair with an age of 12 s for all groups |
+| [Postponed commits](postponed-commits.md), **removed later** | At most 10% | The bound is one pair with an age of 12 s for all groups |
 | Due commits join the batch of an entry | Batches per entry fell from 1.73 to 1.56 | With the postponement, at fixed pacing |
 | A hot mailbox has its own pages | Peak memory fell from 1,488 to 1,226 MiB, and new pages from 33 to 13 ns per message. The total did not change. | One simultaneous pair on one-core nodes, with 100,000 messages/s to one mailbox |
 | **The rows above, on 32 cores** | **8,069, 7,060, 7,014 to 6,382, 6,298, 6,344** | Alternating; the host starved the first run. The workers fell from 2,040 to 1,510. |
@@ -47,7 +47,7 @@ Write barriers rose from 28 to 65 ns. Arrays of numbers now have a site of their
 ### Pages
 
 The first rule gave every long inbox the hot pages, and **memory rose to 1,741 MiB**. The inbox of the results is long too, because its subscriber acknowledges after 8 s. Its
-few messages kept every page, and for longer than before, since compaction now starts later. The unit test had passed; a listing of the pages showed the cause.
+few messages kept every page, and for longer than before, since compaction started later for the postponed commits. The unit test had passed; a listing of the pages showed the cause.
 
 ## Tried without a gain
 
@@ -61,6 +61,51 @@ few messages kept every page, and for longer than before, since compaction now s
 Rejected on estimates from the profile, each at most 1.3%: a mailbox's hot fields in four cache lines instead of six, one pass over a batch for admission instead of four,
 a result item for a repeated watchdog, and a compiled encoder for briefcases. One task per mailbox remains at [3%](mailbox-scheduling.md), and was not built.
 
+## Against release 0.6.0
+
+Three alternating runs on 32 cores, all exact. The host delayed all but the last. **`5d3b05c0` still postponed commits**, and the product without that was not measured here.
+
+```sh
+bin/postrider bench campaign --warm-up-seconds 25 --duration-seconds 15
+bin/postrider bench peer --server-cpus 0-11 --generator-cpus 12-23 --rate 7000000 --duration-seconds 12
+```
+
+| Figure | `47bc3f33` | `5d3b05c0` |
+|---|---|---|
+| Campaign: server CPU time per message, ns | 7,282, 7,726, 8,097 | 6,630, 6,309, 6,182 |
+| Of which event loops | 4,097, 4,089, 4,309 | 3,703, 3,742, 3,594 |
+| Workers | 2,405, 2,487, 2,440 | 1,675, 1,570, 1,438 |
+| p99 while moving, ms | 449, 259, 783 | 352, 146, 240 |
+| `peer` in overload: million messages/s | 3.39, 2.45, 4.00 | 3.00, 2.76, 3.76 |
+| The same per CPU second, in thousands | 344, 352, 506 | 354, 394, 396 |
+
+`peer` has not improved, and Kafka Streams was not run. Without watchdogs, one run of the campaign took 5,092 ns against 6,127, so **they still add 20%**. At fixed pacing they
+doubled the worker's wake-ups before `TimerBatching`. The rest is spread over a briefcase with 13 fields instead of 4, stamps, timer changes in commits, and ticks.
+
 ## The main job on 100 machines
 
-Question: is the whole load sustained on 100 one-core machines, and if not, what fills their cores?
+Is the whole load sustained on 100 one-core machines, and if not, what fills their cores? One run of `6c060157` had two nodes per machine, devices on 40 of them, no crash, and 30 s after 45 s.
+
+It was exact and handled 2,009,000 messages/s, but **six device processes did not sustain their rate**. The p50 / p99 was 87 / 4,534 ms, and 486 / 6,668 while moving.
+
+| Percent of the core | With devices | Without |
+|---|--:|--:|
+| Node's loop and log writer | 14 | 29 |
+| Worker | 1 | 7 |
+| Devices and their client | 23 | 0 |
+| Network tunnels and kernel threads | 31 | 28 |
+| Steal | 8 | 7 |
+| **Busy** | **81** | **74** |
+
+The mean machine has room. The tail comes from about ten machines at 95 to 100%, from which the host took 14 to 34%, while others were at 50%.
+
+## What stands in the way
+
+The floor of this design is about 6 us on 32 cores, and 5 without watchdogs. From a profile on that machine:
+
+- The kernel takes 950 ns, for 230 entries a second on each shard and their frames. Freed CPU time became 20% more entries.
+- Finding and prefetching mailboxes, groups and briefcases takes about 500 ns. A run is looked up four times: for the prediction, and on three replicas.
+- LZ4 and array copies take 490 ns, collection 350, and the JIT compiler still 270 after 25 s.
+- The workers take 1,500 ns, of which the handlers are about 300.
+
+No other method has over 70 ns. Reaching 3 us needs fewer entries, which costs latency, and replicas that do less, which costs failover time.

@@ -1,4 +1,4 @@
-# Commits by replay work
+# Commits by replay work (rejected twice)
 
 ## Problem
 
@@ -40,11 +40,13 @@ justify the risk or six more settings. It would be smaller still on 499 machines
 The wrong guess was that a commit's cost is fixed. With 45% fewer commits, `CommitApplier` fell only from 4.5 to 3.9% of the profile. The suspects, not confirmed, are the release of each message
 and the commits with effects, which both remain. Pages also lived long enough to be compacted, which raised `Inbox.compact` from 0.2 to 0.45%.
 
-## The second design
+## The second design (rejected)
+
+Commit `6c060157` has the code and its tests.
 
 With C2 and a large shard, commits are a larger share. An age of 12 s for all groups took 7,161 ns per message against 8,204, in one simultaneous pair with 10,000 groups per shard.
 
-Nearly all groups of such a shard have an uncommitted run at any time, so its successor loads them all whatever the age. A few more runs add little to that.
+Nearly all groups of such a shard have an uncommitted run at any time, so its successor loads them all whatever the age. The wrong guess was that a few more runs add little to that.
 `PostponementRule` gives a commit up to three more periods if it has at most 24 runs, which at the shard's mean take at most 32 us. It does so only on a shard with
 8,192 uncommitted groups and spare memory for pages, and not during checkpoints or handovers. A timer that counts from its run prevents it.
 Pages are compacted after four sweeps instead of two, unless their memory is scarce.
@@ -57,7 +59,16 @@ Pages are compacted after four sweeps instead of two, unless their memory is sca
 So the first trial's suspicion was right: on one core, a failover takes about 13 ms longer, and its outputs 35 ms. That is why the threshold is 8,192, twice the groups of a shard when the main job runs on 100 machines.
 
 **It costs memory.** One uncommitted message keeps its page, so the peak resident memory of the campaign on 32 cores rose from 13 to 17 GiB.
-[message-cost.md](message-cost.md) has the gain and the failover on that machine.
+
+On that machine, in three alternating runs of `bench failover --faults kill --rate 2000000 --warm-up-seconds 20 --duration-seconds 8`, all exact:
+
+| ms | `47bc3f33` | `5d3b05c0`, with the postponement |
+|---|---|---|
+| Acknowledgements resume | 376, 423, 332 | 688, 690, 879 |
+| Highest output latency | 897, 1,302, 959 | 2,643, 2,021, 2,570 |
+
+**The postponement was removed**, because a failover matters more than at most 10% of the CPU time. The two commits differ in much else, and the kill was not
+measured again, so it is the suspect and not the proven cause. A design that could keep both would log the offset up to which runs had no effect, and repeat those runs only when their group is next needed.
 
 ## What else the first profile showed
 

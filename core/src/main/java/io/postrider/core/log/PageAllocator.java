@@ -21,11 +21,6 @@ public interface PageAllocator {
         return false;
     }
 
-    /** Returns whether the pages take half of the memory budget. */
-    default boolean isMemoryScarce() {
-        return false;
-    }
-
     void releasePage(ByteBuffer page);
 
     /** Returns the node's budget for the state that cannot go to a file. */

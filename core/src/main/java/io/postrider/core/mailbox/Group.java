@@ -296,7 +296,6 @@ public final class Group extends GroupExecution {
             return List.of();
         }
         applyRepeatedEffect(live);
-        hasUncommittedRunTimer = false;
         return live.takeChanges(mailbox.clockJumpMs);
     }
 
@@ -331,7 +330,6 @@ public final class Group extends GroupExecution {
             Effect.SetTimer effect, long dueMs, int senderHash, boolean isEventBased, boolean isMessageRun) {
         getLiveTimers().setTimer(effect, dueMs, senderHash, isEventBased);
         minTimerDueMs = Math.min(minTimerDueMs, dueMs);
-        hasUncommittedRunTimer |= !isEventBased;
         lastEventTimerDueMs = dueMs;
         lastTimerSenderHash = senderHash;
         // Storing even the same reference would make the collector scan this object.

@@ -85,9 +85,6 @@ public abstract class GroupHotFields {
 
     public boolean awaitsAgeCommit;
 
-    /** Whether an uncommitted run has set a timer that does not count from an event time. */
-    public boolean hasUncommittedRunTimer;
-
     /** Whether its next result does not fit in the heap, so that it must not run yet. */
     public boolean awaitsHeapSpace;
 

@@ -29,9 +29,8 @@ public final class MessageStore {
     private static final long NOT_MESSAGE = Long.MIN_VALUE;
     private static final int MIN_SPARSE_PAGES = 8;
 
-    // The sweeps after which a page is old. The larger number outlasts the messages of postponed commits.
-    private static final int MIN_OLD_AGE = 2;
-    private static final int MAX_OLD_AGE = 4;
+    /** The sweeps after which a page is old. */
+    private static final int OLD_AGE = 2;
 
     private final PageAllocator allocator;
     private final int pageBytes;
@@ -51,7 +50,6 @@ public final class MessageStore {
     private @Nullable ByteBuffer[] pageBuffers = new ByteBuffer[1];
 
     private boolean pinned;
-    private int oldAge = MAX_OLD_AGE;
 
     /** Keeps the compiler from removing the prefetching loads. */
     long checksum;
@@ -286,16 +284,15 @@ public final class MessageStore {
      */
     public boolean markSparsePages() {
         boolean vacatesFiles = allocator.hasMemoryForFilePages();
-        oldAge = allocator.isMemoryScarce() ? MIN_OLD_AGE : MAX_OLD_AGE;
         int sparseCount = 0;
         for (Page page : pages) {
             if (vacatesFiles && page != null && page.checksumBytes > 0) {
                 closePage(page);
-                page.sparse = ++page.age >= MIN_OLD_AGE;
+                page.sparse = ++page.age >= OLD_AGE;
                 sparseCount += MIN_SPARSE_PAGES;
                 releaseIfUnused(page);
             } else if (page != null && !page.isOpen) {
-                page.sparse = ++page.age >= oldAge && pageLiveBytes[page.index] < page.usedBytes / 3;
+                page.sparse = ++page.age >= OLD_AGE && pageLiveBytes[page.index] < page.usedBytes / 3;
                 sparseCount += page.sparse ? 1 : 0;
             }
         }
@@ -304,7 +301,7 @@ public final class MessageStore {
 
     boolean isOld(long reference) {
         Page page = getPage(reference);
-        return page.sparse || page.age >= oldAge;
+        return page.age >= OLD_AGE;
     }
 
     /** Copies a record out of a sparse page and returns its reference. */
@@ -376,7 +373,7 @@ public final class MessageStore {
         Page page = addPage(pageBytes);
         openPages[lifetime.ordinal()] = page;
         page.isOpen = true;
-        page.age = lifetime == Lifetime.COMPACTED ? MAX_OLD_AGE : 0;
+        page.age = lifetime == Lifetime.COMPACTED ? OLD_AGE : 0;
         if (previous != null) {
             previous.isOpen = false;
             releaseIfUnused(previous);

@@ -230,7 +230,7 @@ public final class Prefetcher {
         checksum += sum;
     }
 
-    public void prefetchGroupFields(Object[] groups) {
+    private void prefetchGroupFields(Object[] groups) {
         long sum = 0;
         for (Object group : groups) {
             sum += ((Group) group).prefetchFields();

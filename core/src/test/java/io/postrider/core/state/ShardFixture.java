@@ -32,7 +32,6 @@ final class ShardFixture implements PageAllocator {
 
     final ShardState state;
     int pageCount;
-    boolean isMemoryScarce;
     int formatVersion;
 
     private final CommandApplier applier;
@@ -124,11 +123,6 @@ final class ShardFixture implements PageAllocator {
     @Override
     public HeapBudget getHeapBudget() {
         return HeapBudget.createUnlimited();
-    }
-
-    @Override
-    public boolean isMemoryScarce() {
-        return isMemoryScarce;
     }
 
     @Override

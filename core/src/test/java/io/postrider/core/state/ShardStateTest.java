@@ -19,8 +19,6 @@ import io.postrider.protocol.rpc.OperationResult;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardStateTest {
     private final ShardFixture shard = new ShardFixture(10);
@@ -136,10 +134,8 @@ class ShardStateTest {
         assertThat(restored.encodeSnapshot()).isEqualTo(expected).isNotEqualTo(shard.encodeSnapshot());
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, 3", "false, 5"})
-    void compactsPagesThatOneSlowMailboxHolds(boolean isMemoryScarce, int sweepCount) {
-        shard.isMemoryScarce = isMemoryScarce;
+    @Test
+    void compactsPagesThatOneSlowMailboxHolds() {
         Mailbox slow = shard.createMailbox(1);
         Group fast = shard.createMailbox(2, ShardFixture.createGroup("check")).groups[0];
         shard.commit(fast, 0, 0);
@@ -150,7 +146,7 @@ class ShardStateTest {
         }
         byte[] expected = slow.inbox.readEvents(0, 1 << 20).records().copyBytes();
         assertThat(shard.pageCount).isGreaterThan(90);
-        for (int bucket = 0; bucket < sweepCount; bucket++) {
+        for (int bucket = 0; bucket < 3; bucket++) {
             shard.apply(new Command.Sweep(bucket));
         }
         assertThat(shard.pageCount).isLessThan(8);

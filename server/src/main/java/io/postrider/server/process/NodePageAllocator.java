@@ -150,13 +150,8 @@ public final class NodePageAllocator implements PageAllocator {
     }
 
     @Override
-    public boolean hasMemoryForFilePages() {
-        return !isMemoryScarce();
-    }
-
-    @Override
-    public synchronized boolean isMemoryScarce() {
-        return usedMemoryBytes + usedFileBytes >= budgetBytes / 2;
+    public synchronized boolean hasMemoryForFilePages() {
+        return usedMemoryBytes + usedFileBytes < budgetBytes / 2;
     }
 
     @Override

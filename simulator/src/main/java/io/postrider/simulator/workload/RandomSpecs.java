@@ -77,12 +77,7 @@ public final class RandomSpecs {
                 scheduler.drawElement(List.of(1600, 8000, 60_000, 60_000, 60_000)),
                 scheduler.drawElement(List.of(0, 20, 10_000)),
                 scheduler.drawChance(0.5) ? ShardSettings.DEFAULT.checkpointBytes() : CHECKPOINT_BYTES,
-                new PostponementSettings(
-                        scheduler.drawElement(List.of(0, 1, 3)),
-                        scheduler.drawElement(List.of(1, 4)),
-                        (int) scheduler.drawLogUniform(1, 64),
-                        (int) scheduler.drawLogUniform(32_000, 1_000_000_000),
-                        scheduler.drawElement(List.of(0, 8, 30))),
+                new PostponementSettings(scheduler.drawElement(List.of(0, 8, 30))),
                 scheduler.drawChance(0.5)
                         ? SubscriptionSettings.DEFAULT
                         : new SubscriptionSettings(

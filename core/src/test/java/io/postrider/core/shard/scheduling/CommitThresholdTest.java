@@ -2,7 +2,6 @@ package io.postrider.core.shard.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
@@ -17,7 +16,6 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,8 +30,13 @@ class CommitThresholdTest implements PageAllocator {
             1000000, 32,   512
             """)
     void thresholdGrowsWithABriefcaseThatOneCommitCanEncode(int briefcaseBytes, int recordBytes, int expectedCount) {
-        Group group = createGroup();
-        Mailbox mailbox = group.mailbox;
+        Mailbox mailbox = new Mailbox(1, "rig", new MessageStore(this));
+        GroupCode code = new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[0], "", -1);
+        Group group = new Group(
+                mailbox,
+                1,
+                new GroupDefinition("check", code.computeHash(), code, null, GroupSpec.ErrorPolicy.SUSPEND, 1000),
+                0);
         group.changeBriefcase(new BriefcaseChange.Whole(new byte[briefcaseBytes]));
         CommitThreshold threshold = new CommitThreshold(512, () -> Limits.DEFAULT);
         byte[] body = new byte[recordBytes - EventRecord.HEADER_BYTES];
@@ -41,28 +44,6 @@ class CommitThresholdTest implements PageAllocator {
             mailbox.inbox.addMessage(EventTimes.createUnstamped(0), 0, new byte[0], body, 0, body.length);
         }
         assertThat(mailbox.inbox.getNextOffset()).isEqualTo(expectedCount);
-    }
-
-    @Test
-    void aTimerThatCountsFromItsRunPreventsThePostponementOfItsCommit() {
-        Group group = createGroup();
-        group.executedOffset = 1;
-        group.setLiveTimer(new Effect.SetTimer("watchdog", 1000, false), 1000, 0, true, true);
-        assertThat(PostponementRule.mayPostpone(group, 1)).isTrue();
-        group.setLiveTimer(new Effect.SetTimer("deadline", 1000, false), 1000, 0, false, true);
-        group.setLiveTimer(new Effect.SetTimer("watchdog", 1000, false), 1001, 0, true, true);
-        assertThat(PostponementRule.mayPostpone(group, 1)).isFalse();
-        assertThat(group.takeTimerChanges()).hasSize(2);
-        assertThat(PostponementRule.mayPostpone(group, 1)).isTrue();
-    }
-
-    private Group createGroup() {
-        GroupCode code = new GroupCode(GroupCode.Language.JAVASCRIPT, new byte[0], "", -1);
-        return new Group(
-                new Mailbox(1, "rig", new MessageStore(this)),
-                1,
-                new GroupDefinition("check", code.computeHash(), code, null, GroupSpec.ErrorPolicy.SUSPEND, 1000),
-                0);
     }
 
     @Override
