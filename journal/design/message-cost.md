@@ -29,7 +29,7 @@ Three nodes shared four cores of a busy host, with 26,000 mailboxes, 260,000 mes
 | One hidden class for the briefcases of a code | Megamorphic loads fell from 123 to under 16 ns | Profiles |
 | No sender's name for a message that only passes to another method | 66 ns | Profiles |
 | No call of `getPrototypeOf` after each task | 23 ns | Profiles |
-| [Postponed commits](postponed-commits.md), **removed later** | At most 10% | The bound is one pair with an age of 12 s for all groups |
+| [Postponed commits](postponed-commits.md), **removed later** | At most 13% | The bound is one pair with an age of 12 s for all groups |
 | Due commits join the batch of an entry | Batches per entry fell from 1.73 to 1.56 | With the postponement, at fixed pacing |
 | A hot mailbox has its own pages | Peak memory fell from 1,488 to 1,226 MiB, and new pages from 33 to 13 ns per message. The total did not change. | One simultaneous pair on one-core nodes, with 100,000 messages/s to one mailbox |
 | **The rows above, on 32 cores** | **8,069, 7,060, 7,014 to 6,382, 6,298, 6,344** | Alternating; the host starved the first run. The workers fell from 2,040 to 1,510. |
@@ -97,11 +97,11 @@ It was exact and handled 2,009,000 messages/s, but **six device processes did no
 | Steal | 8 | 7 |
 | **Busy** | **81** | **74** |
 
-The mean machine has room. The tail comes from about ten machines at 95 to 100%, from which the host took 14 to 34%, while others were at 50%.
+The mean machine has room. The tail comes from twelve machines at 95 to 100%, from which the host took 14 to 34%, while others were at 50%.
 
 ## What stands in the way
 
-The floor of this design is about 6 us on 32 cores, and 5 without watchdogs. From a profile on that machine:
+The lowest figures on 32 cores were 6.1 us, and 5.1 without watchdogs, both with postponed commits. From a profile of such a build:
 
 - The kernel takes 950 ns, for 230 entries a second on each shard and their frames. Freed CPU time became 20% more entries.
 - Finding and prefetching mailboxes, groups and briefcases takes about 500 ns. A run is looked up four times: for the prediction, and on three replicas.

@@ -67,7 +67,7 @@ On that machine, in three alternating runs of `bench failover --faults kill --ra
 | Acknowledgements resume | 376, 423, 332 | 688, 690, 879 |
 | Highest output latency | 897, 1,302, 959 | 2,643, 2,021, 2,570 |
 
-**The postponement was removed**, because a failover matters more than at most 10% of the CPU time. The two commits differ in much else, and the kill was not
+**The postponement was removed**, because a failover matters more than at most 13% of the CPU time. The two commits differ in much else, and the kill was not
 measured again, so it is the suspect and not the proven cause. A design that could keep both would log the offset up to which runs had no effect, and repeat those runs only when their group is next needed.
 
 ## What else the first profile showed
