@@ -152,12 +152,14 @@ declare function openSender(nameOrOptions?: string | SenderOptions | null, optio
  * A new subscription starts after the last accepted message; an existing one, after its last acknowledged offset.
  * The first subscription of a mailbox without a group also gets the retained messages.
  * `reader` is the name of a device token that may also open and acknowledge it.
+ * With `exclusive`, it takes a selector, and leases each mailbox that matches now or later to one reader at a time.
+ * @example openSubscription('alerts/*', 'workers', { exclusive: true }).poll()
  */
-declare function openSubscription(
-  mailbox: string,
+declare function openSubscription<Exclusive extends boolean = false>(
+  mailbox: Selector,
   name: string,
-  options?: { reader?: string } & CallOptions,
-): Subscription;
+  options?: { reader?: string; exclusive?: Exclusive } & CallOptions,
+): Exclusive extends true ? ExclusiveSubscription : Subscription;
 
 /**
  * Posts each further message to `url` as JSON, in order and at least once, with a stable Idempotency-Key header.
@@ -613,6 +615,24 @@ interface Subscription {
   /** Keeps the cursor. */
   close(): void;
   delete(): void;
+}
+
+/** The result of openSubscription with `exclusive`. */
+interface ExclusiveSubscription {
+  /** Returns the next messages, in order for each mailbox, or an empty array after `timeoutMs` (default: 5,000). */
+  poll(options?: { timeoutMs?: number } | number): LeasedMessage[];
+  /** Cumulative for each mailbox. It throws LEASE_LOST for the mailboxes whose lease has ended. */
+  acknowledge(messages: LeasedMessage | LeasedMessage[]): void;
+  /** Keeps the cursors, and passes the leases to the other readers. */
+  close(): void;
+  /** A reader that is still open creates the cursors again. */
+  delete(): void;
+}
+
+/** A message of an exclusive subscription. */
+interface LeasedMessage extends Message {
+  mailbox: string;
+  leaseId: number;
 }
 
 /** An item of listNodes. */

@@ -240,6 +240,8 @@ final class ShardRoute implements LeaderTracker.Listener {
             isPoll = request instanceof DataRequest.PollQueries;
             longHoldMs = switch (request) {
                 case DataRequest.Fetch fetch when fetch.holdMs() > DataRequest.Fetch.HOLD_MS -> fetch.holdMs();
+                case DataRequest.PollLeases poll
+                when poll.kind() == DataRequest.PollLeases.Kind.FETCH -> DataRequest.PollLeases.HOLD_MS;
                 // A gateway's poll times out soon after its hold, so an unconfirmed leader must be checked earlier.
                 case DataRequest.PollQueries _
                 when tracker.getConfirmedLeader(MAX_SILENCE_TIMEOUT_MS) != null -> DataRequest.PollQueries.HOLD_MS;

@@ -36,7 +36,8 @@ class ScenarioTest {
                 "large-briefcases",
                 "senders",
                 "supplied-times",
-                "subscriptions"
+                "subscriptions",
+                "exclusive"
             })
     void scenarioPassesItsAssertions(String name) {
         runCommand("run", cluster.getOption(), "src/test/resources/scenarios/" + name + ".js")

@@ -7,8 +7,9 @@ package io.postrider.core.context;
  * @param maxDurationMs the time after which the next page ends a stream
  * @param maxPostCount the unanswered posts of one shard to one origin
  * @param sinkAcknowledgeDelayMs how long a sink's progress waits to share a log entry; a move or failover repeats those messages
+ * @param leaseTimeoutMs the silence after which the reader of an exclusive subscription loses its leases to others
  */
 public record SubscriptionSettings(
-        int maxCreditBytes, int maxDurationMs, int maxPostCount, int sinkAcknowledgeDelayMs) {
-    public static final SubscriptionSettings DEFAULT = new SubscriptionSettings(1 << 20, 8000, 16, 20);
+        int maxCreditBytes, int maxDurationMs, int maxPostCount, int sinkAcknowledgeDelayMs, int leaseTimeoutMs) {
+    public static final SubscriptionSettings DEFAULT = new SubscriptionSettings(1 << 20, 8000, 16, 20, 4000);
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param isMigrated whether it is from format 1 and no longer {@link #endsRetention}
  * @param offsetLimit after a restart of the whole shard, the lowest inbox offset from which its reader cannot poll; 0 once it has polled
  * @param webhook makes it a sink, which the leader reads
+ * @param lease makes it exclusive
  */
 public record Subscription(
         String name,
@@ -24,7 +25,8 @@ public record Subscription(
         String reader,
         boolean isMigrated,
         long offsetLimit,
-        @Field(9) @Nullable Webhook webhook) {
+        @Field(9) @Nullable Webhook webhook,
+        @Field(10) @Nullable Lease lease) {
     public Subscription(
             String name,
             long cursor,
@@ -33,12 +35,12 @@ public record Subscription(
             String owner,
             long openedAtOffset,
             String reader) {
-        this(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, false, 0, null);
+        this(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, false, 0, null, null);
     }
 
     public Subscription toMigrated() {
         return new Subscription(
-                name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, true, offsetLimit, webhook);
+                name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, true, offsetLimit, webhook, lease);
     }
 
     public Subscription withCursor(long newCursor, int newIdleMinutes) {
@@ -52,7 +54,8 @@ public record Subscription(
                 reader,
                 isMigrated,
                 offsetLimit,
-                webhook);
+                webhook,
+                lease);
     }
 
     public Subscription withOwner(String newOwner) {
@@ -66,7 +69,8 @@ public record Subscription(
                 reader,
                 isMigrated,
                 offsetLimit,
-                webhook);
+                webhook,
+                lease);
     }
 
     public Subscription withReader(String newReader) {
@@ -80,12 +84,23 @@ public record Subscription(
                 newReader,
                 isMigrated,
                 offsetLimit,
-                webhook);
+                webhook,
+                lease);
     }
 
     public Subscription withOffsetLimit(long newLimit) {
         return new Subscription(
-                name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, isMigrated, newLimit, webhook);
+                name,
+                cursor,
+                temporary,
+                idleMinutes,
+                owner,
+                openedAtOffset,
+                reader,
+                isMigrated,
+                newLimit,
+                webhook,
+                lease);
     }
 
     public Subscription withWebhook(Webhook newWebhook) {
@@ -99,7 +114,23 @@ public record Subscription(
                 reader,
                 isMigrated,
                 offsetLimit,
-                newWebhook);
+                newWebhook,
+                lease);
+    }
+
+    public Subscription withLease(Lease newLease) {
+        return new Subscription(
+                name,
+                cursor,
+                temporary,
+                idleMinutes,
+                owner,
+                openedAtOffset,
+                reader,
+                isMigrated,
+                offsetLimit,
+                webhook,
+                newLease);
     }
 
     /** Returns whether its reader may hold offsets that a restore has lost. */

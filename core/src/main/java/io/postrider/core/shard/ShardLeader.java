@@ -151,6 +151,7 @@ final class ShardLeader implements ShardListener {
             case DataRequest.Append _,
                     DataRequest.Execute _,
                     DataRequest.Fetch _,
+                    DataRequest.PollLeases _,
                     DataRequest.FindNames _,
                     DataRequest.PollQueries _,
                     DataRequest.CloseClient _ -> Role.DEVICE;
@@ -170,6 +171,8 @@ final class ShardLeader implements ShardListener {
             }
             case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
             case DataRequest.Fetch fetch -> runAsOwner(() -> subscriptions.onFetch(fetch, principal, responder));
+            case DataRequest.PollLeases poll ->
+                runAsOwner(() -> subscriptions.leases.onPoll(poll, principal, responder));
             case DataRequest.PollQueries _, DataRequest.CloseClient _, DataRequest.QueryClient _ ->
                 timers.onClientRequest(request, responder);
             case DataRequest.FindNames find ->
@@ -219,6 +222,7 @@ final class ShardLeader implements ShardListener {
         if (!mailbox.subscriptions.isEmpty()) {
             subscriptions.wakeStreams(mailbox.id);
             subscriptions.sinks.updateSinks(mailbox);
+            subscriptions.leases.updateMailbox(mailbox);
         }
         if (predictor.isSuspended(mailbox)) {
             scheduler.schedule(mailbox);
@@ -238,6 +242,7 @@ final class ShardLeader implements ShardListener {
         predictor.onMailboxAdded(mailbox);
         reporter.onMailboxAdded(mailbox);
         subscriptions.readers.onMailboxAdded(mailbox);
+        subscriptions.leases.addMailbox(mailbox);
         for (Group group : mailbox.groups) {
             onGroupReset(group);
             if (mailbox.outbox != null && group.cursor < mailbox.outbox.getRecoveryEndOffset()) {
@@ -269,6 +274,7 @@ final class ShardLeader implements ShardListener {
         moves.onMailboxChanged(mailbox);
         subscriptions.wakeStreams(mailbox.id);
         subscriptions.sinks.updateSinks(mailbox);
+        subscriptions.leases.updateMailbox(mailbox);
         if (mailbox.watched) {
             operations.wakeItems(mailbox.id);
         }
@@ -297,6 +303,7 @@ final class ShardLeader implements ShardListener {
         reporter.onMailboxRemoved(mailbox);
         subscriptions.readers.onMailboxRemoved(mailbox);
         subscriptions.sinks.removeMailbox(mailbox);
+        subscriptions.leases.removeMailbox(mailbox);
         subscriptions.wakeStreams(mailbox.id);
         operations.wakeItems(mailbox.id);
     }

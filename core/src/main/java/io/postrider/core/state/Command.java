@@ -157,6 +157,11 @@ public sealed interface Command {
     @Tag(118)
     record VerifyReader(long mailboxId, String subscription) implements Command {}
 
+    /** Replaces the lease {@code previousId} of an exclusive subscription. A {@code holderId} of 0 releases it. */
+    @Tag(172)
+    record GrantLease(long mailboxId, String subscription, long previousId, long leaseId, long holderId)
+            implements Command {}
+
     /** Lets the mailboxes of a recovered shard serve again. */
     @Tag(111)
     record FinishRecovery() implements Command {}

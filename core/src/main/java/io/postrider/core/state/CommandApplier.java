@@ -111,6 +111,7 @@ public final class CommandApplier {
             case Command.RecordRecovery recovery -> RecoveryApplier.recordRecovery(state, recovery);
             case Command.RecordRestore restore -> RecoveryApplier.recordRestore(state, restore);
             case Command.VerifyReader verify -> RestartGuard.verifyReader(state, verify);
+            case Command.GrantLease grant -> SubscriptionApplier.grantLease(state, grant);
             case Command.FinishRecovery _ -> state.recovery.isSuspended = false;
             case Command.RecordUnnamed unnamed -> state.setUnnamedMailboxes(unnamed.mailboxIds());
             case Command.ForgetDeletion forget -> {

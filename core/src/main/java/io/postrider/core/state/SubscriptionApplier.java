@@ -2,6 +2,7 @@ package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.ImmutableLists;
+import io.postrider.core.mailbox.Lease;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Subscription;
 import io.postrider.protocol.codec.Slice;
@@ -34,6 +35,9 @@ public final class SubscriptionApplier {
         if (webhook != null && subscription != null && subscription.webhook() == null) {
             return describeOtherKind(mailbox, subscription);
         }
+        if (subscription != null && open.isExclusive() != (subscription.lease() != null)) {
+            return describeExclusivity(mailbox, subscription);
+        }
         if (subscription == null) {
             long endOffset = mailbox.inbox.getNextOffset();
             long cursor = open.temporary() || hasDurableSubscription(mailbox) ? endOffset : mailbox.getStartOffset();
@@ -48,6 +52,7 @@ public final class SubscriptionApplier {
                     open.owner(),
                     open.owner().isEmpty() ? 0 : endOffset,
                     "");
+            subscription = open.isExclusive() ? subscription.withLease(Lease.INITIAL) : subscription;
             mailbox.subscriptions = ImmutableLists.append(mailbox.subscriptions, subscription);
         } else if (subscription.owner().isEmpty() && !open.owner().isEmpty()) {
             if (subscription.endsRetention()) {
@@ -67,7 +72,7 @@ public final class SubscriptionApplier {
             replaceSubscription(
                     mailbox, subscription.withOwner(Principal.OPERATOR_NAME).withReader(open.reader()));
         }
-        if (subscription.isUnverified()) {
+        if (subscription.isUnverified() && !open.isExclusive()) {
             RestartGuard.verifyReader(mailbox, open.name());
         }
         return new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(subscription.cursor()), Slice.EMPTY);
@@ -79,6 +84,13 @@ public final class SubscriptionApplier {
             return Failures.describeMissingSubscription(mailbox, acknowledge.name());
         }
         Failure refusal = checkReader(subscription, acknowledge.owner());
+        Lease lease = subscription.lease();
+        if (refusal == null
+                && (acknowledge.leaseId() == 0
+                        ? lease != null
+                        : lease == null || lease.id() != acknowledge.leaseId())) {
+            return answerFormerHolder(mailbox, subscription, acknowledge);
+        }
         refusal = refusal == null ? RestartGuard.checkOffset(mailbox, subscription, acknowledge.offset() + 1) : refusal;
         if (refusal != null) {
             return refusal;
@@ -106,9 +118,49 @@ public final class SubscriptionApplier {
         return OperationResult.COMPLETED;
     }
 
+    private static OperationResult answerFormerHolder(
+            Mailbox mailbox, Subscription subscription, Operation.Acknowledge acknowledge) {
+        if (acknowledge.leaseId() == 0) {
+            return describeExclusivity(mailbox, subscription);
+        }
+        Lease lease = subscription.lease();
+        // The retransmission of an acknowledgement that has applied gets the same result.
+        if (lease != null
+                && lease.previousId() == acknowledge.leaseId()
+                && acknowledge.offset() < mailbox.readerOffsets.toReaderOffset(lease.startOffset())) {
+            return OperationResult.COMPLETED;
+        }
+        return new Failure(
+                ErrorCode.LEASE_LOST,
+                "lease " + acknowledge.leaseId() + " on subscription '" + subscription.name() + "' of '" + mailbox.name
+                        + "' has ended; the next holder gets the unacknowledged messages");
+    }
+
+    static void grantLease(ShardState state, Command.GrantLease grant) {
+        Mailbox mailbox = state.findForUpdate(grant.mailboxId());
+        Subscription subscription = mailbox == null ? null : mailbox.findSubscription(grant.subscription());
+        Lease previous = subscription == null ? null : subscription.lease();
+        if (mailbox != null && subscription != null && previous != null && previous.id() == grant.previousId()) {
+            Lease lease = new Lease(grant.leaseId(), grant.holderId(), previous.id(), subscription.cursor());
+            // The new id also fences the offsets that a restore has lost.
+            replaceSubscription(mailbox, subscription.withLease(lease).withOffsetLimit(0));
+            state.listener.onMailboxChanged(mailbox);
+        }
+    }
+
+    /** Refuses a reader that is exclusive while {@code subscription} is not, or the reverse. */
+    public static Failure describeExclusivity(Mailbox mailbox, Subscription subscription) {
+        return new Failure(
+                ErrorCode.INVALID_ARGUMENT,
+                "subscription '" + subscription.name() + "' of '" + mailbox.name + "' is "
+                        + (subscription.lease() == null
+                                ? "not exclusive; delete it or use another name"
+                                : "exclusive; open it with exclusive: true"));
+    }
+
     static OperationResult deleteSubscription(Mailbox mailbox, Operation.DeleteSubscription delete) {
         Subscription subscription = mailbox.findSubscription(delete.name());
-        if (subscription == null) {
+        if (subscription == null || (delete.isExclusive() && subscription.lease() == null)) {
             return OperationResult.COMPLETED;
         }
         Failure refusal = Ownership.checkAccess("subscription", delete.name(), subscription.owner(), delete.owner());

@@ -25,7 +25,8 @@ public enum ErrorCode {
     MAILBOX_DELETING(true),
     DEAD_LETTERS(false),
     UNREAD_MESSAGES(false),
-    MISSED_MESSAGES(false);
+    MISSED_MESSAGES(false),
+    LEASE_LOST(false);
 
     private final boolean retryable;
 

@@ -98,6 +98,26 @@ public sealed interface DataRequest extends Request {
         public static final int LONG_HOLD_MS = 2000;
     }
 
+    /**
+     * Reads an exclusive subscription in all mailboxes of the shard that match {@code patterns}. Answered with {@code Leased}.
+     *
+     * @param receipt that of the last response which the reader has kept, or 0. After any other, the leader starts again at the cursors.
+     */
+    @Tag(172)
+    record PollLeases(String subscription, long readerId, List<String> patterns, long receipt, Kind kind)
+            implements DataRequest {
+        public static final int HOLD_MS = 1000;
+
+        public enum Kind {
+            /** Waits up to {@link #HOLD_MS} for messages. */
+            FETCH,
+            /** Only shows that the reader is alive. */
+            RENEW,
+            /** Ends the reader's leases. */
+            RELEASE
+        }
+    }
+
     /** Answered with {@code Reported}. */
     @Tag(3)
     record GetReport() implements DataRequest {}

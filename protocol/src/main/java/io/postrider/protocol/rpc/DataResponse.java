@@ -84,6 +84,18 @@ public sealed interface DataResponse extends Response {
         }
     }
 
+    /**
+     * Answers {@code PollLeases}.
+     *
+     * @param unopened matching mailboxes in which the reader has yet to open the subscription
+     */
+    @Tag(173)
+    record Leased(long receipt, List<LeasedPage> pages, List<DirectoryRequest.NamedLocation> unopened)
+            implements DataResponse {}
+
+    /** {@code records} has the layout of a {@link Page}. */
+    record LeasedPage(DirectoryRequest.NamedLocation mailbox, long leaseId, Slice records) {}
+
     /** Ends a {@code Fetch} whose mailbox this shard does not host. */
     @Tag(171)
     record NotHere(@Nullable MailboxLocation hint) implements DataResponse {}

@@ -43,11 +43,12 @@ public final class DeviceAccess {
                         resolve.apply(open.owner()),
                         open.reader(),
                         open.startsAtOldest(),
-                        open.webhook());
-            case Operation.Acknowledge(String name, long offset, String owner) ->
-                new Operation.Acknowledge(name, offset, resolve.apply(owner));
-            case Operation.DeleteSubscription(String name, String owner, boolean requiresSink) ->
-                new Operation.DeleteSubscription(name, resolve.apply(owner), requiresSink);
+                        open.webhook(),
+                        open.isExclusive());
+            case Operation.Acknowledge(String name, long offset, String owner, long leaseId) ->
+                new Operation.Acknowledge(name, offset, resolve.apply(owner), leaseId);
+            case Operation.DeleteSubscription(String name, String owner, boolean requiresSink, boolean isExclusive) ->
+                new Operation.DeleteSubscription(name, resolve.apply(owner), requiresSink, isExclusive);
             default -> operation;
         };
     }

@@ -271,6 +271,7 @@ public sealed interface Operation {
      * @param reader if not empty, the name of the device token that may use the subscription from now on
      * @param startsAtOldest whether a temporary subscription starts at the oldest event that the mailbox still has
      * @param webhook operators only. It creates a sink, or changes the webhook of one.
+     * @param isExclusive whether its readers need a lease. It must equal that of an existing subscription.
      */
     @Tag(15)
     record OpenSubscription(
@@ -279,10 +280,11 @@ public sealed interface Operation {
             String owner,
             String reader,
             boolean startsAtOldest,
-            @Field(5) @Nullable Webhook webhook)
+            @Field(5) @Nullable Webhook webhook,
+            @Field(6) boolean isExclusive)
             implements Deduplicated {
         public OpenSubscription(String name, boolean temporary, String owner, String reader, boolean startsAtOldest) {
-            this(name, temporary, owner, reader, startsAtOldest, null);
+            this(name, temporary, owner, reader, startsAtOldest, null, false);
         }
 
         public OpenSubscription(String name, boolean temporary, String owner, String reader) {
@@ -298,20 +300,31 @@ public sealed interface Operation {
     @Tag(16)
     record Poll(String name, long fromOffset, int maxBytes, int longHoldMs, String owner) implements Read {}
 
-    /** Cumulative and inclusive. */
+    /** Cumulative and inclusive. {@code leaseId} is 0 unless the subscription is exclusive. */
     @Tag(17)
-    record Acknowledge(String name, long offset, String owner) implements Operation {
+    record Acknowledge(
+            String name,
+            long offset,
+            String owner,
+            @Field(3) long leaseId) implements Operation {
+        public Acknowledge(String name, long offset, String owner) {
+            this(name, offset, owner, 0);
+        }
+
         public Acknowledge(String name, long offset) {
             this(name, offset, "");
         }
     }
 
-    /** With {@code requiresSink}, it refuses a subscription that is not a sink. */
+    /** With {@code requiresSink}, it refuses a subscription that is not a sink. With {@code isExclusive}, it keeps one that is not exclusive. */
     @Tag(18)
     record DeleteSubscription(
-            String name, String owner, @Field(2) boolean requiresSink) implements Deduplicated {
+            String name,
+            String owner,
+            @Field(2) boolean requiresSink,
+            @Field(3) boolean isExclusive) implements Deduplicated {
         public DeleteSubscription(String name, String owner) {
-            this(name, owner, false);
+            this(name, owner, false, false);
         }
 
         public DeleteSubscription(String name) {

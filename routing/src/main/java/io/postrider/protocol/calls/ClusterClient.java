@@ -4,6 +4,7 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.DeadLetterReference;
 import io.postrider.protocol.client.DetachedGroup;
 import io.postrider.protocol.client.EncodedValue;
+import io.postrider.protocol.client.ExclusiveSubscription;
 import io.postrider.protocol.client.FailedEvent;
 import io.postrider.protocol.client.MailboxDeadLetter;
 import io.postrider.protocol.client.MailboxInfo;
@@ -495,15 +496,35 @@ public class ClusterClient {
         });
     }
 
+    /** Joins the readers of {@code name} in the mailboxes that match {@code selector}, now or later. */
+    public final CompletableFuture<ExclusiveSubscription> openExclusiveSubscription(Selector selector, String name) {
+        return openExclusiveSubscription(selector, name, null);
+    }
+
+    /** {@code reader} is as in {@code openSubscription}. */
+    public final CompletableFuture<ExclusiveSubscription> openExclusiveSubscription(
+            Selector selector, String name, @Nullable String reader) {
+        Operation.OpenSubscription opening = new Operation.OpenSubscription(
+                name, false, "", Objects.requireNonNullElse(reader, ""), false, null, true);
+        return runner.runCall("openSubscription", options, call -> {
+            Arguments.checkName("subscription", name, getCachedLimits());
+            if (reader != null) {
+                Arguments.checkName("reader", reader, getCachedLimits());
+            }
+            ExclusiveCursors cursors = new ExclusiveCursors(router, runner, sessions, options, selector, opening);
+            cursors.openExisting(call, () -> call.complete(new ExclusiveReader(router, runner, options, cursors)));
+        });
+    }
+
     /** Posts each message to {@code webhook}, in order and at least once. An existing sink keeps its position. */
     public final CompletableFuture<Void> createSink(Selector selector, String name, Webhook webhook) {
         return applyOperation(
-                "createSink", selector, new Operation.OpenSubscription(name, false, "", "", false, webhook));
+                "createSink", selector, new Operation.OpenSubscription(name, false, "", "", false, webhook, false));
     }
 
     /** Ends a sink, which discards the messages that it has yet to post. */
     public final CompletableFuture<Void> deleteSink(Selector selector, String name) {
-        return applyOperation("deleteSink", selector, new Operation.DeleteSubscription(name, "", true));
+        return applyOperation("deleteSink", selector, new Operation.DeleteSubscription(name, "", true, false));
     }
 
     /** Follows the messages that {@code mailbox} accepts from now on, without consuming them. */

@@ -1,6 +1,5 @@
 package io.postrider.protocol.calls;
 
-import io.postrider.protocol.client.Message;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -11,9 +10,9 @@ import java.util.concurrent.TimeoutException;
  * The future of a poll. A {@code get} that times out or is interrupted ends the poll with an empty page. Its caller may never look
  * again, and the next acknowledgement would discard a page that arrived later. See journal/bugs/abandoned-poll.md.
  */
-final class PollFuture extends CompletableFuture<List<Message>> {
+final class PollFuture<T> extends CompletableFuture<List<T>> {
     @Override
-    public List<Message> get() throws InterruptedException, ExecutionException {
+    public List<T> get() throws InterruptedException, ExecutionException {
         try {
             return super.get();
         } catch (InterruptedException exception) {
@@ -22,8 +21,7 @@ final class PollFuture extends CompletableFuture<List<Message>> {
     }
 
     @Override
-    public List<Message> get(long timeout, TimeUnit unit)
-            throws InterruptedException, ExecutionException, TimeoutException {
+    public List<T> get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
         try {
             return super.get(timeout, unit);
         } catch (InterruptedException exception) {
@@ -34,7 +32,7 @@ final class PollFuture extends CompletableFuture<List<Message>> {
     }
 
     /** Throws {@code reason}, unless a page has arrived meanwhile. */
-    private <E extends Exception> List<Message> abandonPoll(E reason) throws E {
+    private <E extends Exception> List<T> abandonPoll(E reason) throws E {
         if (complete(List.of()) || isCompletedExceptionally()) {
             throw reason;
         }

@@ -101,7 +101,7 @@ final class StreamingSubscription extends Subscription {
     @Override
     public CompletableFuture<List<Message>> poll(long timeoutMs) {
         Producer poller = router.getSendContext().clock.getProducer();
-        return runner.runCall("poll", options, new PollFuture(), call -> {
+        return runner.runCall("poll", options, new PollFuture<Message>(), call -> {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             Poll poll = new Poll(call, poller);

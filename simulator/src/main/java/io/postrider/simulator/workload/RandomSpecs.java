@@ -84,7 +84,8 @@ public final class RandomSpecs {
                                 (int) scheduler.drawLogUniform(1, 1 << 20),
                                 (int) scheduler.drawLogUniform(1, 8000),
                                 (int) scheduler.drawLogUniform(1, 16),
-                                (int) scheduler.drawLogUniform(1, 1000)),
+                                (int) scheduler.drawLogUniform(1, 1000),
+                                (int) scheduler.drawLogUniform(1200, 8000)),
                 drawPlacementSettings(scheduler),
                 drawTimeSettings(scheduler),
                 new ReplaySettings(

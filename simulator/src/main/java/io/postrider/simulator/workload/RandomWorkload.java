@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Subscription;
 import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.MoveGain;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.simulator.check.CheckedCluster;
@@ -43,6 +44,7 @@ public final class RandomWorkload {
     private final HistoryReader historyReader;
     private final ReplayActions replays;
     private final SinkActions sinks;
+    private final ExclusiveReaders exclusiveReaders;
     private final TemplateActions templates;
     private final List<Subscriber> subscribers = new ArrayList<>();
 
@@ -67,6 +69,7 @@ public final class RandomWorkload {
         historyReader = new HistoryReader(checked, calls);
         replays = new ReplayActions(checked, calls, groups);
         sinks = new SinkActions(checked, calls);
+        exclusiveReaders = new ExclusiveReaders(checked);
         templates = new TemplateActions(checked, calls, groups);
         actions = new ActionMix(cluster);
         devices = new Devices(checked, profile);
@@ -171,6 +174,7 @@ public final class RandomWorkload {
                 () -> calls.trackCall("getStatus", "", drawOperator().client.getStatus()));
         actions.addOptionalAction("createSink", 2, () -> sinks.createSink(drawOperator().client, drawSelector()));
         actions.addOptionalAction("deleteSink", 1, () -> sinks.deleteSink(drawOperator().client, drawSelector()));
+        actions.addOptionalAction("exclusive reader step", 4, () -> exclusiveReaders.runRandomStep(drawMailbox()));
         actions.addOptionalAction("subscription step", 10, () -> {
             if (subscribers.isEmpty() || scheduler.drawChance(0.05)) {
                 subscribers.add(new Subscriber(
@@ -244,6 +248,7 @@ public final class RandomWorkload {
     public void finishWork() {
         handlers.stop();
         sinks.stopFailures();
+        exclusiveReaders.drainAndKillReaders();
         waitUntilFinished();
         historyReader.readAllMailboxes(drawOperator().client);
         waitUntilFinished();
@@ -298,10 +303,15 @@ public final class RandomWorkload {
         unread.forEach(subscription -> cleanupCalls.trackCall(
                 "delete " + subscription.name(),
                 mailbox.name,
-                cleanupOperator
-                        .client
-                        .openSubscription(mailbox.name, subscription.name())
-                        .thenCompose(opened -> opened.delete())));
+                subscription.lease() == null
+                        ? cleanupOperator
+                                .client
+                                .openSubscription(mailbox.name, subscription.name())
+                                .thenCompose(opened -> opened.delete())
+                        : cleanupOperator
+                                .client
+                                .openExclusiveSubscription(Selector.of(mailbox.name), subscription.name())
+                                .thenCompose(opened -> opened.delete())));
         if (needsGroup) {
             cleanupOperator.attachGroup(mailbox.name, groups.defineGroup("last", null, false));
         }

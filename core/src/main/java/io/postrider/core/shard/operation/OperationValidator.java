@@ -102,6 +102,9 @@ final class OperationValidator {
 
     private static @Nullable Failure validateSubscription(Operation.OpenSubscription open, RequestValidator validator) {
         Webhook webhook = open.webhook();
+        if (open.isExclusive() && (open.temporary() || webhook != null)) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, "a tail or sink cannot be exclusive");
+        }
         Failure failure = webhook == null ? null : Refusals.checkWebhook(webhook);
         return failure != null ? failure : validator.validateName("subscription", open.name());
     }

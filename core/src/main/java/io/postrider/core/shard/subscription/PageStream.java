@@ -1,7 +1,6 @@
 package io.postrider.core.shard.subscription;
 
 import io.postrider.core.context.SubscriptionSettings;
-import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Subscription;
@@ -110,6 +109,9 @@ final class PageStream {
         if (subscription == null) {
             return Failures.describeMissingSubscription(mailbox, request.subscription());
         }
+        if (subscription.lease() != null) {
+            return SubscriptionApplier.describeExclusivity(mailbox, subscription);
+        }
         refusal = SubscriptionApplier.checkReader(subscription, DeviceAccess.resolveOwner(request.owner(), principal));
         return refusal != null ? refusal : RestartGuard.checkOffset(mailbox, subscription, nextOffset);
     }
@@ -148,19 +150,9 @@ final class PageStream {
 
     private void sendMessages(Mailbox mailbox, long firstOffset, long endOffset) {
         Inbox inbox = mailbox.inbox;
-        HeapBudget budget = leadership.growth.budget;
-        int maxBytes = budget.limitPageBytes(creditBytes);
+        int maxBytes = leadership.growth.budget.limitPageBytes(creditBytes);
         ByteWriter records = new ByteWriter();
-        long offset = firstOffset;
-        for (; offset < endOffset && records.getSize() < maxBytes; offset = inbox.findMessage(offset + 1)) {
-            long reference = inbox.getReference(offset);
-            if (!budget.hasResponseSpace(
-                    (long) records.getSize() + Long.BYTES + leadership.state.store.getLength(reference))) {
-                break;
-            }
-            records.writeLong(mailbox.readerOffsets.toReaderOffset(offset));
-            leadership.state.store.copyRecord(reference, records);
-        }
+        long offset = PageRecords.writeRecords(leadership, mailbox, firstOffset, endOffset, maxBytes, records);
         if (records.getSize() == 0) {
             spaceCheck.request();
             return;

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 public final class SubscriptionServer {
     public final ReaderTracker readers;
     public final SinkDriver sinks;
+    public final LeaseServer leases;
 
     private final Leadership leadership;
     private final Long2ObjectOpenHashMap<Set<PageStream>> streamsByMailboxId = new Long2ObjectOpenHashMap<>();
@@ -25,6 +26,7 @@ public final class SubscriptionServer {
         this.leadership = leadership;
         readers = new ReaderTracker(leadership);
         sinks = new SinkDriver(leadership);
+        leases = new LeaseServer(leadership, readers);
         advancement = new DeferredTask(leadership, 0, this::advanceWokenStreams);
     }
 

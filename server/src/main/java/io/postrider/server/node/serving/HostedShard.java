@@ -54,7 +54,9 @@ public final class HostedShard implements StateMachine {
     public void onRequest(Request request, Principal principal, Consumer<Response> responder) {
         // The empty polls of an isolated leader would hide its successor from a caller with many subscriptions.
         if (!isLeader
-                || ((request instanceof DataRequest.Execute || request instanceof DataRequest.Fetch)
+                || ((request instanceof DataRequest.Execute
+                                || request instanceof DataRequest.Fetch
+                                || request instanceof DataRequest.PollLeases)
                         && replica.getIsolationMs() > MAX_ISOLATION_MS)) {
             responder.accept(createRedirect());
             return;
@@ -80,7 +82,7 @@ public final class HostedShard implements StateMachine {
             // Each copy would become another query to a client that is already slow.
             return;
         }
-        if (isRetransmission && request instanceof DataRequest.Fetch) {
+        if (isRetransmission && (request instanceof DataRequest.Fetch || request instanceof DataRequest.PollLeases)) {
             // The pages of two streams would have one call id.
             return;
         }

@@ -1,0 +1,267 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.client.ExclusiveSubscription;
+import io.postrider.protocol.client.LeasedMessage;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.check.LeaseChecker;
+import io.postrider.simulator.harness.SimulatedClient;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.harness.SimulatedMachine;
+import io.postrider.simulator.history.MailboxHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ExclusiveSubscriptionTest {
+    private static final String MAILBOX = "alerts/0";
+    private static final String NAME = "workers";
+    private static final Selector SELECTOR = Selector.of("alerts/*");
+
+    private final Scenario scenario = new Scenario(1, Scenario.createSpec(4));
+    private final SimulatedCluster cluster = scenario.cluster;
+    private final LeaseChecker checker = new LeaseChecker(scenario.checked);
+    private final MailboxHistory mailbox = scenario.createMailbox(MAILBOX, scenario.getMachine(0));
+    private final SendStream stream = scenario.openStream(MAILBOX);
+    private final List<Worker> workers = new ArrayList<>();
+
+    /** The messages that all workers have received. */
+    private final List<LeasedMessage> deliveries = new ArrayList<>();
+
+    @AfterEach
+    void finishAndCheck() {
+        workers.forEach(worker -> worker.client.kill());
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void twoReadersShareExistingAndLaterMailboxesWithoutDuplicates() {
+        Worker first = new Worker(Role.DEVICE).startLoop();
+        Worker second = new Worker(Role.DEVICE).startLoop();
+        scenario.createMailbox("other", scenario.getMachine(0));
+        scenario.openStream("other");
+        scenario.sendMessages(stream, 4);
+        IntStream.range(1, 20).forEach(index -> {
+            scenario.createMailbox("alerts/" + index, scenario.getMachine(index % 2));
+            scenario.sendMessages(scenario.openStream("alerts/" + index), 4);
+        });
+        scenario.scheduler.runFor(10_000);
+        assertThat(deliveries.stream()
+                        .map(leased -> leased.mailbox() + " " + leased.message().sequence()))
+                .hasSize(100)
+                .doesNotHaveDuplicates();
+        assertThat(List.of(first.receivedCount, second.receivedCount)).allMatch(count -> count >= 25);
+        cluster.await(scenario.operator.deleteMailbox(SELECTOR, false));
+    }
+
+    @Test
+    void killedReaderLosesItsLeaseAfterTheTimeout() {
+        Worker killed = new Worker(Role.OPERATOR);
+        List<LeasedMessage> handled = killed.pollMessages();
+        checker.startAcknowledgement(NAME, handled);
+        cluster.await(killed.subscription.acknowledge(handled));
+        scenario.sendMessages(stream, 1);
+        assertThat(killed.pollMessages()).hasSize(1);
+        new Worker(Role.OPERATOR).startLoop();
+        scenario.scheduler.runFor(20_000);
+        assertThat(listSequences()).containsExactly(1L, 2L);
+
+        killed.client.kill();
+        scenario.scheduler.runFor(5000);
+        assertThat(listSequences()).containsExactly(1L, 2L, 2L);
+        waitUntilAcknowledged();
+    }
+
+    @Test
+    void frozenReaderIsFencedAndCanReadAgain() {
+        Worker frozen = new Worker(Role.OPERATOR);
+        List<LeasedMessage> stale = frozen.pollMessages();
+        frozen.client.process().pause();
+        Worker successor = new Worker(Role.OPERATOR);
+        assertThat(successor.pollMessages()).hasSize(1);
+        frozen.client.process().resume();
+        scenario.assertFailure(frozen.subscription.acknowledge(stale), ErrorCode.LEASE_LOST, "has ended");
+
+        cluster.await(successor.subscription.close());
+        long startMs = scenario.scheduler.getNowMs();
+        List<LeasedMessage> repeated = frozen.pollMessages();
+        assertThat(scenario.scheduler.getNowMs() - startMs).isLessThan(1000);
+        scenario.assertFailure(frozen.subscription.acknowledge(stale), ErrorCode.LEASE_LOST, "has ended");
+        cluster.await(frozen.subscription.acknowledge(repeated));
+        assertThat(listSequences()).containsExactly(1L, 1L, 1L);
+    }
+
+    @Test
+    void applicationThatStopsCallingLosesItsLease() {
+        new Worker(Role.OPERATOR).pollMessages();
+        new Worker(Role.OPERATOR).startLoop();
+        scenario.scheduler.runFor(40_000);
+        assertThat(listSequences()).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void repeatedAcknowledgementSucceedsAfterTheRelease() {
+        Worker worker = new Worker(Role.OPERATOR);
+        List<LeasedMessage> messages = worker.pollMessages();
+        cluster.await(worker.subscription.acknowledge(messages));
+        cluster.await(worker.subscription.close());
+        cluster.waitUntil(
+                "the lease is released",
+                () -> mailbox.state.findSubscription(NAME).lease().holderId() == 0);
+        cluster.await(worker.subscription.acknowledge(messages));
+        scenario.assertFailure(worker.subscription.poll(0), ErrorCode.CANCELLED, "is closed");
+    }
+
+    @Test
+    void movesAndAFailoverRepeatNoMessage() {
+        new Worker(Role.OPERATOR).startLoop();
+        new Worker(Role.OPERATOR).startLoop();
+        scenario.startTraffic(stream, 5000);
+        for (int index = 1; index <= 6; index++) {
+            scenario.scheduler.runFor(200);
+            scenario.moveMailbox(MAILBOX, scenario.getMachine(index % 4));
+        }
+        SimulatedMachine leader = scenario.getLeaderMachine(mailbox.shardId);
+        leader.cutPower();
+        scenario.scheduler.runFor(3000);
+        leader.start();
+        scenario.scheduler.runFor(3000);
+        scenario.getLeaderMachine(mailbox.shardId).pause();
+        scenario.scheduler.runFor(8000);
+        scenario.stopTraffic();
+        scenario.waitUntilAnswered(stream);
+        waitUntilAcknowledged();
+        assertThat(listSequences())
+                .hasSizeGreaterThan(1000)
+                .isEqualTo(LongStream.rangeClosed(1, deliveries.size()).boxed().toList());
+    }
+
+    @Test
+    void restartOfAllMachinesReplacesTheLease() {
+        Worker worker = new Worker(Role.OPERATOR);
+        List<LeasedMessage> stale = worker.pollMessages();
+        cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        cluster.getMachines().forEach(SimulatedMachine::start);
+        scenario.sendMessages(stream, 1);
+        worker.startLoop();
+        waitUntilAcknowledged();
+        assertThat(listSequences()).containsExactly(1L, 1L, 2L);
+        scenario.assertFailure(worker.subscription.acknowledge(stale), ErrorCode.LEASE_LOST, "has ended");
+    }
+
+    @Test
+    void oldLeaseCannotAcknowledgeANewMailboxOfTheSameName() {
+        Worker worker = new Worker(Role.OPERATOR);
+        List<LeasedMessage> stale = worker.pollMessages();
+        scenario.assertFailure(scenario.operator.deleteMailbox(SELECTOR, false), ErrorCode.UNREAD_MESSAGES, NAME);
+        cluster.await(scenario.operator.deleteMailbox(SELECTOR, true));
+        MailboxHistory successor = scenario.createMailbox(MAILBOX, scenario.getMachine(1));
+        scenario.openStream(MAILBOX);
+        assertThat(worker.pollMessages()).hasSize(1);
+        scenario.assertFailure(worker.subscription.acknowledge(stale), ErrorCode.LEASE_LOST, "has ended");
+        cluster.await(worker.subscription.delete());
+        assertThat(successor.state.subscriptions).isEmpty();
+    }
+
+    @Test
+    void drainsItsBacklogOnFullDisks() {
+        Worker worker = new Worker(Role.OPERATOR);
+        scenario.sendMessages(stream, 99);
+        cluster.getMachines().forEach(machine -> machine.getDisks().forEach(disk -> disk.limitFreeBytes(0)));
+        scenario.startTraffic(stream, 5000);
+        cluster.waitUntil("a send is refused", () -> scenario.countRefusals(DataResponse.Reason.DISK_FULL) > 0);
+        worker.startLoop();
+        cluster.waitUntil(
+                "the backlog is acknowledged",
+                () -> mailbox.state.findSubscription(NAME).cursor() >= 100);
+        assertThat(listSequences()).contains(1L, 100L);
+    }
+
+    @Test
+    void exclusiveAndOtherReadersRefuseEachOther() {
+        Subscription plain = cluster.await(scenario.operator.openSubscription(MAILBOX, NAME));
+        scenario.assertFailure(
+                scenario.operator.openExclusiveSubscription(SELECTOR, NAME),
+                ErrorCode.INVALID_ARGUMENT,
+                "is not exclusive");
+        cluster.await(
+                cluster.await(scenario.operator.openSubscription(MAILBOX, NAME)).delete());
+
+        new Worker(Role.OPERATOR);
+        scenario.assertFailure(
+                scenario.operator.openSubscription(MAILBOX, NAME), ErrorCode.INVALID_ARGUMENT, "is exclusive");
+        scenario.assertFailure(plain.poll(1000), ErrorCode.INVALID_ARGUMENT, "is exclusive");
+        scenario.assertFailure(plain.acknowledge(0), ErrorCode.INVALID_ARGUMENT, "is exclusive");
+    }
+
+    @Test
+    void deviceLearnsOnceThatASubscriptionHasAnotherOwner() {
+        new Worker(Role.OPERATOR);
+        Worker device = new Worker(Role.DEVICE);
+        scenario.assertFailure(device.subscription.poll(5000), ErrorCode.UNAUTHORIZED, "belongs to 'operator'");
+        assertThat(device.pollMessages()).isEmpty();
+    }
+
+    private List<Long> listSequences() {
+        return deliveries.stream().map(leased -> leased.message().sequence()).toList();
+    }
+
+    private void waitUntilAcknowledged() {
+        cluster.waitUntil(
+                "all messages are acknowledged",
+                () -> mailbox.state.inbox.findMessage(
+                                mailbox.state.findSubscription(NAME).cursor())
+                        >= mailbox.state.inbox.getNextOffset());
+    }
+
+    private final class Worker {
+        final SimulatedClient client;
+        final ExclusiveSubscription subscription;
+        int receivedCount;
+
+        Worker(Role role) {
+            client = cluster.addClient(role);
+            subscription = cluster.await(client.operations().openExclusiveSubscription(SELECTOR, NAME));
+            workers.add(this);
+        }
+
+        List<LeasedMessage> pollMessages() {
+            return recordMessages(cluster.await(subscription.poll(10_000)));
+        }
+
+        Worker startLoop() {
+            CompletableFuture<List<LeasedMessage>> poll = subscription.poll(1000);
+            runAfter(poll, () -> {
+                List<LeasedMessage> messages = recordMessages(poll.join());
+                checker.startAcknowledgement(NAME, messages);
+                CompletableFuture<Void> acknowledgement = subscription.acknowledge(messages);
+                runAfter(acknowledgement, () -> {
+                    acknowledgement.join();
+                    startLoop();
+                });
+            });
+            return this;
+        }
+
+        private void runAfter(CompletableFuture<?> future, Runnable task) {
+            var _ = future.handle((_, _) -> scenario.scheduler.scheduleMs(0, task));
+        }
+
+        private List<LeasedMessage> recordMessages(List<LeasedMessage> messages) {
+            messages.forEach(message -> checker.checkDelivery(this, NAME, message));
+            deliveries.addAll(messages);
+            receivedCount += messages.size();
+            return messages;
+        }
+    }
+}
