@@ -24,3 +24,55 @@ A lane whose batches fit their time works as before. After an overfull batch who
 Fairness among mailboxes cannot help here, because each has one run. Instead, unapplied ticks get the window of [background work](background-work.md),
 of at least 256 (`TickWindow`). That paces all later steps. Groups of different code take turns, so a flood delays only timers of its own code.
 A message still runs the timers that precede it, and a departure does not wait.
+
+## Measurements
+
+Three nodes and the clients shared three cores of a busy host. Each figure is one run, and the benchmarks' runs were exact. "Before" is the same build with the
+mechanism disabled, except for the scripts' rows.
+
+| Case | Before | After |
+|---|---|---|
+| A script's quiet mailbox beside the burst: median and maximum, ms | 4,131 and 4,196 | 46 and 394; 45 and 221 |
+| `bench background --variant burst`: p99, ms | 9,749 | 153, 107 |
+| The burst's duration, s | 45.5 | 40.1, 43.9 |
+| `--variant watchdogs --rate 5000`: p99, ms | 4,244, 6,435 | 673, 1,358, 2,447 |
+| Until the last alarm, s | 13.3, 11.5 | 9.9, 11.4, 10.6 |
+| A script in which five of six clients of 200,000 mailboxes lose power: p99, ms. Its generator stalled for 5 to 6 s. | 8,895 | 1,488 |
+| `bench campaign --rate 700000 --mailboxes 3000`, near saturation: thousands of messages per CPU second | 336, 349 | 350, 353 |
+
+**The watchdogs miss their target of 500 ms.** The window senses only its own shard's log. We suppose, without a profile, that the remaining queue is at the
+mailbox that gets all alarms, each through a new channel. A least window of 64 gave 828 ms in one run, but would leave a saturated shard
+about 640 ticks a second. Next, the opening of channels should get a window for each destination.
+
+## What failed
+
+Estimates first lasted for 1 s after the contention. The campaign near saturation then handled 223, 257 and 322 to 347 thousand messages per CPU second in eight runs,
+of which three were not sustained. Without the queue it was 335 to 379 in eight, and one was not sustained. The queue itself was hardly used, so we
+infer that each stall of the worker started a second of estimates. The two pairs above are the only check of the correction.
+
+## Faulty handlers: not built
+
+Fair queueing does not change `bench isolation`, whose groups leave the shared lane. With 3,000 faulty mailboxes at 5,000 messages/s:
+
+| Handler | p50 and p99, ms | With `nice -n 10` for the isolated processes |
+|---|---|---|
+| Slow | 32, 262 | 10, 146 |
+| Looping | 79, 387 | 11, 149 |
+| Allocating | 75, 391 | 21, 822 |
+| Decoding | 58, 362 | 9, 125 |
+| Uninterruptible | 1,307, 4,018 | 26, 1,635 |
+| Aborting | 4,694, 8,577 | 1,737, 4,039 |
+
+The slow and decoding rows should hardly depend on that priority, so a factor of two or three is noise. We did not keep it: on a busy machine it would
+delay long runs and the report of their timeouts.
+
+The lanes and incident tables remain. This design would replace them:
+
+1. **Code earns the shared pool.** A node runs unknown code in the isolated pool until some runs there were short. A process start takes over 300 ms, so no
+   reaction to a crash of the shared process can meet 100 ms. The price is a spare process, and compiling the code twice. Code that fails only on a rare message still costs one restart.
+2. **One account for each code and node** replaces the four tables of each shard. It is charged with CPU time, including that of
+   preempted runs and process starts. Code above its share waits for its virtual time, which replaces the pauses of the suspect, quarantine and fault lanes.
+3. **The fair queue gets two levels**, code and then group, and includes replays with a low weight. Workers must then report CPU time for each task
+   instead of ticks, and accept a slice of 1 ms. That replaces the slow and replay lanes, the probes, and both detectors of slow code.
+4. **The isolated pool** is a few processes of low priority. A group whose own run was preempted there runs alone, without preemption.
+5. **One supervisor** limits both languages through an interface that reads a step's CPU time and requests a stop.
