@@ -9,12 +9,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the renamed files and the copies of a followed file in its directory. */
 final class RotatedFiles {
+    private static final int MAX_LISTING_COUNT = 100;
+
     private final Path path;
     private final String stem;
 
@@ -91,7 +95,26 @@ final class RotatedFiles {
         return name.substring(stem.length()).replaceAll("\\d+", "0");
     }
 
+    /** A listing can miss a file that is renamed meanwhile, which would then be repeated or skipped. The next listing has it. */
     private List<Entry> listEntries() throws IOException {
+        List<Entry> entries = readDirectory();
+        for (int count = 1; count < MAX_LISTING_COUNT; count++) {
+            List<Entry> previous = entries;
+            entries = readDirectory();
+            if (collectKeysByName(entries).equals(collectKeysByName(previous))) {
+                return entries;
+            }
+        }
+        throw new IOException("the files beside it have changed in each of " + MAX_LISTING_COUNT + " listings");
+    }
+
+    private Map<String, String> collectKeysByName(List<Entry> entries) {
+        return entries.stream()
+                .filter(entry -> entry.getName().startsWith(stem))
+                .collect(Collectors.toMap(Entry::getName, Entry::key, (first, _) -> first));
+    }
+
+    private List<Entry> readDirectory() throws IOException {
         List<Entry> entries = new ArrayList<>();
         try (DirectoryStream<Path> paths =
                 Files.newDirectoryStream(Objects.requireNonNull(path.getParent()), Files::isRegularFile)) {
