@@ -40,9 +40,12 @@ public final class OutboxPromises {
         announcer.awaitRecord(relay, query.timeoutMs());
         long presentMs = leadership.clock.getNowMs() + relay.clockOffsetMs;
 
-        Frontier frontier = inputs.computeFrontier(relay, Math.min(query.targetMs(), presentMs), 0);
-        int mark = Math.max(
-                frontier.mark, relay.getBlockMark(Math.min(query.targetMs(), presentMs) - relay.getToleranceMs()));
+        long targetMs = Math.min(query.targetMs(), presentMs);
+        int toleranceMs = relay.getToleranceMs();
+        // The answers of the inputs serve only the next query, whose target will be later.
+        long nextTargetMs = Math.min(targetMs + toleranceMs, presentMs - toleranceMs / 2);
+        Frontier frontier = inputs.computeFrontier(relay, Math.max(targetMs, nextTargetMs), 0);
+        int mark = Math.max(frontier.mark, relay.getBlockMark(targetMs - toleranceMs));
         long pendingMs = presentMs;
         if (relay.stage != null) {
             pendingMs = Math.min(pendingMs, relay.stage.getFirstTimeMs());
@@ -85,7 +88,7 @@ public final class OutboxPromises {
         boolean isClockCurrent = !frontier.awaitsAlignment
                 && frontier.timeMs
                         >= Math.max(
-                                presentMs - relay.getToleranceMs(),
+                                presentMs - toleranceMs,
                                 termStartMs + relay.clockOffsetMs + relay.getLookaheadMs());
         long wallLeadMs = leadership.context.loop().getWallClockMs() - presentMs - relay.wallOffsetMs;
         return new OperationResult.Promised(
