@@ -66,8 +66,7 @@ public final class ShardClock {
     }
 
     /** Returns whether senders may still be catching up with a delay of this shard. */
-    public boolean isDelayed() {
-        long nowMs = getNowMs();
+    public boolean isDelayed(long nowMs) {
         return predictWatermarkMs(nowMs) < nowMs - TOLERATED_DELAY_MS;
     }
 

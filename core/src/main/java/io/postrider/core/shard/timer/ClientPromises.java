@@ -162,7 +162,7 @@ final class ClientPromises {
     }
 
     /** Returns the least event time of the channel's future messages, without the blocked time that has postponed no timer yet. */
-    long findTimeMs(Frontier frontier, Mailbox mailbox, Channel channel) {
+    long findTimeMs(Frontier frontier, Mailbox mailbox, Channel channel, long nowMs) {
         if (channel.hasSuppliedTimes()) {
             return findSuppliedTimeMs(frontier, mailbox, channel);
         }
@@ -170,7 +170,6 @@ final class ClientPromises {
         if (client == null) {
             return Frontier.EXCLUDED;
         }
-        long nowMs = leadership.clock.getNowMs();
         Stream stream = getStream(client.key(), nowMs);
         // A query gives up after the default maxLagMs, and a group may ask for more.
         boolean isAwaitedLonger = stream.absence == Uncertainty.OUTAGE && mailbox.getMaxLagMs(maxLagMs) > maxLagMs;
@@ -209,7 +208,7 @@ final class ClientPromises {
             if (time != null && isCovered && convertTime(stream, mailbox, channel, time.nowMs()) < frontier.targetMs) {
                 queryStream(client, stream, mailbox);
             } else if (convertTime(stream, mailbox, channel, answeredMs) < frontier.targetMs || blockedMs > 0) {
-                queryChannel(frontier, client, mailbox, channel);
+                queryChannel(frontier, client, mailbox, channel, nowMs);
             }
         }
         // A device behind HTTP may be about to repeat a request that a fault has delayed.
@@ -346,9 +345,9 @@ final class ClientPromises {
         }
     }
 
-    private void queryChannel(Frontier frontier, ClientId client, Mailbox mailbox, Channel channel) {
+    private void queryChannel(Frontier frontier, ClientId client, Mailbox mailbox, Channel channel, long nowMs) {
         InputProgress progress = channel.getOrCreateProgress();
-        if (!queries.tryBeginQuery(frontier, progress)) {
+        if (!queries.tryBeginQuery(frontier, progress, nowMs)) {
             return;
         }
         long sequence = channel.getLastSequence();

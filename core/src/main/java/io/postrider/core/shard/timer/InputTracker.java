@@ -46,10 +46,11 @@ final class InputTracker {
             return recent.frontier();
         }
         Frontier frontier = new Frontier(nowMs + mailbox.clockOffsetMs, targetMs, graceMs, MAX_QUERIES_PER_SCAN);
+        int maxLagMs = mailbox.getMaxLagMs(settings.maxLagMs());
         for (int index = 0; index < channels.size(); index++) {
             Channel channel = channels.get(index);
             if (!channel.closed) {
-                addInput(frontier, mailbox, channel, nowMs);
+                addInput(frontier, mailbox, channel, maxLagMs, nowMs);
             }
         }
         if (mailbox.isMerging()) {
@@ -66,18 +67,17 @@ final class InputTracker {
         recentScans.remove(mailbox.id);
     }
 
-    private void addInput(Frontier frontier, Mailbox mailbox, Channel channel, long nowMs) {
+    private void addInput(Frontier frontier, Mailbox mailbox, Channel channel, int maxLagMs, long nowMs) {
         long timeMs = channel.isLink()
-                ? links.findTimeMs(frontier, mailbox, channel)
-                : clients.findTimeMs(frontier, mailbox, channel);
+                ? links.findTimeMs(frontier, mailbox, channel, nowMs)
+                : clients.findTimeMs(frontier, mailbox, channel, nowMs);
         if (mailbox.stage != null && timeMs < frontier.targetMs) {
             timeMs = Math.max(
                     timeMs,
                     mailbox.stage.getLastTimeMs(channel.sender.identity().name()));
         }
         InputProgress progress = channel.progress;
-        if (progress != null
-                && isLost(progress, mailbox.getMaxLagMs(settings.maxLagMs()), timeMs, frontier.targetMs, nowMs)) {
+        if (progress != null && isLost(progress, maxLagMs, timeMs, frontier.targetMs, nowMs)) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
         } else if (timeMs < frontier.targetMs
                 && !channel.isLink()
@@ -105,7 +105,7 @@ final class InputTracker {
             progress.awaitedMs = targetMs;
         } else if (wasLost) {
             progress.awaitedMs = targetMs;
-        } else if (!leadership.clock.isDelayed()) {
+        } else if (!leadership.clock.isDelayed(nowMs)) {
             progress.stalledMs += elapsedMs;
         }
         return progress.stalledMs > maxLagMs;

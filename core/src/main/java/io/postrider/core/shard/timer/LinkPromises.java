@@ -40,7 +40,7 @@ final class LinkPromises {
     }
 
     /** Returns the least event time of the channel's future messages, without the lag that has postponed no timer yet. */
-    long findTimeMs(Frontier frontier, Mailbox mailbox, Channel channel) {
+    long findTimeMs(Frontier frontier, Mailbox mailbox, Channel channel, long nowMs) {
         InputProgress progress = channel.progress;
         if (progress != null && progress.isAbandoned && progress.sequence == channel.getLastSequence()) {
             return Frontier.EXCLUDED;
@@ -55,7 +55,7 @@ final class LinkPromises {
         frontier.addMark(mark);
         frontier.awaitsAlignment |= progress != null && progress.awaitsAlignment;
         long timeMs = stampMs <= 0 ? 0 : stampMs + getOffsetMs(mailbox, channel);
-        if (timeMs < frontier.targetMs && queries.tryBeginQuery(frontier, channel.getOrCreateProgress())) {
+        if (timeMs < frontier.targetMs && queries.tryBeginQuery(frontier, channel.getOrCreateProgress(), nowMs)) {
             queryRelay(mailbox, channel, frontier.targetMs);
         }
         return timeMs;
