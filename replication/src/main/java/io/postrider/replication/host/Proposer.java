@@ -13,6 +13,7 @@ import io.postrider.replication.store.RecordType;
 import io.postrider.replication.store.ShardLog;
 import io.postrider.replication.wire.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -77,13 +78,14 @@ final class Proposer {
         consensus.confirmLeadership(() -> applier.runWhenApplied(log.getCommitIndex(), callback));
     }
 
+    /** Runs for each request, so it uses no stream. */
     long getIsolationMs() {
-        return consensus.listFollowers().stream()
-                .mapToLong(FollowerHealth::getOverdueMs)
-                .sorted()
-                .skip(Memberships.countRequiredFollowers(log.getEffectiveMembership()) - 1)
-                .findFirst()
-                .orElse(0);
+        List<FollowerHealth> followers = consensus.listFollowers();
+        long[] overdueMs = new long[followers.size()];
+        Arrays.setAll(overdueMs, index -> followers.get(index).getOverdueMs());
+        Arrays.sort(overdueMs);
+        int requiredCount = Memberships.countRequiredFollowers(log.getEffectiveMembership());
+        return requiredCount <= overdueMs.length ? overdueMs[requiredCount - 1] : 0;
     }
 
     long getPendingBytes() {
