@@ -88,8 +88,7 @@ public final class OutboxPromises {
         boolean isClockCurrent = !frontier.awaitsAlignment
                 && frontier.timeMs
                         >= Math.max(
-                                presentMs - toleranceMs,
-                                termStartMs + relay.clockOffsetMs + relay.getLookaheadMs());
+                                presentMs - toleranceMs, termStartMs + relay.clockOffsetMs + relay.getLookaheadMs());
         long wallLeadMs = leadership.context.loop().getWallClockMs() - presentMs - relay.wallOffsetMs;
         return new OperationResult.Promised(
                 presentMs,
