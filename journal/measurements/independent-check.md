@@ -513,3 +513,29 @@ machine's offset, and the check subtracts it. It excuses only a negative silence
 
 Two local runs on five shared cores failed `availability`, because script senders needed 25 to 30 s to start. In one, two devices started too late to send any
 heartbeat, and so had no alarm.
+
+## Tenth pass: background work and shared promises
+
+A model that wrote none of the product tested ecac1d8d, e1801dce and 20c8790f on local processes. Up to three clusters shared four cores, so the times are upper bounds.
+Its Java clients recorded each send time, and it compared those with the handlers' counts, outputs and alarms. **No message was lost, repeated or reordered in 3.1 million, and none of 110,000 alarms was false or missing**,
+within a margin of 0.3 to 0.7 s.
+
+| Load | Faults | Also seen |
+|---|---|---|
+| 17 moves of 4,000 mailboxes | The source or destination is killed, frozen, stopped, rebooted, erased or full. Some faults came after the move. | Each outcome was true. Another machine's acknowledgements waited at most 377 ms. |
+| Deletions of 3,000 moving mailboxes | None, a kill, a freeze | |
+| SIGTERM | A second machine is lost after 18 s | `status` was unhealthy throughout, and repair ended after 63 s without the second fault. |
+| Retention | Replaced replicas return at once, or freeze for 33 s on their return; then the disks are erased in turn | All history was read. The logs do not show whether a replica reached its 30 s limit. |
+| 20,000 groups with one commit in five runs | Kill, freeze, SIGTERM, a reboot of all | Acknowledgements waited 225, 539 and under 150 ms for the first three. |
+| Idle senders, and three that take turns, also through a relay and moves | Frozen clients, and up to all machines | |
+| Balancing on three one-core machines | A busy loop; the source is killed or frozen meanwhile | Each round moved each mailbox once. |
+| New clients of 68 nodes; data of 47bc3f33 | Each machine fails in turn; a reboot of all, then an erased disk | |
+
+`local_run.py` passed its 36 checks with five faults, `bench faults` two seeds, and `bench failover` a kill and a partition at 150 ms. So did 24 reproductions of earlier bugs. A new machine was filled only once the cores were idle.
+
+| Finding | Resolution |
+|---|---|
+| A machine was lost 20 s after another began a planned reboot. Their shards waited for `recover --trust-disks`, where a repair after 5 s would have avoided that. | Listed as K31 |
+| The fault `clone` left the file `superseded`, so its machine stayed down for the rest of a run. | Fixed in the harness |
+| A client logs a Netty warning if a connection is reset before its handshake starts. | Open |
+| Five changed checks were weaker than they had to be. | Restored. `TimerChecker` still skips replayed groups, of which only the deterministic ones are compared with a twin. |
