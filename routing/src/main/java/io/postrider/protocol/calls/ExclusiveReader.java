@@ -33,6 +33,9 @@ final class ExclusiveReader extends ExclusiveSubscription {
     /** The leases at a shard that has not answered by then expire instead. */
     private static final long RELEASE_TIMEOUT_MS = 1000;
 
+    /** A mailbox on a new shard is not read until the next refresh. */
+    private static final long TOPOLOGY_INTERVAL_MS = 10_000;
+
     private static final long MAX_POLL_TIMEOUT_MS = TimeUnit.DAYS.toMillis(365);
 
     /** Forgetting a position can only repeat unacknowledged messages. */
@@ -53,6 +56,7 @@ final class ExclusiveReader extends ExclusiveSubscription {
     private Cancellable timer = Cancellable.NONE;
     private long lastCallMs;
     private long lastResponseMs;
+    private long nextRefreshMs = Long.MIN_VALUE;
     private boolean isActive;
     private boolean isClosed;
 
@@ -83,7 +87,6 @@ final class ExclusiveReader extends ExclusiveSubscription {
             if (!isActive && !isClosed) {
                 isActive = true;
                 lastResponseMs = getNowMs();
-                router.getTopology().refresh(this::updateShards);
                 checkActivity();
             }
             deliverMessages();
@@ -169,6 +172,10 @@ final class ExclusiveReader extends ExclusiveSubscription {
         if (polls.isEmpty() && getNowMs() - lastCallMs > MAX_IDLE_MS) {
             stopPolling();
             return;
+        }
+        if (getNowMs() >= nextRefreshMs) {
+            nextRefreshMs = getNowMs() + TOPOLOGY_INTERVAL_MS;
+            router.getTopology().refresh(this::updateShards);
         }
         updateShards();
         shardPolls.values().forEach(ShardPoll::resumeOrRenew);

@@ -147,6 +147,20 @@ class ExclusiveSubscriptionTest {
     }
 
     @Test
+    void followsAMailboxToAShardThatIsNewerThanTheReader() {
+        new Worker(Role.OPERATOR).startLoop();
+        waitUntilAcknowledged();
+        SimulatedMachine added = cluster.addMachine();
+        added.start();
+        scenario.scheduler.runFor(5000);
+        scenario.waitUntilSettled();
+        scenario.moveMailbox(MAILBOX, added);
+        scenario.sendMessages(stream, 1);
+        waitUntilAcknowledged();
+        assertThat(listSequences()).containsExactly(1L, 2L);
+    }
+
+    @Test
     void restartOfAllMachinesReplacesTheLease() {
         Worker worker = new Worker(Role.OPERATOR);
         List<LeasedMessage> stale = worker.pollMessages();
