@@ -17,9 +17,6 @@ final class InputQueries {
     /** A query that is later than its retry by this plus twice the delay begins a new wait. */
     private static final int MAX_RETRY_SLACK_MS = 20;
 
-    /** Each stage of a chain waits for the retries of all stages before it, so a delay that doubled would multiply a stall. */
-    private static final int RELAY_BACKOFF_DIVISOR = 4;
-
     private final Leadership leadership;
     private final TimeSettings settings;
     private final Consumer<Mailbox> listener;
@@ -58,9 +55,8 @@ final class InputQueries {
     /** An input that does not advance is asked ever less often, unless {@code expectedWaitMs} is known and not 0. */
     void finishQuery(Mailbox mailbox, InputProgress progress, boolean hasAdvanced, long expectedWaitMs) {
         progress.awaitsAnswer = false;
-        int stepMs = progress.answer == null ? progress.retryDelayMs : progress.retryDelayMs / RELAY_BACKOFF_DIVISOR;
         progress.retryDelayMs =
-                hasAdvanced ? 0 : Math.min(progress.retryDelayMs + Math.max(1, stepMs), settings.maxQueryIntervalMs());
+                hasAdvanced ? 0 : Math.clamp(2L * progress.retryDelayMs, 1, settings.maxQueryIntervalMs());
         long delayMs = Math.max(
                 expectedWaitMs == 0 ? progress.retryDelayMs : Math.min(expectedWaitMs, settings.maxQueryIntervalMs()),
                 mailbox.channels.asList().size() / settings.queriesPerMs());
