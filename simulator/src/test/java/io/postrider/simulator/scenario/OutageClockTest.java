@@ -17,6 +17,7 @@ import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,36 @@ class OutageClockTest {
         assertThat(countExpirationsBefore(message)).isZero();
         scheduler.runFor(3500);
         assertThat(invocations).anyMatch(invocation -> invocation.handler() == Handler.TIMER);
+    }
+
+    @Test
+    void fullStageOfANewSenderDrainsAfterTheToleranceHasDecreased() {
+        scenario.cluster.await(scenario.operator.setLimits(Map.of("maxBacklogBytes", 2000L)));
+        SendStream device = startDevice(run -> {
+            ReceivedMessage received = run.getInvocation().message();
+            if (received != null && received.offset() == 0) {
+                run.emitEffect(new Effect.SetTimer("long", 60_000, false));
+            } else if (received != null && received.offset() == 1) {
+                // Reduces the tolerance from 1,000 to 50 ms, after the leader has raised the limit.
+                run.setDurationMs(400);
+                run.emitEffect(new Effect.SetTimer("short", 500, false));
+            }
+        });
+        SendStream newSender = scenario.openSender(null).getStream("rig");
+        scenario.sendMessages(device, 1);
+        dropsDeviceRequest = _ -> true;
+
+        // The wall clock's lead makes the new channel provisional.
+        scenario.cluster.getMachines().forEach(machine -> machine.getHost().setWallClockOffsetMs(60_000));
+        for (int index = 0; index < 4; index++) {
+            newSender.sendMessage(1200);
+        }
+        scheduler.runFor(800);
+        assertThat(newSender.getUnansweredCount()).isPositive();
+        dropsDeviceRequest = _ -> false;
+        scheduler.runFor(10_000);
+
+        assertThat(newSender.messages).allMatch(message -> message.acceptance != null);
     }
 
     private SendStream startDevice(Consumer<Run> behavior) {

@@ -214,10 +214,15 @@ public final class StageDriver {
     private void raiseLimit(Merge merge, Frontier frontier) {
         Mailbox mailbox = merge.mailbox;
         long limitMs = frontier.timeMs + mailbox.getToleranceMs();
-        if ((frontier.timeMs <= 0 && mailbox.stage == null) || limitMs <= mailbox.getExpectedLimitMs()) {
+        // After the tolerance has decreased, the limit that confirms provisional channels need not exceed the last one.
+        boolean confirmsChannels = mailbox.stage != null
+                && mailbox.provisionalSinceMs != 0
+                && frontier.timeMs >= mailbox.provisionalSinceMs;
+        if ((frontier.timeMs <= 0 && mailbox.stage == null)
+                || (limitMs <= mailbox.getExpectedLimitMs() && !confirmsChannels)) {
             return;
         }
-        mailbox.proposedLimitMs = limitMs;
+        mailbox.proposedLimitMs = Math.max(mailbox.proposedLimitMs, limitMs);
         Command command = new Command.RaiseLimit(mailbox.id, limitMs, frontier.mark);
         if (mailbox.stage == null) {
             leadership.proposeLazily(command);
