@@ -45,3 +45,13 @@ Trusting any client's lead would let one device move the timers of all others.
 The first version forced an alignment for every run of such a mailbox, and read a stamp at position -1 in a run without one. Replicas diverged in 12 of about 700 seeds.
 
 Seeds 77140465 and 77140552 failed with "is not delivered" on an experimental build. They were not replayed, so they may have another cause.
+
+## A provisional channel was never confirmed
+
+Seed 9401004 on 723e1402 violated P5: a sender got `BACKLOG_FULL` for 300 s. A limit confirms provisional channels if it is a tolerance past `provisionalSinceMs`, here 1,624.
+
+1. The leader raised the limit to 1,644, from a frontier of 1,608 and a tolerance of 36 ms. A released message then set a short timer, which reduced the tolerance to 20 ms.
+2. The frontier reached 1,624. The confirming limit was 1,644 again, and `StageDriver` proposed only higher ones.
+3. The stage was full (`maxBacklogBytes` of 991), so the sender's next message was refused, and its promise held the frontier.
+
+The leader now proposes a confirming limit even if it is not higher. The seed passes with that change alone. `OutageClockTest` has the case, which fails without it.
