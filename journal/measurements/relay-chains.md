@@ -1,13 +1,13 @@
 # The latency of chains with timers
 
-Chains were the worst [shapes](workload-shapes.md). The goal is a p50 of 15 ms per hop. **The changes below save about a fifth in the simulator, and no gain is shown on real processes.**
+Chains were the worst [shapes](workload-shapes.md). The goal is a p50 of 15 ms per hop. **The changes below save 7 to 23% in the simulator. A gain on real processes is not established.**
 
 ## Causes
 
 | Cause | Evidence | State |
 |---|---|---|
 | A relay answers at once, and asked its inputs only for the target of that query. So each renewal first gave an insufficient answer. | In the tree below, 53% of the second level's answers and 80% of the third's | It asks up to a tolerance W ahead. |
-| The delay between queries doubled at each stage, which multiplied a stall. | A pause of 100 ms gave the chain below a p99 of 189 ms. | It grows by a quarter for relays. |
+| The delay between queries doubles at each stage, which multiplies a stall. | A pause of 100 ms gave the chain below a p99 of 189 ms. | Open. A slower backoff was removed again; see below. |
 | A scan read the clock up to four times for each channel. | Scans had 24% of the Java samples of seed 89997728. | 21% |
 | Each request sorted the followers in a stream. | 3% of the samples of seed 89997733 | An array |
 | A message needs a recent promise of **every idle mailbox upstream**, and each is a query. | 35 queries per message in the tree. Timers and operations had 55% of the samples of seed 89997733. | Open. Its 14,100 first relays at W = 42 ms would need about 300,000 queries a second. |
@@ -34,17 +34,21 @@ Each figure is the p50 in milliseconds at the last handler, in one run of 5 s.
 | A relay keeps asking until it has reached the target | | 184 | No gain |
 | No backoff | | 186 | We expected most of the delay here. It matters only after a stall. |
 
-With a latency of 1 ms and one machine paused for 100 ms in every 900, the chain's p99 fell from 189 to 159 ms with the slower backoff, and to 152 with both changes. The tree's stayed at 178 with the slower backoff.
+The final code has 43 and 172 ms.
+
+With a latency of 1 ms and one machine paused for 100 ms in every 900, the chain's p99 fell from 189 to 159 ms with a backoff that grew by a quarter. The tree's stayed at 178.
+That backoff was removed: it polls an overloaded relay more often, and seed 89997728 was no faster with it. Its warm-up had a p99 of 2.5 to 11 s, against 1.1 to 2.7 s and one run of 42 s before.
 
 ## Real processes
 
-Three one-core nodes and the generator shared three cores, for 15 s after 25 s. Other jobs used those cores during the starred runs, so the table decides nothing.
+Three one-core nodes and the generator shared three cores, for 15 s after 25 s. The host was busy with other jobs, most of all during the starred runs, so the table decides nothing.
+All later runs still had the slower backoff.
 
 | Seed and changes | Messages/s | p50/p99 ms before | After |
 |---|--:|---|---|
 | 89997729 | 275 | 62/246, 76/599, 65/185 | 40/160 |
-| 89997733 with 1,000 mailboxes and 4 sources, without moves and reconnections | 500 | 57/126, 49/160, 326/450* | 96/301*, 126/343* |
-| 89997728 without moves | 8,000 | 319/558, 255/454, not sustained* | Not sustained*, 377/1,146*, 314/667* |
+| 89997733 with 1,000 mailboxes and 4 sources, without moves and reconnections | 500 | 57/126, 49/160, 42/120, 326/450* | 35/105, 96/301*, 126/343* |
+| 89997728 without moves | 8,000 | 319/558, 255/454, 211/362, twice not sustained* | 261/602, 420/1,002, 377/1,146*, 314/667*, 367/935*, not sustained* |
 
 ## Next
 
