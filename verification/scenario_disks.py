@@ -143,6 +143,18 @@ class LostCreationScenario(DataLossTestCase):
 
 
 class DataLossScenario(DataLossTestCase):
+    def find_stale_replica(self):
+        """Returns the machine with the third replica of the lost site's shards, the other machine of its site, and
+        the names of those shards' mailboxes."""
+        mailboxes = self.run_script("listMailboxes()")
+        machines = {mailbox["name"]: {replica["machine"] for replica in mailbox["replicas"]} for mailbox in mailboxes}
+        next_site = {"machine-1", "machine-4"}
+        names = [name for name in machines if machines[name] > {*self.LOST_MACHINES} and machines[name] & next_site]
+        self.assertGreaterEqual(len(names), 10)
+        (stale_machine,) = {machine for name in names for machine in machines[name] & next_site}
+        (intact_machine,) = next_site - {stale_machine}
+        return stale_machine, intact_machine, names
+
     def assert_serves_again(self, message_count):
         self.assert_counted("box/*", message_count)
         self.run_script("moveMailbox(names, { machine: 'machine-1' }); sendNumbered(names, 10)")
@@ -160,9 +172,10 @@ class DataLossScenario(DataLossTestCase):
         self.assert_serves_again(100)
 
     def test_names_can_be_used_again_after_a_stale_replica_lost_moves(self):
-        self.cluster.stop_machines(["machine-1"])
+        stale_machine, intact_machine, _ = self.find_stale_replica()
+        self.cluster.stop_machines([stale_machine])
         self.run_script("moveMailbox(names.slice(0, 50), { machine: 'machine-0' })")
-        self.run_script("moveMailbox(names.slice(50), { machine: 'machine-4' }); sendNumbered(names, 10)")
+        self.run_script(f"moveMailbox(names.slice(50), {{ machine: '{intact_machine}' }}); sendNumbered(names, 10)")
         self.cluster.erase_disks(self.LOST_MACHINES)
         self.addCleanup(self.cluster.start_nodes().wait)
         self.run_script("sleep(10_000)")
@@ -173,25 +186,20 @@ class DataLossScenario(DataLossTestCase):
         self.assert_serves_again(10)
 
     def test_each_name_keeps_one_copy_after_a_stale_replica_lost_departures(self):
-        stale_names = [
-            mailbox["name"]
-            for mailbox in self.run_script("listMailboxes()")
-            if {replica["machine"] for replica in mailbox["replicas"]} == {*self.LOST_MACHINES, "machine-1"}
-        ]
-        self.assertGreaterEqual(len(stale_names), 10)
-        # The arrival on machine-4 survives. The arrival on machine-0 is lost together with the departure.
+        stale_machine, intact_machine, stale_names = self.find_stale_replica()
+        # The arrival on intact_machine survives. The arrival on machine-0 is lost together with the departure.
         departed_names, reverted_names = stale_names[::2], stale_names[1::2]
-        # A stopped machine-1 would be replaced after 5 s, and its successors would have the moves.
+        # A stopped stale_machine would be replaced after 5 s, and its successors would have the moves.
         self.cluster.signal_machines(self.cluster.machines, signal.SIGSTOP)
-        backup = shutil.copytree(self.cluster.directory / "machine-1/node-0", self.directory / "backup")
+        backup = shutil.copytree(self.cluster.directory / stale_machine / "node-0", self.directory / "backup")
         self.cluster.signal_machines(self.cluster.machines, signal.SIGCONT)
-        self.run_script(f"moveMailbox({departed_names}, {{ machine: 'machine-4' }})")
+        self.run_script(f"moveMailbox({departed_names}, {{ machine: '{intact_machine}' }})")
         self.run_script(f"moveMailbox({reverted_names}, {{ machine: 'machine-3' }})")
         self.run_script(f"moveMailbox({reverted_names}, {{ machine: 'machine-0' }}); sendNumbered(names, 10)")
         self.run_script("sleep(2000)")
         self.assert_healthy()
-        self.cluster.erase_disks([*self.LOST_MACHINES, "machine-1"])
-        backup.rename(self.cluster.directory / "machine-1/node-0")
+        self.cluster.erase_disks([*self.LOST_MACHINES, stale_machine])
+        backup.rename(self.cluster.directory / stale_machine / "node-0")
         self.addCleanup(self.cluster.start_nodes().wait)
         self.run_script("sleep(10_000)")
         self.recover_cluster()
