@@ -27,7 +27,9 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Fan-in at the directory and the seeds](design/directory-relays.md)
 - [Divisible load](design/divisible-load.md)
 - [Pacing at full load](design/entry-pacing.md)
+- [Exclusive subscriptions](design/exclusive-subscriptions.md)
 - [Failover time](design/failover-time.md)
+- [Sharing a core between backlogs and other work](design/fair-queue.md)
 - [Dead letters and replacements that do not wait](design/faulty-groups.md)
 - [Format 2](design/format-2.md)
 - [Cluster formation](design/formation.md)
@@ -78,7 +80,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A hot mailbox with state for each sender](design/partial-pages.md)
 - [Followers that store without applying (rejected)](design/passive-followers.md)
 - [Replica placement and repair](design/placement.md)
-- [Commits by replay work](design/postponed-commits.md)
+- [Commits by replay work (rejected twice)](design/postponed-commits.md)
 - [Predicted messages](design/predicted-messages.md)
 - [Pushed outputs](design/pushed-outputs.md)
 - [Raft library or a core of our own](design/raft-library.md)
@@ -123,6 +125,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Creations with their own params](measurements/creations-with-params.md)
 - [Faults on one-core machines](measurements/faults-on-small-machines.md)
 - [The campaign in four regions](measurements/four-regions.md)
+- [Independent check of replay, the agent, templates and sinks](measurements/independent-check-of-history-and-devices.md)
 - [Independent check](measurements/independent-check.md)
 - [Latency of the campaign with timers on one large machine](measurements/large-machine-latency.md)
 - [The floor of the main job's latency](measurements/latency-floor.md)
@@ -132,6 +135,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Peak throughput and overload](measurements/peak-throughput.md)
 - [Why `peer` became slower](measurements/peer-throughput.md)
 - [Performance up to release 0.4.0](measurements/performance-0.4.0.md)
+- [The latency of chains with timers](measurements/relay-chains.md)
 - [Resident memory under churn](measurements/resident-memory.md)
 - [Bottlenecks of a mass start](measurements/scale-bottlenecks.md)
 - [One-core machines, large clusters and a WAN](measurements/scale-machines.md)
@@ -152,6 +156,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 
 - [A Java poll whose `get` timed out lost its page](bugs/abandoned-poll.md)
 - [K22, K44, K45, K47, K48, K71: Holes in access control](bugs/access-limits.md)
+- [An agent's downtime raised a false alarm behind a relay](bugs/block-in-a-first-upload.md)
 - [N132: A blocked Python `flush` raised a false alarm for another sender](bugs/blocked-python-thread.md)
 - [Outcome of each bug](bugs/bug-outcomes.md)
 - [A cancelled `close` discarded messages without a report](bugs/cancelled-close.md)
@@ -169,6 +174,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A client on busy cores hid its silences](bugs/false-stalls.md)
 - [N143: A field's arrow function has no name in handlers](bugs/field-function-name.md)
 - [A new client counted as dead](bugs/first-poll-after-first-message.md)
+- [The agent sent another device's log](bugs/followed-sibling-log.md)
 - [`send` refused the `$graph` that `tail --bodies` printed](bugs/graph-input.md)
 - [History was lost by one bad byte, or by a drain to small disks](bugs/history-damage-and-drain.md)
 - [`writeTextFile` ignored `{append: true}` and overwrote the file](bugs/ignored-arguments.md)
@@ -353,14 +359,19 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A wait threw although it was asked to report](bugs/paused-group-report.md)
 - [A postponed timer never expired](bugs/postponed-timer-lost.md)
 - [Python sends to a distant owner slowed down or never finished](bugs/python-distant-owner.md)
+- [A read by time omitted staged messages](bugs/read-by-time.md)
 - [Positions that outlive their state](bugs/reader-positions.md)
 - [`recover` skipped a shard whose leader had outlived its followers](bugs/recover-skipped-a-shard.md)
 - [The outcome of a refused call](bugs/refusal-outcome.md)
 - [New messages hid repeated sends at a recovered relay](bugs/relay-hides-repeats.md)
+- [A replay behind a relay did not end, and recorded a live alarm](bugs/replay-behind-a-relay.md)
+- [A forced detach passed a partial replay for a whole one](bugs/replay-forced-detach.md)
+- [A replayed watchdog expired after a message without a send time](bugs/replayed-timer-base.md)
 - [Sends stalled for 10 s where a mailbox with timers replies](bugs/reply-cycle-stall.md)
 - [A restore went unnoticed if the clock was behind the backup](bugs/restore-with-a-slow-clock.md)
 - [Timers ignored an HTTP device that used its `clientId` again](bugs/reused-client-id.md)
 - [N144: A commit failed when it reused the id of a page that it had deleted](bugs/reused-page-id.md)
+- [The agent sent a rotated file twice](bugs/rotation-during-a-listing.md)
 - [A second delete of 0.4.0 hung the upgrade](bugs/second-delete-of-format-1.md)
 - [`sendMessage` bypassed a new `allowSender` veto](bugs/send-message-veto.md)
 - [The first send to a recovered mailbox became a dead letter](bugs/send-to-recovered-destination.md)
