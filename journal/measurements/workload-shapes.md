@@ -138,4 +138,14 @@ Commit 9b3a4307 was **not exact in four shapes, and three more had not ended whe
 | Outputs had not arrived at the check | 17 |
 | Unfinished | 20, 25, 33 |
 
-The next question: are those seven exact once a [lost timer](../bugs/logical-time-random-seeds.md) is fixed, and what do the fresh seeds 116553018 to 116553037 give?
+The next question: are those seven exact once a [lost timer](../bugs/postponed-timer-lost.md) is fixed, and what do the fresh seeds 116553018 to 116553037 give?
+
+At 9b92436d **all 27 were exact, but only 5 of the 20 fresh shapes were within 150 ms, and 5 were not sustained.** The worst p99 was 31,719 ms. No other build ran these seeds.
+
+| Result | Fresh seeds, less 116553000, with the p99 in ms. A star marks machines that shared their CPUs. |
+|---|---|
+| Within 150 | 22 (69), 28 (23), 31 (36), 32* (134), 35* (96) |
+| Above 150 | 20* (321), 21 (476), 23* (535), 24* (165), 26* (1,253), 27 (165), 29* (156), 34* (233), 36* (360), 37 (985) |
+| Not sustained | 18 (1,202), 19* (29,917), 25* (28,082), 30* (31,719), 33* (5,546) |
+
+The earlier seven gave 530, 405*, 24,658, 83,755*, 115, 217 and 5,210* in the order of their seeds, and three of them were not sustained. [Chains of relays](relay-chains.md) has the causes that were found.
