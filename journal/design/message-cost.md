@@ -63,7 +63,7 @@ a result item for a repeated watchdog, and a compiled encoder for briefcases. On
 
 ## Against release 0.6.0
 
-Three alternating runs on 32 cores, all exact. The host delayed all but the last. **`5d3b05c0` still postponed commits**, and the product without that was not measured here.
+Three alternating runs on 32 cores, all exact. The host delayed all but the last. **`5d3b05c0` still postponed commits**, and the next section measures the product without that.
 
 ```sh
 bin/postrider bench campaign --warm-up-seconds 25 --duration-seconds 15
@@ -81,6 +81,42 @@ bin/postrider bench peer --server-cpus 0-11 --generator-cpus 12-23 --rate 700000
 
 `peer` has not improved, and Kafka Streams was not run. Without watchdogs, one run of the campaign took 5,092 ns against 6,127, so **they still add 20%**. At fixed pacing they
 doubled the worker's wake-ups before `TimerBatching`. The rest is spread over a briefcase with 13 fields instead of 4, stamps, timer changes in commits, and ticks.
+
+## Without postponed commits
+
+What does a message cost after their removal, and is a kill still slower than in 0.6.0? Three alternating runs on 32 cores each had the campaign above and then this kill:
+
+```sh
+timeout 100 bin/postrider bench failover --faults kill --rate 2000000 --warm-up-seconds 20 --duration-seconds 8
+```
+
+**The host delayed every run**, the first pair most. All six campaigns and the three kills that finished were exact.
+
+| Figure | `47bc3f33` | `df5aae54` |
+|---|---|---|
+| Virtual CPUs' wait for the host, campaign and kill together, s | 1,256, 250, 305 | 1,027, 270, 307 |
+| Campaign: server CPU time per message, ns | 7,400, 8,100, 8,167 | 9,039, 7,999, 7,203 |
+| Of which event loops | 4,124, 4,240, 4,663 | not recorded, 4,442, 4,313 |
+| Workers | 2,312, 2,453, 2,659 | 1,197, 1,065, 1,804 |
+| Rate sustained | yes, no, yes | **no, no**, yes |
+| Handled messages/s, in thousands | 1,998, 1,965, 2,007 | 1,640, 1,995, 2,066 |
+| p50, ms | 30, 89, 95 | 6,296, 1,992, 65 |
+| p99, ms | 92, 839, 206 | **17,089, 15,794, 1,204** |
+| p99 while moving, ms | 95, 1,127, 253 | **18,334, 18,612, 3,863** |
+| Peak resident memory, MiB | 12,988, 13,776, 15,255 | 17,199, 18,796, 14,929 |
+| Kill: acknowledgements resume, ms | timeout, 560, 681 | timeout, 657, timeout |
+| Highest output latency, ms | timeout, 2,204, 2,221 | timeout, **11,520**, timeout |
+| Catch-up, s | timeout, 4.2, 3.5 | timeout, **49.2**, timeout |
+
+A timeout is a run that the limit of 100 s ended before its report. That limit was too short; the earlier comparison allowed 150 s. In their last seconds, these runs had
+a p99 of 33 s for `47bc3f33`, and of 8 to 11 s and 4 to 7 s for `df5aae54`.
+
+- **No gain in CPU time is shown.** The medians are 8.0 us against 8.1. The only pair in which both sustained the rate had 7.2 against 8.2. The other two runs of `df5aae54` measure overload.
+- **The tail latency was worse in every pair**, by a factor of 6 or more, with similar waits for the host. `5d3b05c0` had shown no such regression.
+- **The kill is undecided.** The one outage is within 0.6.0's range, which itself rose from 332 to 423 ms on the earlier host. Recovery after it was much slower.
+
+The cause was not found. The suspects are the host's contention, the removal itself, and the other changes among the 36 commits since `5d3b05c0`, such as those to
+fair queueing (`e1801dce`) and to departures from saturated machines (`cb06f032`). The next comparison should be `d586bd79`, the removal, against its parent on an uncontended host.
 
 ## The main job on 100 machines
 
@@ -101,7 +137,7 @@ The mean machine has room. The tail comes from twelve machines at 95 to 100%, fr
 
 ## What stands in the way
 
-The lowest figures on 32 cores were 6.1 us, and 5.1 without watchdogs, both with postponed commits. From a profile of such a build:
+The lowest figures on 32 cores were 6.1 us, and 5.1 without watchdogs, both with postponed commits. Without them, the lowest was 7.2 us, on a contended host. From a profile of such a build:
 
 - The kernel takes 950 ns, for 230 entries a second on each shard and their frames. Freed CPU time became 20% more entries.
 - Finding and prefetching mailboxes, groups and briefcases takes about 500 ns. A run is looked up four times: for the prediction, and on three replicas.

@@ -59,6 +59,7 @@ Pages are compacted after four sweeps instead of two, unless their memory is sca
 So the first trial's suspicion was right: on one core, a failover takes about 13 ms longer, and its outputs 35 ms. That is why the threshold is 8,192, twice the groups of a shard when the main job runs on 100 machines.
 
 **It costs memory.** One uncommitted message keeps its page, so the peak resident memory of the campaign on 32 cores rose from 13 to 17 GiB.
+After the removal, it was 14.6 GiB in a run that sustained its rate, and 16.8 and 18.4 GiB in two that did not.
 
 On that machine, in three alternating runs of `bench failover --faults kill --rate 2000000 --warm-up-seconds 20 --duration-seconds 8`, all exact:
 
@@ -67,8 +68,11 @@ On that machine, in three alternating runs of `bench failover --faults kill --ra
 | Acknowledgements resume | 376, 423, 332 | 688, 690, 879 |
 | Highest output latency | 897, 1,302, 959 | 2,643, 2,021, 2,570 |
 
-**The postponement was removed**, because a failover matters more than at most 13% of the CPU time. The two commits differ in much else, and the kill was not
-measured again, so it is the suspect and not the proven cause. A design that could keep both would log the offset up to which runs had no effect, and repeat those runs only when their group is next needed.
+**The postponement was removed**, because a failover matters more than at most 13% of the CPU time. The two commits differ in much else, and
+**[a measurement after the removal](message-cost.md#without-postponed-commits) did not confirm it as the cause.** On a contended host, acknowledgements resumed after 657 ms in the one run
+of three that finished, against 560 and 681 ms for 0.6.0. The highest output latency was 11,520 ms against 2,204 and 2,221, so a slower recovery also occurs without the postponement.
+
+A design that could keep both would log the offset up to which runs had no effect, and repeat those runs only when their group is next needed.
 
 ## What else the first profile showed
 
