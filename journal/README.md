@@ -232,6 +232,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The availability check blamed the cluster for its own clients' start-up](bugs/k77-availability-check.md)
 - [A suspended relay raised a false alarm](bugs/k8-suspended-relay.md)
 - [Timers did not wait for an idle relay](bugs/k9-idle-relay.md)
+- [A large result can halt a node](bugs/large-result-halts-a-node.md)
 - [A dead instance fenced its successor](bugs/late-provisional-open.md)
 - [`safeParse` of zod 4 failed in handlers](bugs/lazy-prototypes.md)
 - [Open limits of deletes, retention and reruns](bugs/lifecycle-limits.md)
