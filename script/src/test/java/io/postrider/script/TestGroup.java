@@ -7,7 +7,7 @@ import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.core.mailbox.Briefcase;
+import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupCode;

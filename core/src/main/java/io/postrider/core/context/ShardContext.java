@@ -1,11 +1,11 @@
 package io.postrider.core.context;
 
 import io.postrider.core.handler.HandlerEngine;
-import io.postrider.core.history.HistoryArchive;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.core.policy.NodeLimits;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.core.policy.RequestValidator;
+import io.postrider.core.shard.history.state.HistoryArchive;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.runtime.EventLoop;

@@ -6,7 +6,7 @@ import io.postrider.core.heap.HeapCharge;
 import io.postrider.core.log.DigestTimer;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.log.StateSampler;
-import io.postrider.core.state.Failures;
+import io.postrider.core.shard.lifecycle.apply.Failures;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.ReplicatedLog;

@@ -1,5 +1,8 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.shard.inbox.state.DigestHistory;
+import io.postrider.core.shard.inbox.state.SequenceClaims;
+import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ClientId;

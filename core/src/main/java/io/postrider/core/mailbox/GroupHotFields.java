@@ -1,6 +1,8 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.shard.replay.state.Replay;
+import io.postrider.core.shard.timer.state.LiveTimers;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.HandlerError;
 import java.util.NavigableMap;

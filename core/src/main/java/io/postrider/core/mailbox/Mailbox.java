@@ -1,7 +1,19 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.core.history.HistorySource;
-import io.postrider.core.history.RetainedHistory;
+import io.postrider.core.collection.ImmutableLists;
+import io.postrider.core.shard.group.state.Diagnostics;
+import io.postrider.core.shard.history.state.HistorySource;
+import io.postrider.core.shard.history.state.RetainedHistory;
+import io.postrider.core.shard.inbox.state.Event;
+import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.operation.state.RequestLog;
+import io.postrider.core.shard.outbox.state.Route;
+import io.postrider.core.shard.subscription.state.ReaderOffsets;
+import io.postrider.core.shard.subscription.state.Subscription;
+import io.postrider.core.shard.timer.state.Stage;
+import io.postrider.core.shard.timer.state.StagedEvent;
+import io.postrider.core.shard.timer.state.TimerHold;
+import io.postrider.core.shard.timer.state.TimerUsage;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;

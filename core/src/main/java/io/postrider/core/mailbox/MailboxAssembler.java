@@ -1,7 +1,13 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.core.history.RetainedHistory;
+import io.postrider.core.shard.group.state.Diagnostics;
+import io.postrider.core.shard.history.state.RetainedHistory;
+import io.postrider.core.shard.operation.state.RequestLog;
+import io.postrider.core.shard.outbox.state.OutboxEntry;
+import io.postrider.core.shard.outbox.state.Route;
+import io.postrider.core.shard.replay.state.Replay;
+import io.postrider.core.shard.subscription.state.ReaderOffsets;
 import io.postrider.protocol.model.GroupCode;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,6 +1,8 @@
 package io.postrider.core.mailbox;
 
-import io.postrider.core.history.RetainedHistory;
+import io.postrider.core.shard.history.state.RetainedHistory;
+import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.timer.state.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated times of a mailbox. They are on its own clock, which travels with it. See journal/design/logical-time.md. */

@@ -2,6 +2,8 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.log.StateSampler;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.outbox.state.Route;
 import io.postrider.protocol.model.DeadLetter;
 import java.util.AbstractList;
 import java.util.Arrays;

@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.inbox.state.MessageStore;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.timer.state.TimerHold;
 import org.jspecify.annotations.Nullable;
 
 /** The unreplicated fields that most messages do not use. Here they follow the cache lines of {@link MailboxHotFields}. */

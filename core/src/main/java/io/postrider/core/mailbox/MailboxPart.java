@@ -1,7 +1,20 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.core.history.RetainedHistory;
+import io.postrider.core.shard.group.state.DetachFailure;
+import io.postrider.core.shard.group.state.Diagnostics;
+import io.postrider.core.shard.history.state.RetainedHistory;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.operation.state.RequestLog;
+import io.postrider.core.shard.outbox.state.OutboxEntry;
+import io.postrider.core.shard.outbox.state.Route;
+import io.postrider.core.shard.replay.state.Replay;
+import io.postrider.core.shard.subscription.state.Subscription;
+import io.postrider.core.shard.timer.state.RunTime;
+import io.postrider.core.shard.timer.state.StagedEvent;
+import io.postrider.core.shard.timer.state.Timer;
+import io.postrider.core.shard.timer.state.TimerHold;
+import io.postrider.core.shard.timer.state.TimerUsage;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
@@ -77,7 +90,12 @@ public sealed interface MailboxPart {
     record RemovedChannels(List<Integer> channelIds) implements MailboxPart {}
 
     @Tag(5)
-    record Events(long firstOffset, long nextOffset, Slice records) implements MailboxPart {}
+    record Events(long firstOffset, long nextOffset, Slice records) implements MailboxPart {
+        public static Events readEvents(Inbox inbox, long fromOffset, int maxBytes) {
+            Inbox.CopiedEvents events = inbox.readEvents(fromOffset, maxBytes);
+            return new Events(fromOffset, events.nextOffset(), events.records());
+        }
+    }
 
     @Tag(6)
     record Requests(List<RequestLog.Entry> entries) implements MailboxPart {}

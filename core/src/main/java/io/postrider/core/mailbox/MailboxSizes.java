@@ -1,5 +1,7 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.shard.group.state.Briefcase;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Webhook;

@@ -2,6 +2,13 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.MailboxPart.DefinitionReference;
+import io.postrider.core.shard.group.state.Briefcase;
+import io.postrider.core.shard.group.state.Diagnostics;
+import io.postrider.core.shard.operation.state.RequestLog;
+import io.postrider.core.shard.outbox.state.OutboxEntry;
+import io.postrider.core.shard.outbox.state.Route;
+import io.postrider.core.shard.timer.state.CommittedTimers;
+import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.rpc.Failure;

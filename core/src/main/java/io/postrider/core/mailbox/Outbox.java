@@ -1,6 +1,12 @@
 package io.postrider.core.mailbox;
 
+import io.postrider.core.collection.ImmutableLists;
 import io.postrider.core.handler.Effect;
+import io.postrider.core.shard.outbox.state.EffectOrder;
+import io.postrider.core.shard.outbox.state.OutboxEntry;
+import io.postrider.core.shard.outbox.state.RepeatCounts;
+import io.postrider.core.shard.outbox.state.Route;
+import io.postrider.core.shard.outbox.state.RunningControl;
 import io.postrider.protocol.model.RequestId;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;

@@ -1,6 +1,8 @@
 package io.postrider.core.mailbox;
 
 import io.postrider.core.handler.WorkBatch;
+import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.timer.state.LiveTimers;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.rpc.MessageRun;
 import java.util.Collection;

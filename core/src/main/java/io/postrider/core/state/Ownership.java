@@ -41,7 +41,8 @@ public final class Ownership {
     }
 
     /** Returns whether the sender name of {@code channel} passes to the owner of {@code requested}. */
-    static boolean mayTakeName(Channel channel, SenderIdentity requested, @Nullable List<Long> forgedGenerations) {
+    public static boolean mayTakeName(
+            Channel channel, SenderIdentity requested, @Nullable List<Long> forgedGenerations) {
         SenderIdentity current = channel.sender.identity();
         if (forgedGenerations != null && isContested(current, requested)) {
             return forgedGenerations.contains(current.getOrderedGeneration());
@@ -60,7 +61,7 @@ public final class Ownership {
                         && older.owner().equals(Principal.OPERATOR_NAME));
     }
 
-    static boolean hasHigherRank(SenderIdentity first, SenderIdentity second) {
+    public static boolean hasHigherRank(SenderIdentity first, SenderIdentity second) {
         return getRank(first.owner()) > getRank(second.owner());
     }
 
@@ -70,17 +71,17 @@ public final class Ownership {
     }
 
     /** What the shared token owns is open to all, so that a device can change to a token of its own. */
-    static @Nullable Failure checkAccess(String kind, String name, String owner, String caller) {
+    public static @Nullable Failure checkAccess(String kind, String name, String owner, String caller) {
         return isOperator(caller) || owner.isEmpty() || owner.equals(caller) || owner.equals(DeviceToken.SHARED.name())
                 ? null
                 : createRefusal(kind, name, owner, caller);
     }
 
-    static boolean isOperator(String caller) {
+    public static boolean isOperator(String caller) {
         return caller.isEmpty() || caller.equals(Principal.OPERATOR_NAME);
     }
 
-    static Failure createRefusal(String kind, String name, String owner, String caller) {
+    public static Failure createRefusal(String kind, String name, String owner, String caller) {
         return new Failure(
                 ErrorCode.UNAUTHORIZED, kind + " '" + name + "' belongs to '" + owner + "', not to '" + caller + "'");
     }

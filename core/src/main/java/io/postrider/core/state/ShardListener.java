@@ -2,8 +2,11 @@ package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Route;
-import io.postrider.core.mailbox.StagedEvent;
+import io.postrider.core.shard.move.state.Departure;
+import io.postrider.core.shard.move.state.Reservation;
+import io.postrider.core.shard.outbox.state.ChannelClosure;
+import io.postrider.core.shard.outbox.state.Route;
+import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.protocol.rpc.DirectoryRequest;
 
 /** Tells the leader what applied commands changed. Listeners must not change the replicated state. */

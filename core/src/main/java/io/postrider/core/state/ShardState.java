@@ -2,12 +2,18 @@ package io.postrider.core.state;
 
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
-import io.postrider.core.history.ShardHistory;
 import io.postrider.core.mailbox.HeapAccount;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.MessageStore;
-import io.postrider.core.mailbox.Route;
+import io.postrider.core.shard.history.state.ShardHistory;
+import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.lifecycle.state.DeletionNotice;
+import io.postrider.core.shard.move.state.Departure;
+import io.postrider.core.shard.move.state.Reservation;
+import io.postrider.core.shard.outbox.state.ChannelClosure;
+import io.postrider.core.shard.outbox.state.Route;
+import io.postrider.core.shard.recovery.state.RecoveryState;
+import io.postrider.core.shard.recovery.state.SuspendedCopy;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.Limits;
@@ -51,17 +57,16 @@ public final class ShardState {
     public final Set<ChannelClosure> closures = new LinkedHashSet<>();
     public final RecoveryState recovery = new RecoveryState();
     public final ShardHistory history;
-    final ReplayApplier replays = new ReplayApplier(this);
+    private final LifecycleRules lifecycle;
     public ShardListener listener = ShardListener.NONE;
 
     public final long[] lastInstalledIds = new long[ShardIds.FIRST_DATA_SHARD];
-    Limits limits = Limits.DEFAULT;
-    long limitsVersion;
+    public Limits limits = Limits.DEFAULT;
+    public long limitsVersion;
 
-    @Nullable
-    NodeInfo owner;
+    public @Nullable NodeInfo owner;
 
-    long lastReservationId;
+    public long lastReservationId;
 
     /** The latest forced recovery that the mailboxes have accounted for. */
     public int recoveryCount;
@@ -72,9 +77,9 @@ public final class ShardState {
     public long clockMs;
 
     /** Whether the entry that is being applied has format 1. */
-    boolean isFormat1Entry;
+    public boolean isFormat1Entry;
 
-    int formatVersion;
+    public int formatVersion;
 
     int snapshotNumber;
 
@@ -88,11 +93,12 @@ public final class ShardState {
     // A cache of recent departures. It affects only how quickly a sender finds a mailbox.
     private final Long2ObjectLinkedOpenHashMap<MailboxLocation> hints = new Long2ObjectLinkedOpenHashMap<>();
 
-    public ShardState(int shardId, MessageStore store) {
+    public ShardState(int shardId, MessageStore store, Function<ShardState, LifecycleRules> lifecycleFactory) {
         this.shardId = shardId;
         this.store = store;
         history = new ShardHistory(shardId, () -> clockMs, this::getMailboxes);
         heap = new HeapAccount(store.getHeapBudget());
+        lifecycle = lifecycleFactory.apply(this);
     }
 
     /**
@@ -132,7 +138,8 @@ public final class ShardState {
         }
     }
 
-    void setUnnamedMailboxes(List<Long> mailboxIds) {
+    @ApplierOnly
+    public void setUnnamedMailboxes(List<Long> mailboxIds) {
         recovery.unnamedMailboxIds.clear();
         recovery.unnamedMailboxIds.addAll(mailboxIds);
         mailboxesByName = null;
@@ -198,7 +205,8 @@ public final class ShardState {
     }
 
     /** Also loads what {@link #prepareUpdate} will capture. */
-    void findAllForUpdate(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
+    @ApplierOnly
+    public void findAllForUpdate(long[] mailboxIds, int count, @Nullable Mailbox[] results) {
         findMailboxes(mailboxIds, count, results);
         if (openSnapshot != null) {
             openSnapshot.prefetchUncaptured(results, count);
@@ -206,25 +214,26 @@ public final class ShardState {
     }
 
     /** Every command obtains its mailbox here, so that an open snapshot can capture the mailbox before it changes. */
-    @Nullable
-    Mailbox findForUpdate(long mailboxId) {
+    @ApplierOnly
+    public @Nullable Mailbox findForUpdate(long mailboxId) {
         return prepareUpdate(mailboxes.get(mailboxId));
     }
 
     /** The second half of {@link #findForUpdate}, for a mailbox that has been looked up. */
-    @Nullable
-    Mailbox prepareUpdate(@Nullable Mailbox mailbox) {
+    @ApplierOnly
+    public @Nullable Mailbox prepareUpdate(@Nullable Mailbox mailbox) {
         if (openSnapshot != null && mailbox != null) {
             openSnapshot.captureMailbox(mailbox);
         }
         return mailbox;
     }
 
-    long[] copyMailboxIds() {
+    public long[] copyMailboxIds() {
         return mailboxes.keySet().toLongArray();
     }
 
-    void addMailbox(Mailbox mailbox) {
+    @ApplierOnly
+    public void addMailbox(Mailbox mailbox) {
         mailbox.snapshotNumber = snapshotNumber;
         mailboxes.put(mailbox.id, mailbox);
         indexName(mailbox);
@@ -234,7 +243,8 @@ public final class ShardState {
         listener.onMailboxAdded(mailbox);
     }
 
-    void removeMailbox(Mailbox mailbox) {
+    @ApplierOnly
+    public void removeMailbox(Mailbox mailbox) {
         mailboxes.remove(mailbox.id);
         if (mailboxesByName != null) {
             mailboxesByName.remove(mailbox.name, mailbox);
@@ -244,7 +254,8 @@ public final class ShardState {
         listener.onMailboxRemoved(mailbox);
     }
 
-    void addDeparture(Departure departure) {
+    @ApplierOnly
+    public void addDeparture(Departure departure) {
         departures.put(departure.getKey(), departure);
         hints.putAndMoveToLast(departure.mailbox().id, departure.getDestination());
         if (hints.size() > MAX_HINTS + departures.size()) {
@@ -254,15 +265,9 @@ public final class ShardState {
     }
 
     /** Ends a command's changes to a mailbox: releases consumed events and completes a deletion that has become due. */
-    void finishUpdate(Mailbox mailbox) {
-        if (mailbox.history != null) {
-            replays.advanceReplays(mailbox);
-        }
-        DeletionDrain.detachGroupsIfDrained(mailbox);
-        if (mailbox.deleting
-                && mailbox.groups.length == 0
-                && mailbox.getOutboxBytes() == 0
-                && (!mailbox.hasCheckedDeletion || DeletionRules.findObstacle(mailbox) == null)) {
+    @ApplierOnly
+    public void finishUpdate(Mailbox mailbox) {
+        if (lifecycle.applyDueTransitions(mailbox)) {
             deleteMailbox(mailbox);
         } else {
             mailbox.releaseConsumedEvents();
@@ -274,7 +279,8 @@ public final class ShardState {
         }
     }
 
-    void deleteMailbox(Mailbox mailbox) {
+    @ApplierOnly
+    public void deleteMailbox(Mailbox mailbox) {
         DirectoryRequest.NamedLocation deletion =
                 new DirectoryRequest.NamedLocation(mailbox.name, getLocation(mailbox));
         deletions.put(mailbox.id, deletion);
@@ -289,7 +295,8 @@ public final class ShardState {
     }
 
     /** Removes a route that has no entries. */
-    void removeRoute(Mailbox mailbox, Route route) {
+    @ApplierOnly
+    public void removeRoute(Mailbox mailbox, Route route) {
         mailbox.getOrCreateOutbox().removeRoute(route);
         listener.onRouteReset(mailbox, route);
         closeChannel(route);
@@ -315,7 +322,8 @@ public final class ShardState {
         return limits;
     }
 
-    void adoptLimits(@Nullable LimitsRevision revision) {
+    @ApplierOnly
+    public void adoptLimits(@Nullable LimitsRevision revision) {
         if (revision != null && revision.version() > limitsVersion) {
             limits = revision.limits();
             limitsVersion = revision.version();

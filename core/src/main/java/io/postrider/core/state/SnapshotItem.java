@@ -1,7 +1,11 @@
 package io.postrider.core.state;
 
-import io.postrider.core.history.ShardHistory;
 import io.postrider.core.mailbox.MailboxPart;
+import io.postrider.core.shard.history.state.ShardHistory;
+import io.postrider.core.shard.lifecycle.state.DeletionNotice;
+import io.postrider.core.shard.move.state.Reservation;
+import io.postrider.core.shard.outbox.state.ChannelClosure;
+import io.postrider.core.shard.recovery.state.RecoveryState;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Field;
@@ -58,7 +62,30 @@ sealed interface SnapshotItem {
             long clockMs,
             long timeMs,
             long lostDurationMs)
-            implements SnapshotItem {}
+            implements SnapshotItem {
+        static Recovery of(RecoveryState state) {
+            return new Recovery(
+                    state.isSuspended,
+                    List.copyOf(state.unnamedMailboxIds),
+                    state.maxLostReservationId,
+                    state.listLostReservations(),
+                    state.copyTimeMs,
+                    state.clockMs,
+                    state.timeMs,
+                    state.lostDurationMs);
+        }
+
+        void restoreState(RecoveryState state) {
+            state.isSuspended = isSuspended;
+            state.copyTimeMs = copyTimeMs;
+            state.clockMs = clockMs;
+            state.timeMs = timeMs;
+            state.lostDurationMs = lostDurationMs;
+            state.unnamedMailboxIds.addAll(unnamedMailboxIds);
+            state.maxLostReservationId = maxLostReservationId;
+            lostReservations.forEach(range -> state.addLostReservations(range.firstId(), range.lastId()));
+        }
+    }
 
     @Tag(220)
     record History(ShardHistory.Image image) implements SnapshotItem {}

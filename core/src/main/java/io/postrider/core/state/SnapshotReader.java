@@ -2,6 +2,10 @@ package io.postrider.core.state;
 
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxAssembler;
+import io.postrider.core.shard.lifecycle.state.DeletionNotice;
+import io.postrider.core.shard.move.state.Departure;
+import io.postrider.core.shard.move.state.Reservation;
+import io.postrider.core.shard.recovery.state.SuspendedCopy;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.StateMachine;
@@ -27,7 +31,7 @@ public final class SnapshotReader implements StateMachine.SnapshotSink {
         for (ByteReader reader = new ByteReader(chunk); reader.hasRemaining(); ) {
             switch (SnapshotItem.CODEC.read(reader)) {
                 case SnapshotItem.Shard shard -> restoreShard(shard);
-                case SnapshotItem.Recovery recovery -> state.recovery.restoreItem(recovery);
+                case SnapshotItem.Recovery recovery -> recovery.restoreState(state.recovery);
                 case SnapshotItem.History history -> state.history.restoreImage(history.image());
                 case SnapshotItem.Notice(DeletionNotice notice) ->
                     state.deletionNotices.put(notice.mailboxId(), notice);

@@ -1,10 +1,12 @@
 package io.postrider.core.state;
 
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.core.mailbox.Prefetcher;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.move.state.Reservation;
+import io.postrider.core.shard.recovery.state.SuspendedCopy;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.StateMachine;
@@ -69,7 +71,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 state.recoveryCount,
                 state.limitsVersion));
         if (state.recoveryCount > 0 || state.recovery.copyTimeMs > 0 || !state.recovery.unnamedMailboxIds.isEmpty()) {
-            addItem(state.recovery.toSnapshotItem());
+            addItem(SnapshotItem.Recovery.of(state.recovery));
         }
         state.codes.listCodes().forEach(code -> addItem(new SnapshotItem.Code(code)));
         state.history.listImages().forEach(image -> addItem(new SnapshotItem.History(image)));
@@ -169,7 +171,8 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
         mailboxWriter.writeBulk(mailbox);
         mailboxWriter.writeRemainder(mailbox);
         if (includesEvents && inbox.getByteCount() > 0) {
-            addItem(new SnapshotItem.Part(inbox.readEvents(inbox.getFirstOffset(), MAX_SMALL_MAILBOX_BYTES)));
+            addItem(new SnapshotItem.Part(
+                    MailboxPart.Events.readEvents(inbox, inbox.getFirstOffset(), MAX_SMALL_MAILBOX_BYTES)));
         }
         encodedItems = null;
         if (earlyItems.getSize() > 0) {
@@ -207,7 +210,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
 
         @Override
         public boolean writeNext(ByteWriter target) {
-            MailboxPart.Events events = view.readEvents(offset, chunkBytes - target.getSize());
+            MailboxPart.Events events = MailboxPart.Events.readEvents(view, offset, chunkBytes - target.getSize());
             SnapshotItem.CODEC.write(target, new SnapshotItem.Part(events));
             offset = events.nextOffset();
             return offset < view.getNextOffset();

@@ -3,6 +3,7 @@ package io.postrider.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.lifecycle.apply.Sweeper;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;

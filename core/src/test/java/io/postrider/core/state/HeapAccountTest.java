@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.Timer;
+import io.postrider.core.shard.timer.state.Timer;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.Operation;

@@ -2,10 +2,10 @@ package io.postrider.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.mailbox.Event;
-import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.inbox.state.Event;
+import io.postrider.core.shard.inbox.state.EventTimes;
 import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;

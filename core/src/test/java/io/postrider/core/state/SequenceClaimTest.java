@@ -5,6 +5,7 @@ import static io.postrider.protocol.rpc.OperationResult.ClaimVerdict.DIFFERENT;
 import static io.postrider.protocol.rpc.OperationResult.ClaimVerdict.UNVERIFIABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.shard.lifecycle.apply.Sweeper;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.Operation;

@@ -5,7 +5,8 @@ import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.log.PageAllocator;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.shard.apply.CommandApplier;
+import io.postrider.core.shard.inbox.state.MessageStore;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
@@ -43,7 +44,7 @@ final class ShardFixture implements PageAllocator {
 
     ShardFixture(int shardId, int formatVersion) {
         this.formatVersion = formatVersion;
-        state = new ShardState(shardId, new MessageStore(this));
+        state = CommandApplier.createState(shardId, new MessageStore(this));
         applier = new CommandApplier(state);
         apply(new Command.TakeOwnership(
                 new NodeInfo(shardId, "localhost", 1, 1, "region", "site", "machine"), Limits.DEFAULT, false, false));

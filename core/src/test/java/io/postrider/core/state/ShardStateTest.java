@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.MailboxLocation;
@@ -144,12 +145,16 @@ class ShardStateTest {
             shard.append(2, round * 25L + 1, 25);
             shard.commit(fast, fast.version, (round + 1) * 25L);
         }
-        byte[] expected = slow.inbox.readEvents(0, 1 << 20).records().copyBytes();
+        byte[] expected =
+                MailboxPart.Events.readEvents(slow.inbox, 0, 1 << 20).records().copyBytes();
         assertThat(shard.pageCount).isGreaterThan(90);
         for (int bucket = 0; bucket < 3; bucket++) {
             shard.apply(new Command.Sweep(bucket));
         }
         assertThat(shard.pageCount).isLessThan(8);
-        assertThat(slow.inbox.readEvents(0, 1 << 20).records().copyBytes()).isEqualTo(expected);
+        assertThat(MailboxPart.Events.readEvents(slow.inbox, 0, 1 << 20)
+                        .records()
+                        .copyBytes())
+                .isEqualTo(expected);
     }
 }

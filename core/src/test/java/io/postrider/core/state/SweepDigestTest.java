@@ -2,10 +2,11 @@ package io.postrider.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.mailbox.EventTimes;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Timer;
+import io.postrider.core.shard.inbox.state.EventTimes;
+import io.postrider.core.shard.lifecycle.apply.Sweeper;
+import io.postrider.core.shard.timer.state.Timer;
 import io.postrider.protocol.model.BriefcaseChange;
 import java.util.List;
 import java.util.function.ObjIntConsumer;

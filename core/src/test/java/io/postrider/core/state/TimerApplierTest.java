@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.SenderHash;
-import io.postrider.core.mailbox.Timer;
+import io.postrider.core.shard.timer.apply.TimerApplier;
+import io.postrider.core.shard.timer.state.SenderHash;
+import io.postrider.core.shard.timer.state.Timer;
 import org.junit.jupiter.api.Test;
 
 class TimerApplierTest {

@@ -1,6 +1,6 @@
 package io.postrider.script.jvm;
 
-import io.postrider.core.mailbox.Briefcase;
+import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.model.BriefcaseChange;

@@ -1,7 +1,7 @@
 package io.postrider.script.jvm;
 
 import io.postrider.core.handler.GroupDefinition;
-import io.postrider.core.mailbox.Briefcase;
+import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.protocol.handler.HandlerGroup;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;

@@ -5,7 +5,7 @@ import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.heap.ProcessHeap;
-import io.postrider.core.mailbox.Briefcase;
+import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;

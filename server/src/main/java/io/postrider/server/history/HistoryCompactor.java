@@ -1,6 +1,6 @@
 package io.postrider.server.history;
 
-import io.postrider.core.history.HistoryArchive;
+import io.postrider.core.shard.history.state.HistoryArchive;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.Comparator;
 import java.util.Iterator;

@@ -1,6 +1,6 @@
 package io.postrider.server.history;
 
-import io.postrider.core.history.HistoryArchive;
+import io.postrider.core.shard.history.state.HistoryArchive;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.BulkScan;

@@ -1,6 +1,6 @@
 package io.postrider.server.history;
 
-import io.postrider.core.history.ExcerptBuilder;
+import io.postrider.core.shard.history.state.ExcerptBuilder;
 import io.postrider.protocol.history.Excerpt;
 import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.history.HistoryScan;

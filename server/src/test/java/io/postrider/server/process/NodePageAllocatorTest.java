@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.postrider.core.mailbox.EventTimes;
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.shard.inbox.state.EventTimes;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.inbox.state.MessageStore;
 import io.postrider.protocol.model.EventRecord;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;

@@ -2,8 +2,8 @@ package io.postrider.simulator.check;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.Replay;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.replay.state.Replay;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.GroupSpec;

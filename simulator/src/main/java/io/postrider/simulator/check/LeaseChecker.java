@@ -1,6 +1,6 @@
 package io.postrider.simulator.check;
 
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.protocol.client.LeasedMessage;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.history.MailboxHistory;

@@ -2,7 +2,7 @@ package io.postrider.simulator.check;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.Replay;
+import io.postrider.core.shard.replay.state.Replay;
 import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.DeadLetter;

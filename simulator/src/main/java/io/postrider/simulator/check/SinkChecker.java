@@ -1,7 +1,7 @@
 package io.postrider.simulator.check;
 
 import io.postrider.core.context.WebhookClient;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.history.History;

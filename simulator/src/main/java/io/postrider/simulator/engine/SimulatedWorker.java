@@ -6,7 +6,7 @@ import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.TaskTimers;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.shard.outbox.state.OutboxEntry;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;

@@ -1,14 +1,14 @@
 package io.postrider.simulator.history;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.mailbox.Event;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.MessageStore;
-import io.postrider.core.mailbox.Route;
-import io.postrider.core.mailbox.StagedEvent;
+import io.postrider.core.shard.apply.CommandApplier;
+import io.postrider.core.shard.inbox.state.Event;
+import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.outbox.state.Route;
+import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.core.state.Command;
-import io.postrider.core.state.CommandApplier;
 import io.postrider.core.state.LogEntry;
 import io.postrider.core.state.ShardListener;
 import io.postrider.core.state.ShardState;
@@ -50,7 +50,7 @@ public final class ShadowShard implements ShardListener {
     }
 
     public static ShardState createEmptyState(int shardId) {
-        return new ShardState(shardId, new MessageStore(new SimulatedPages(PAGE_BYTES)));
+        return CommandApplier.createState(shardId, new MessageStore(new SimulatedPages(PAGE_BYTES)));
     }
 
     public ShardState getState() {

@@ -1,6 +1,6 @@
 package io.postrider.simulator.workload;
 
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.protocol.client.ExclusiveSubscription;
 import io.postrider.protocol.client.LeasedMessage;
 import io.postrider.protocol.client.Selector;

@@ -1,7 +1,7 @@
 package io.postrider.simulator.workload;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.mailbox.RunningControl;
+import io.postrider.core.shard.outbox.state.RunningControl;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;

@@ -2,7 +2,7 @@ package io.postrider.simulator.workload;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.MoveGain;

@@ -69,7 +69,11 @@ class ArchitectureTest {
     void appliersUseOnlyReplicatedState() {
         noClasses()
                 .that()
-                .resideInAPackage("io.postrider.core.state")
+                .resideInAnyPackage(
+                        "io.postrider.core.state",
+                        "io.postrider.core.shard..state",
+                        "io.postrider.core.shard..apply",
+                        "io.postrider.core.shard.migration")
                 .should()
                 .accessFieldWhere(DescribedPredicate.describe(
                         "the field is not replicated",

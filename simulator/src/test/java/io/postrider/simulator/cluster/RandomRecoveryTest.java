@@ -3,7 +3,8 @@ package io.postrider.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
-import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.shard.apply.CommandApplier;
+import io.postrider.core.shard.inbox.state.MessageStore;
 import io.postrider.core.state.ShardState;
 import io.postrider.core.state.SnapshotReader;
 import io.postrider.protocol.client.Selector;
@@ -171,7 +172,7 @@ class RandomRecoveryTest {
                     fixture.runFor(10);
                     return readLeaderStates();
                 }
-                states.add(new ShardState(shardId, new MessageStore(new SimulatedPages(1024))));
+                states.add(CommandApplier.createState(shardId, new MessageStore(new SimulatedPages(1024))));
                 SnapshotReader reader = new SnapshotReader(states.getLast());
                 chunks.forEach(reader::writeChunk);
                 reader.finish();

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.catalog.CatalogCommand;
 import io.postrider.core.directory.DirectoryCommand;
+import io.postrider.core.shard.lifecycle.apply.Sweeper;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
-import io.postrider.core.state.Sweeper;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.MailboxLocation;

@@ -2,11 +2,12 @@ package io.postrider.simulator.environment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.mailbox.EventTimes;
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.MessageStore;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.mailbox.MailboxPart;
+import io.postrider.core.shard.inbox.state.EventTimes;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
@@ -42,7 +43,7 @@ class MessageStoreTest {
                 ByteWriter copy = new ByteWriter();
                 inbox.copyConsecutiveMessages(fromOffset, records.size() - fromOffset, Integer.MAX_VALUE, copy);
                 assertThat(copy.toByteArray()).isEqualTo(expected.toByteArray());
-                assertThat(inbox.readEvents(fromOffset, Integer.MAX_VALUE)
+                assertThat(MailboxPart.Events.readEvents(inbox, fromOffset, Integer.MAX_VALUE)
                                 .records()
                                 .copyBytes())
                         .isEqualTo(expected.toByteArray());

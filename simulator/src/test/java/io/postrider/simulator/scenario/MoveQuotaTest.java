@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.state.Reservation;
+import io.postrider.core.shard.move.state.Reservation;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.GroupSpec;

@@ -2,7 +2,7 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.state.Sweeper;
+import io.postrider.core.shard.lifecycle.apply.Sweeper;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.MailboxHistory;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.ShardSettings;
-import io.postrider.core.state.Sweeper;
+import io.postrider.core.shard.lifecycle.apply.Sweeper;
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.simulator.environment.SimulatedLoop;
 import io.postrider.simulator.harness.ClusterSpec;

@@ -1,7 +1,7 @@
 package io.postrider.core.shard.history;
 
-import io.postrider.core.history.RetainedHistory;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.history.state.RetainedHistory;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.Excerpt;

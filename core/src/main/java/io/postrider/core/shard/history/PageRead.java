@@ -1,10 +1,10 @@
 package io.postrider.core.shard.history;
 
-import io.postrider.core.history.ExcerptBuilder;
-import io.postrider.core.history.RetainedHistory;
-import io.postrider.core.history.Span;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.ReaderOffsets;
+import io.postrider.core.shard.history.state.ExcerptBuilder;
+import io.postrider.core.shard.history.state.RetainedHistory;
+import io.postrider.core.shard.history.state.Span;
+import io.postrider.core.shard.subscription.state.ReaderOffsets;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.history.Excerpt;
 import io.postrider.protocol.history.HistoryGap;

@@ -1,6 +1,6 @@
 package io.postrider.core.shard.history;
 
-import io.postrider.core.history.ShardHistory;
+import io.postrider.core.shard.history.state.ShardHistory;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;

@@ -2,7 +2,7 @@ package io.postrider.core.shard.move;
 
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.shard.scheduling.LanePolicy;
+import io.postrider.core.shard.group.LanePolicy;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -235,7 +235,8 @@ final class MailboxTransfer implements MoveLink.Flow {
         }
         copiedOffset = Math.max(copiedOffset, mailbox.inbox.getFirstOffset());
         if (chunk.getSize() < targetBytes && copiedOffset < roundEndOffset) {
-            MailboxPart.Events events = mailbox.inbox.readEvents(copiedOffset, targetBytes - chunk.getSize());
+            MailboxPart.Events events =
+                    MailboxPart.Events.readEvents(mailbox.inbox, copiedOffset, targetBytes - chunk.getSize());
             MailboxPart.CODEC.write(chunk, events);
             copiedOffset = events.nextOffset();
         }

@@ -1,11 +1,11 @@
 package io.postrider.core.shard.move;
 
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.shard.cleanup.CleanupDriver;
+import io.postrider.core.shard.group.HandlerScheduler;
+import io.postrider.core.shard.lifecycle.CleanupDriver;
+import io.postrider.core.shard.move.state.Departure;
 import io.postrider.core.shard.outbox.OutboxDriver;
-import io.postrider.core.shard.scheduling.HandlerScheduler;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.state.Departure;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.DataRequest;

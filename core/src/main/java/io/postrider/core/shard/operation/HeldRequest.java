@@ -1,8 +1,8 @@
 package io.postrider.core.shard.operation;
 
 import io.postrider.core.heap.HeapBudget;
-import io.postrider.core.mailbox.Briefcase;
-import io.postrider.core.mailbox.Diagnostics;
+import io.postrider.core.shard.group.state.Briefcase;
+import io.postrider.core.shard.group.state.Diagnostics;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.rpc.DataRequest;

@@ -1,14 +1,14 @@
 package io.postrider.core.shard.replay;
 
 import io.postrider.core.context.ReplaySettings;
-import io.postrider.core.history.RetainedHistory;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.MessageStore;
-import io.postrider.core.mailbox.Replay;
-import io.postrider.core.mailbox.ReplayWindow;
+import io.postrider.core.shard.group.HandlerScheduler;
 import io.postrider.core.shard.history.HistoryServer;
-import io.postrider.core.shard.scheduling.HandlerScheduler;
+import io.postrider.core.shard.history.state.RetainedHistory;
+import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.replay.state.Replay;
+import io.postrider.core.shard.replay.state.ReplayWindow;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;

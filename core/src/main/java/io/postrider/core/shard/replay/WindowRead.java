@@ -1,9 +1,9 @@
 package io.postrider.core.shard.replay;
 
-import io.postrider.core.history.RetainedHistory;
-import io.postrider.core.history.Span;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.history.state.RetainedHistory;
+import io.postrider.core.shard.history.state.Span;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.HistoryGap;

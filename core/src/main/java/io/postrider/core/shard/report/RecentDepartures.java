@@ -1,8 +1,8 @@
 package io.postrider.core.shard.report;
 
+import io.postrider.core.shard.move.state.Departure;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.state.Departure;
 import io.postrider.protocol.cluster.ShardReport;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

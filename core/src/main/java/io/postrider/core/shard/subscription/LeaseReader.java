@@ -1,10 +1,10 @@
 package io.postrider.core.shard.subscription;
 
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.subscription.apply.SubscriptionApplier;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.state.SubscriptionApplier;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.Glob;

@@ -1,8 +1,8 @@
 package io.postrider.core.shard.subscription;
 
-import io.postrider.core.mailbox.Lease;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.subscription.state.Lease;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;

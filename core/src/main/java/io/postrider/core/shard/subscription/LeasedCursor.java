@@ -1,7 +1,7 @@
 package io.postrider.core.shard.subscription;
 
-import io.postrider.core.mailbox.Lease;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.subscription.state.Lease;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader has sent of one exclusive subscription of one mailbox. */

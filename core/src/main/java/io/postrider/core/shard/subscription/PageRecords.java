@@ -1,7 +1,7 @@
 package io.postrider.core.shard.subscription;
 
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.codec.ByteWriter;
 

@@ -1,15 +1,15 @@
 package io.postrider.core.shard.subscription;
 
 import io.postrider.core.context.SubscriptionSettings;
-import io.postrider.core.mailbox.Inbox;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.lifecycle.apply.Failures;
+import io.postrider.core.shard.recovery.apply.RestartGuard;
+import io.postrider.core.shard.subscription.apply.SubscriptionApplier;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
-import io.postrider.core.state.Failures;
-import io.postrider.core.state.RestartGuard;
-import io.postrider.core.state.SubscriptionApplier;
 import io.postrider.protocol.cluster.StageLatency.Stage;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;

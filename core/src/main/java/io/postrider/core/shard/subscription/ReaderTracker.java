@@ -1,7 +1,7 @@
 package io.postrider.core.shard.subscription;
 
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.core.shard.term.Leadership;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

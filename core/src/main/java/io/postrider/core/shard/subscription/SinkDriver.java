@@ -3,7 +3,7 @@ package io.postrider.core.shard.subscription;
 import io.postrider.core.context.SubscriptionSettings;
 import io.postrider.core.context.WebhookClient;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.Subscription;
+import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;

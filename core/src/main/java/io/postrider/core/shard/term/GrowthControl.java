@@ -8,7 +8,7 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.mailbox.MailboxWriter;
-import io.postrider.core.mailbox.MessageStore;
+import io.postrider.core.shard.inbox.state.MessageStore;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;

@@ -3,7 +3,7 @@ package io.postrider.core.shard.term;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.mailbox.OutboxEntry;
+import io.postrider.core.shard.outbox.state.OutboxEntry;
 import java.util.ArrayDeque;
 import java.util.List;
 

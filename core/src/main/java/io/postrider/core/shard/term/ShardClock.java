@@ -1,6 +1,6 @@
 package io.postrider.core.shard.term;
 
-import io.postrider.core.mailbox.TimerHold;
+import io.postrider.core.shard.timer.state.TimerHold;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
 

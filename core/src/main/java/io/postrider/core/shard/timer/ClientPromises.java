@@ -1,12 +1,12 @@
 package io.postrider.core.shard.timer;
 
 import io.postrider.core.mailbox.Channel;
-import io.postrider.core.mailbox.InputProgress;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.shard.timer.InputQueries.Reading;
-import io.postrider.core.state.SenderClock;
+import io.postrider.core.shard.timer.state.InputProgress;
+import io.postrider.core.shard.timer.state.SenderClock;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;

@@ -2,10 +2,10 @@ package io.postrider.core.shard.timer;
 
 import io.postrider.core.context.TimeSettings;
 import io.postrider.core.mailbox.Channel;
-import io.postrider.core.mailbox.InputProgress;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
-import io.postrider.core.state.ClockAligner;
+import io.postrider.core.shard.timer.apply.ClockAligner;
+import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.core.state.Command;
 import java.util.function.Consumer;
 

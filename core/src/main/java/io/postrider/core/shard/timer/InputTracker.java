@@ -2,9 +2,9 @@ package io.postrider.core.shard.timer;
 
 import io.postrider.core.context.TimeSettings;
 import io.postrider.core.mailbox.Channel;
-import io.postrider.core.mailbox.InputProgress;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

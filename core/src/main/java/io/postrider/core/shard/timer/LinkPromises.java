@@ -1,10 +1,10 @@
 package io.postrider.core.shard.timer;
 
 import io.postrider.core.mailbox.Channel;
-import io.postrider.core.mailbox.InputProgress;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.InputQueries.Reading;
+import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.TimeFlags;

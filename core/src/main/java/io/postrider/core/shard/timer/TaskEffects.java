@@ -3,12 +3,12 @@ package io.postrider.core.shard.timer;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.SendStamp;
 import io.postrider.core.handler.WorkBatch;
-import io.postrider.core.mailbox.Expirations;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.SenderHash;
-import io.postrider.core.mailbox.TimerUsage;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.state.Expirations;
+import io.postrider.core.shard.timer.state.SenderHash;
+import io.postrider.core.shard.timer.state.TimerUsage;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.EventRecord;
@@ -108,7 +108,7 @@ public final class TaskEffects {
 
     /** Returns whether the task has run the last expiration of a tick. */
     public boolean hasCompletedTick() {
-        return expirations != null && expirations.completesTick(group);
+        return expirations != null && expirations.completesTick(group.hasTimerBefore(expirations.limitMs));
     }
 
     private void selectRun(int laterRunCount) {

@@ -1,8 +1,8 @@
 package io.postrider.core.shard.timer;
 
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.mailbox.TimerHold;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.shard.timer.state.TimerHold;
 import io.postrider.protocol.runtime.Backoff;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,0 @@
-package io.postrider.core.mailbox;
-
-/** Unused. Stored data of format 3 has it. */
-public record DeferralTimes(long timerStartMs, long orderingStartMs, long orderingEndMs) {}

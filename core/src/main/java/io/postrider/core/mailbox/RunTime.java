@@ -1,4 +1,0 @@
-package io.postrider.core.mailbox;
-
-/** Unused. Stored data of format 3 has it. */
-public record RunTime(long firstOffset, long endOffset, long timeMs) {}

@@ -1,6 +1,0 @@
-package io.postrider.core.mailbox;
-
-import io.postrider.protocol.model.Uncertainty;
-
-/** Unused. Stored data of format 3 has it. */
-public record Silence(long sequence, int durationMs, long endMs, Uncertainty uncertainty) {}

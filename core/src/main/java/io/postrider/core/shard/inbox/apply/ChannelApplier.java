@@ -1,0 +1,218 @@
+package io.postrider.core.shard.inbox.apply;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Interner;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.inbox.state.SequenceClaims;
+import io.postrider.core.shard.timer.apply.ClockAligner;
+import io.postrider.core.shard.timer.apply.RunStamper;
+import io.postrider.core.shard.timer.apply.TimerApplier;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.Ownership;
+import io.postrider.core.state.ShardState;
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.SuppliedTimes;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.rpc.ChannelKey;
+import io.postrider.protocol.rpc.ClientId;
+import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.OperationResult;
+import io.postrider.protocol.runtime.Principal;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and closes the channels of a mailbox. */
+public final class ChannelApplier {
+    private ChannelApplier() {}
+
+    public static OperationResult openChannel(Mailbox mailbox, Operation.OpenChannel open, Interner interner) {
+        SenderIdentity sender = open.sender();
+        Channel channel = mailbox.channels.findBySender(sender);
+        boolean isTakeover = channel != null && Ownership.mayTakeName(channel, sender, open.forgedGenerations());
+        if (channel != null
+                && !isTakeover
+                && open.forgedGenerations() != null
+                && Ownership.isContested(channel.sender.identity(), sender)) {
+            // SENDER_FENCED would also end the sender's channels to the mailboxes whose name the device cannot take.
+            return Ownership.createRefusal("sender", sender.name(), channel.sender.owner(), sender.owner());
+        }
+        Failure refusal = channel == null || isTakeover ? null : checkReopening(channel.sender.identity(), sender);
+        if (refusal != null) {
+            return refusal;
+        }
+        if (channel == null
+                || isTakeover
+                || channel.isExpired()
+                || new ChannelKey(mailbox.id, channel.id).equals(open.replaced())
+                || (channel.claims != null && channel.claims.blocksSender(channel.getLastSequence()))
+                || channel.sender.identity().precedesInstance(sender)) {
+            // A new channel id fences the earlier generation, whose numbering continues.
+            long lastSequence = channel == null ? 0 : channel.getLastSequence();
+            SequenceClaims claims = channel == null || channel.claims == null ? SequenceClaims.NONE : channel.claims;
+            Channel predecessor = channel;
+            SenderIdentity holder = sender;
+            if (predecessor != null && sender.kind() == SenderIdentity.Kind.NAMED) {
+                // An owner of lower rank may have forged its generation.
+                SenderIdentity previous = predecessor.sender.identity();
+                holder = sender.withPredecessor(previous, !Ownership.hasHigherRank(sender, previous));
+            }
+            channel = new Channel(mailbox.allocateChannelId(), interner.internSender(holder), lastSequence);
+            if (predecessor != null) {
+                channel.inheritDigest(predecessor);
+                channel.inheritSuppliedTimes(predecessor);
+                mailbox.removeChannel(predecessor.id);
+            }
+            channel.claims = open.forgedGenerations() == null ? null : claims.truncateTo(lastSequence);
+            mailbox.putChannel(channel);
+        }
+        if (open.client() != null) {
+            mailbox.setChannelClient(channel, interner.internClient(open.client()));
+        }
+        return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
+    }
+
+    /** Every copy of a claim gets the same verdict, so neither a retry nor a retransmission can pass for new data. */
+    public static OperationResult claimSequences(ShardState state, Mailbox mailbox, Operation.ClaimSequences claim) {
+        SenderIdentity sender = claim.sender();
+        Channel channel = mailbox.channels.findBySender(sender);
+        if (channel != null && !Ownership.isOperator(sender.owner())) {
+            Failure refusal = Ownership.checkInstance(channel.sender.identity(), sender);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        long baseSequence = claim.firstSequence() - 1;
+        if (channel == null
+                || channel.id != claim.channelId()
+                || channel.isExpired()
+                || channel.sender.identity().generation() != sender.generation()
+                || baseSequence < 0
+                || baseSequence > channel.getLastSequence()) {
+            return new Failure(
+                    ErrorCode.SENDER_EXPIRED,
+                    "mailbox '" + mailbox.name + "' does not have this channel of sender '" + sender.name() + "'");
+        }
+        long savedSequence = channel.getLastSequence();
+        if (claim.firstSentAtMs() != SuppliedTimes.NONE
+                && baseSequence == savedSequence
+                && channel.hasSuppliedTimes()
+                && claim.firstSentAtMs() < channel.getLastStampMs()) {
+            return new Failure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "sentAtMs " + claim.firstSentAtMs() + " is "
+                            + SuppliedTimes.describeRegression(channel.getLastStampMs()));
+        }
+        SequenceClaims claims = channel.claims;
+        if (claims == null) {
+            // This may repeat a request whose response the upgrade has interrupted.
+            claims = SequenceClaims.createEmpty(baseSequence, savedSequence);
+        } else if (claims.getLastSequence() < savedSequence) {
+            claims = SequenceClaims.createEmpty(savedSequence, 0);
+        }
+        OperationResult.ClaimVerdict verdict = claims.compareHashes(baseSequence, claim.hashes());
+        long lastSequence = baseSequence + claim.hashes().length / Integer.BYTES;
+        if (verdict == OperationResult.ClaimVerdict.ACCEPTED && lastSequence > savedSequence) {
+            channel.storeClaims(claims.addRequest(
+                    baseSequence, claim.hashes(), BitSet.valueOf(claim.itemEnds()), state.getFormatVersion() >= 4));
+            mailbox.recordChannelChange(channel.id);
+        } else if (verdict != OperationResult.ClaimVerdict.ACCEPTED && claims.getLastSequence() > savedSequence) {
+            channel.claims = claims.markConflict();
+            mailbox.recordChannelChange(channel.id);
+        }
+        mailbox.channels.updateHeapBytes(channel);
+        return new OperationResult.Claimed(verdict, savedSequence, claims.unverifiedSequence());
+    }
+
+    public static OperationResult promiseTime(ShardState state, Mailbox mailbox, Operation.PromiseTime promise) {
+        if (!mailbox.selectChannel(promise.channelId())
+                || mailbox.isSelectedChannelLink()
+                || !mailbox.mayUseSelectedChannel(Ownership.isOperator(promise.owner()) ? "" : promise.owner())) {
+            return new Failure(
+                    ErrorCode.SENDER_EXPIRED,
+                    "mailbox '" + mailbox.name + "' no longer has the channel of this sender");
+        }
+        mailbox.setSelectedTimeSource(true);
+        ClockAligner.alignWallClock(state, mailbox);
+        Channel channel = mailbox.getSelectedChannel();
+        long untilMs = Math.min(promise.untilMs(), state.timeMs + SuppliedTimes.MAX_LEAD_MS);
+        if (promise.kind() == Operation.PromiseTime.Kind.BLOCKED && channel.getLastStampMs() > 0) {
+            // A repeat finds the last time at untilMs, and postpones nothing.
+            long totalBlockedMs = untilMs - channel.getLastStampMs() - channel.measureNewBlockMs(0);
+            ClockAligner.applyBlock(state, mailbox, channel, totalBlockedMs, untilMs + channel.getOffsetMs());
+        }
+        mailbox.recordSelectedStamp(untilMs);
+        RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
+        stamper.rewindTime(mailbox, channel.getLastStampMs() + channel.getOffsetMs());
+        stamper.storeTimes(mailbox);
+        addPromisedTick(state, mailbox);
+        if (promise.kind() == Operation.PromiseTime.Kind.FINAL) {
+            mailbox.expireChannel(channel, true);
+        }
+        return OperationResult.COMPLETED;
+    }
+
+    /** If no input has to be asked, the due timers are in the inbox when the promise returns, so that a wait covers them. */
+    private static void addPromisedTick(ShardState state, Mailbox mailbox) {
+        long timeMs = state.clockMs + mailbox.clockOffsetMs;
+        for (Channel channel : mailbox.channels.asList()) {
+            if (!channel.closed) {
+                timeMs = channel.hasSuppliedTimes()
+                        ? Math.min(timeMs, channel.getLastStampMs() + channel.getOffsetMs())
+                        : 0;
+            }
+        }
+        if (timeMs > mailbox.lastEventTimeMs && mailbox.affectsTimers()) {
+            TimerApplier.applyTick(state, new Command.Tick(mailbox.id, timeMs, TimeFlags.NO_MARK, 0));
+        }
+    }
+
+    public static void registerClient(ShardState state, Command.RegisterClient command) {
+        ClientId client = state.interner.internClient(command.registration().client());
+        for (ChannelKey key : command.registration().channels()) {
+            Mailbox mailbox = state.findForUpdate(key.mailboxId());
+            Channel channel = mailbox == null ? null : mailbox.channels.findById(key.channelId());
+            if (mailbox != null
+                    && channel != null
+                    && (command.device().isEmpty() || command.device().equals(channel.sender.owner()))) {
+                mailbox.setChannelClient(channel, client);
+            }
+        }
+    }
+
+    private static @Nullable Failure checkReopening(SenderIdentity current, SenderIdentity sender) {
+        Failure refusal = Ownership.checkInstance(current, sender);
+        return refusal == null && current.fencesInstance(sender)
+                ? new Failure(ErrorCode.SENDER_FENCED, "sender '" + sender.name() + "' has been opened again")
+                : refusal;
+    }
+
+    public static OperationResult closeChannel(Mailbox mailbox, Operation.CloseChannel close) {
+        Channel channel = mailbox.channels.findById(close.channelId());
+        if (channel == null) {
+            return OperationResult.COMPLETED;
+        }
+        SenderIdentity sender = channel.sender.identity();
+        if (sender.kind() == SenderIdentity.Kind.NAMED) {
+            // A buffered device closes its sender after each upload.
+            if (!channel.hasSuppliedTimes()
+                    && sender.owner().equals(Principal.OPERATOR_NAME)
+                    && close.owner().equals(sender.owner())) {
+                mailbox.expireChannel(channel, true);
+            }
+            return OperationResult.COMPLETED;
+        }
+        if (!Ownership.isOperator(close.owner()) && !close.owner().equals(sender.owner())) {
+            return Ownership.createRefusal("sender", sender.name(), sender.owner(), close.owner());
+        }
+        // Format 1 has no owner, and drops the traffic of a sender without a site at once.
+        boolean keepsTraffic = !sender.site().isEmpty() || !close.owner().isEmpty();
+        if (sender.kind() == SenderIdentity.Kind.UNNAMED && keepsTraffic) {
+            mailbox.closeChannel(channel);
+        } else {
+            mailbox.removeChannel(channel.id);
+        }
+        return OperationResult.COMPLETED;
+    }
+}

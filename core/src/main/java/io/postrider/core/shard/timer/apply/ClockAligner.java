@@ -1,0 +1,214 @@
+package io.postrider.core.shard.timer.apply;
+
+import io.postrider.core.handler.SendStamp;
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.timer.state.SenderClock;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.ShardState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relates the clocks of a mailbox's senders to its own. An event time is a stamp plus its channel's offset, which changes only if a
+ * reading of the sender's clock contradicts it. So the gaps between the messages of a channel are exact.
+ */
+public final class ClockAligner {
+    public static final int MAX_ERROR_MS = 10;
+
+    /** A larger lead, as after a long outage of all replicas, changes the offset instead. Timers have then stood still. */
+    private static final int MAX_STEP_MS = 3_600_000;
+
+    private static final int MAX_WALL_ERROR_MS = 250;
+
+    /** Up to this, the wall clock may be ahead because the mailbox's clock has stood still, which only a current reading can tell. */
+    private static final int MAX_UNCONFIRMED_WALL_ERROR_MS = 600_000;
+
+    private ClockAligner() {}
+
+    /**
+     * Returns by how much a sender's clock is certainly ahead of the mailbox's, a negative number if it is certainly behind, or 0.
+     *
+     * @param senderNowMs a reading of the sender's clock, with its channel's offset
+     * @param minShardClockMs a lower bound for the shard's clock at that reading, or 0
+     */
+    public static long measureErrorMs(Mailbox mailbox, long senderNowMs, long minShardClockMs, long maxShardClockMs) {
+        long shardScaleMs = senderNowMs - mailbox.clockOffsetMs;
+        if (shardScaleMs > maxShardClockMs + MAX_ERROR_MS) {
+            return shardScaleMs - maxShardClockMs;
+        }
+        return minShardClockMs != 0 && shardScaleMs < minShardClockMs - MAX_ERROR_MS
+                ? shardScaleMs - minShardClockMs
+                : 0;
+    }
+
+    static long measureWallErrorMs(Mailbox mailbox, long shardClockMs, long wallClockMs) {
+        return wallClockMs - (shardClockMs + mailbox.clockOffsetMs + mailbox.wallOffsetMs);
+    }
+
+    static boolean mustSetWallOffset(long wallErrorMs, boolean isClockCurrent) {
+        return wallErrorMs < -MAX_WALL_ERROR_MS
+                || wallErrorMs > (isClockCurrent ? MAX_WALL_ERROR_MS : MAX_UNCONFIRMED_WALL_ERROR_MS);
+    }
+
+    static void updateWallOffset(ShardState state, Mailbox mailbox, boolean isClockCurrent) {
+        long errorMs = measureWallErrorMs(mailbox, state.clockMs, state.timeMs);
+        if (mailbox.lastEventTimeMs == 0 || mustSetWallOffset(errorMs, isClockCurrent)) {
+            mailbox.wallOffsetMs += errorMs;
+        }
+        if (mailbox.provisionalSinceMs != 0 && !mayBeBehind(mailbox, state.clockMs, state.timeMs)) {
+            ProvisionalOffsets.confirmChannels(state, mailbox);
+        }
+    }
+
+    /** An old frontier cannot show that the clock has run since. */
+    static boolean isRecent(ShardState state, Mailbox mailbox, long frontierMs) {
+        return frontierMs >= state.clockMs + mailbox.clockOffsetMs - MAX_WALL_ERROR_MS;
+    }
+
+    static boolean mayBeBehind(Mailbox mailbox, long shardClockMs, long wallClockMs) {
+        return measureWallErrorMs(mailbox, shardClockMs, wallClockMs) > MAX_WALL_ERROR_MS;
+    }
+
+    /** Precedes the run at {@code position} of the selected channel. */
+    public static void alignRun(
+            ShardState state, Mailbox mailbox, @Nullable SenderClock clock, byte[] array, int position) {
+        Channel channel = mailbox.getSelectedChannel();
+        mailbox.setSelectedTimeSource(clock != null && clock.hasSuppliedTimes());
+        if (channel.hasSuppliedTimes()) {
+            alignWallClock(state, mailbox);
+        } else if (channel.isLink()) {
+            int stampPosition = RunStamper.findLastStamp(array, position, 0);
+            if (stampPosition >= 0) {
+                boolean isFirstRun = !channel.isBound();
+                alignLink(state, mailbox, array, stampPosition);
+                if (isFirstRun) {
+                    // A block between the messages of this run must count too.
+                    channel.lagMs = SendStamp.readLagMs(array, RunStamper.findFirstStamp(array, position));
+                }
+            }
+        } else if (clock == null) {
+            updateWallOffset(state, mailbox, true);
+        } else {
+            // A delayed first batch must not overtake the timers that were due meanwhile.
+            long ageMs = state.timeMs - (clock.nowMs() + clock.wallOffsetMs());
+            long maxClockMs = state.clockMs - (!channel.isBound() && ageMs > SenderClock.MAX_WALL_ERROR_MS ? ageMs : 0);
+            alignChannel(state, mailbox, channel, clock.nowMs(), clock.getExactMinShardClockMs(), maxClockMs);
+        }
+    }
+
+    /** Supplied times are on the wall clock. Their channel is selected. */
+    public static void alignWallClock(ShardState state, Mailbox mailbox) {
+        alignChannel(state, mailbox, mailbox.getSelectedChannel(), state.timeMs, 0, state.clockMs);
+        mailbox.getSelectedChannel().suppliedAtMs = state.clockMs + mailbox.clockOffsetMs;
+    }
+
+    /** Precedes the message with the stamp at {@code position}, whose channel is selected. */
+    public static void alignLink(ShardState state, Mailbox mailbox, byte[] array, int position) {
+        Channel channel = mailbox.getSelectedChannel();
+        if (!channel.isBound()) {
+            channel.lagMs = SendStamp.readLagMs(array, position);
+        }
+        alignChannel(state, mailbox, channel, SendStamp.readSenderNowMs(array, position), 0, state.clockMs);
+    }
+
+    public static void applyReading(ShardState state, Command.AlignClock command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        Channel channel = mailbox == null ? null : mailbox.channels.findById(command.channelId());
+        if (mailbox == null || channel == null || channel.closed) {
+            return;
+        }
+        if (channel.isLink() && !channel.isBound()) {
+            channel.lagMs = (int) command.blockedMs();
+        }
+        alignChannel(
+                state, mailbox, channel, command.senderNowMs(), command.minShardClockMs(), command.maxShardClockMs());
+        if (command.sequence() == channel.getLastSequence()) {
+            long untilMs = state.clockMs + mailbox.clockOffsetMs + mailbox.getLongestKnownTimeoutMs();
+            applyBlock(state, mailbox, channel, command.blockedMs(), untilMs);
+        }
+        state.finishUpdate(mailbox);
+    }
+
+    /**
+     * Postpones the timers of a channel's sender by the part of {@code blockedMs} that is new.
+     *
+     * @param blockedMs for a client the blocked time since its last message, and for an outbox the total lag of its mailbox
+     * @param untilMs the sender's next message is not expected later
+     */
+    public static void applyBlock(ShardState state, Mailbox mailbox, Channel channel, long blockedMs, long untilMs) {
+        long newMs = channel.measureNewBlockMs(blockedMs);
+        if (newMs <= 0) {
+            return;
+        }
+        channel.recordBlock(blockedMs);
+        mailbox.recordChannelChange(channel.id);
+        if (mailbox.isMerging()) {
+            postponeSenderTimers(
+                    state, mailbox, channel, newMs, Math.max(newMs, channel.isLink() ? 0 : blockedMs), untilMs);
+        } else {
+            mailbox.inbox.addPostponement(state.timeMs, 0, newMs);
+            // In a cycle without other inputs, the lag must not circulate forever.
+            mailbox.lagMs += (int) (channel.isLink() ? newMs - 1 - newMs / 64 : newMs);
+        }
+    }
+
+    /** The sender might have reset the other timers too, or those downstream, so their expirations get a mark. */
+    private static void postponeSenderTimers(
+            ShardState state, Mailbox mailbox, Channel channel, long delayMs, long totalDelayMs, long untilMs) {
+        StageApplier.addPostponement(state, mailbox, channel, delayMs);
+        if (totalDelayMs > mailbox.getToleranceMs()) {
+            mailbox.blockedUntilMs = Math.max(mailbox.blockedUntilMs, untilMs);
+        }
+    }
+
+    private static void alignChannel(
+            ShardState state,
+            Mailbox mailbox,
+            Channel channel,
+            long senderNowMs,
+            long minShardClockMs,
+            long maxShardClockMs) {
+        if (!channel.isBound()) {
+            updateWallOffset(state, mailbox, mailbox.hasOneInput());
+            mailbox.setChannelOffset(channel, maxShardClockMs + mailbox.clockOffsetMs - senderNowMs);
+            if (mayBeBehind(mailbox, state.clockMs, state.timeMs)) {
+                ProvisionalOffsets.addChannel(state, mailbox, channel);
+            }
+            return;
+        }
+        long errorMs = measureErrorMs(mailbox, senderNowMs + channel.getOffsetMs(), minShardClockMs, maxShardClockMs);
+        if (errorMs > 0) {
+            errorMs -= stepClock(state, mailbox, channel, errorMs);
+        } else if (-errorMs > mailbox.getToleranceMs() / 2) {
+            // The sender's clock has stood still.
+            long untilMs = state.clockMs + mailbox.clockOffsetMs + mailbox.getLongestKnownTimeoutMs();
+            postponeSenderTimers(state, mailbox, channel, -errorMs, -errorMs, untilMs);
+        }
+        mailbox.setChannelOffset(channel, channel.getOffsetMs() - errorMs);
+        // A wide interval from a relay means that its clock may yet step.
+        boolean isExact =
+                minShardClockMs != 0 && (!channel.isLink() || maxShardClockMs - minShardClockMs <= MAX_WALL_ERROR_MS);
+        updateWallOffset(state, mailbox, isExact && (!channel.isProvisional || mailbox.hasOneInput()));
+    }
+
+    /**
+     * Makes up for time in which the mailbox's clock has stood still, and returns the step. Unless an only client has the lead, the
+     * wall clock must confirm it, or the errors of many offsets would add up, and mailboxes in a cycle would chase each other.
+     */
+    private static long stepClock(ShardState state, Mailbox mailbox, Channel channel, long leadMs) {
+        boolean isTrusted = mailbox.hasOneInput() && !channel.isLink();
+        long stepMs = isTrusted ? leadMs : Math.min(leadMs, measureWallErrorMs(mailbox, state.clockMs, state.timeMs));
+        if (stepMs <= 0 || stepMs > MAX_STEP_MS) {
+            return 0;
+        }
+        for (Group group : mailbox.groups) {
+            group.postponeRunTimers(stepMs);
+        }
+        mailbox.clockJumpMs += stepMs;
+        mailbox.clockOffsetMs += stepMs;
+        ProvisionalOffsets.applyStep(state, mailbox, channel, stepMs);
+        state.listener.onClockStepped(mailbox);
+        return stepMs;
+    }
+}

@@ -1,0 +1,131 @@
+package io.postrider.core.shard.timer.apply;
+
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.inbox.state.EventTimes;
+import io.postrider.core.shard.timer.state.SenderHash;
+import io.postrider.core.shard.timer.state.Stage;
+import io.postrider.core.shard.timer.state.StagedEvent;
+import io.postrider.core.state.Command;
+import io.postrider.core.state.ShardState;
+import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.Uncertainty;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Sorts the messages of a mailbox with several inputs. A message beyond the release limit is saved and acknowledged, but gets its
+ * offset only when the leader raises that limit, in the order of the event times.
+ */
+public final class StageApplier {
+    private StageApplier() {}
+
+    /** Returns whether a message of the selected channel with {@code eventTimeMs} must wait. */
+    public static boolean mustStage(Mailbox mailbox, long eventTimeMs, long lastEventTimeMs) {
+        long limitMs = Math.max(mailbox.releaseLimitMs, Math.max(lastEventTimeMs, RunStamper.MIN_TIME_MS));
+        return (eventTimeMs > ProvisionalOffsets.restrictLimit(mailbox, limitMs) && !mailbox.deleting)
+                || hasStagedEvent(mailbox, mailbox.getSelectedChannel());
+    }
+
+    public static boolean hasStagedEvent(Mailbox mailbox, Channel channel) {
+        return findLastStagedMs(mailbox, channel) != 0;
+    }
+
+    private static long findLastStagedMs(Mailbox mailbox, Channel channel) {
+        return mailbox.stage == null
+                ? 0
+                : mailbox.stage.getLastTimeMs(channel.sender.identity().name());
+    }
+
+    /** Stages the next message of the selected channel. */
+    public static void stageMessage(
+            ShardState state,
+            Mailbox mailbox,
+            EventTimes times,
+            long sequence,
+            byte[] array,
+            int position,
+            int length) {
+        Channel channel = mailbox.getSelectedChannel();
+        StagedEvent message = new StagedEvent(
+                Math.max(times.eventTimeMs, findLastStagedMs(mailbox, channel)),
+                channel.sender.identity().name(),
+                times.acceptedAtMs,
+                sequence,
+                times.flags,
+                Arrays.copyOfRange(array, position, position + length),
+                0,
+                times.sentAtMs);
+        mailbox.stageEvent(message);
+        mailbox.setSelectedSequence(sequence);
+        state.listener.onMessageStaged(mailbox, message);
+    }
+
+    /** Postpones the timers that the channel's messages have set, after the last of those. */
+    static void addPostponement(ShardState state, Mailbox mailbox, Channel channel, long delayMs) {
+        long lastStagedMs = findLastStagedMs(mailbox, channel);
+        if (lastStagedMs == 0) {
+            mailbox.inbox.addPostponement(state.timeMs, SenderHash.hashName(channel.sender.encodedName()), delayMs);
+        } else {
+            String sender = channel.sender.identity().name();
+            mailbox.stageEvent(
+                    new StagedEvent(lastStagedMs, sender, state.timeMs, 0, 0, Slice.EMPTY.array(), delayMs, 0));
+        }
+    }
+
+    public static void raiseLimit(ShardState state, Command.RaiseLimit command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null) {
+            mailbox.releaseMark = command.mark();
+            mailbox.releaseLimitMs = Math.max(mailbox.releaseLimitMs, command.limitMs());
+            // Each awaited input has then given a promise since the outage, and with it a reading of its clock.
+            boolean isConfirmed = mailbox.provisionalSinceMs != 0
+                    && command.limitMs() - mailbox.getToleranceMs() >= mailbox.provisionalSinceMs;
+            if (isConfirmed) {
+                ClockAligner.updateWallOffset(state, mailbox, true);
+            }
+            long limitMs = ProvisionalOffsets.restrictLimit(mailbox, command.limitMs());
+            if (releaseEvents(state, mailbox, limitMs, TimeFlags.NO_MARK) || isConfirmed) {
+                state.finishUpdate(mailbox);
+            }
+        }
+    }
+
+    /** Precedes a change that must follow all acknowledged messages. */
+    public static void releaseAllEvents(ShardState state, Mailbox mailbox) {
+        if (mailbox.stage != null) {
+            releaseEvents(state, mailbox, mailbox.stage.getMaxTimeMs(), TimeFlags.createMark(Uncertainty.OUTAGE));
+        }
+    }
+
+    /** Returns whether an event has got its offset. */
+    static boolean releaseEvents(ShardState state, Mailbox mailbox, long limitMs, int mark) {
+        mailbox.releaseLimitMs = Math.max(mailbox.releaseLimitMs, limitMs);
+        Stage stage = mailbox.stage;
+        if (stage == null || stage.getFirstTimeMs() > limitMs) {
+            return false;
+        }
+        RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
+        EventTimes times = stamper.times;
+        while (stage.getFirstTimeMs() <= limitMs) {
+            StagedEvent event = stage.removeFirst();
+            byte[] sender = event.sender().getBytes(StandardCharsets.UTF_8);
+            if (event.isMessage()) {
+                times.acceptedAtMs = event.acceptedAtMs();
+                times.sentAtMs = event.sentAtMs();
+                times.eventTimeMs = Math.max(event.timeMs(), stamper.lastEventTimeMs);
+                times.flags = TimeFlags.addMark(event.flags(), mark);
+                stamper.finishTimes(mailbox);
+                mailbox.inbox.addMessage(times, event.sequence(), sender, event.body(), 0, event.body().length);
+                mailbox.messageEndOffset = mailbox.inbox.getNextOffset();
+            } else {
+                mailbox.inbox.addPostponement(
+                        event.acceptedAtMs(), SenderHash.hashName(sender), event.postponementMs());
+            }
+        }
+        stamper.storeTimes(mailbox);
+        mailbox.onEventsReleased();
+        return true;
+    }
+}

@@ -1,0 +1,51 @@
+package io.postrider.core.shard.timer.state;
+
+import io.postrider.protocol.codec.LittleEndian;
+import io.postrider.protocol.rpc.ClientTime;
+import io.postrider.protocol.rpc.MessageRun;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The clock of a client when it created a batch with stamps.
+ *
+ * @param wallOffsetMs converts the client's clock to the scale of the cluster's wall clock
+ * @param minShardClockMs the client's lower bound for the shard's clock at {@code nowMs}, or 0 if it has none
+ * @param hasExactBound whether that bound holds: it stems from this leader, whose clock has not stopped, and {@code nowMs} was the present
+ * @param hasSuppliedTimes whether the stamps are times that devices have supplied. Their clock is the cluster's wall clock.
+ */
+public record SenderClock(
+        long clientKey,
+        long nowMs,
+        long wallOffsetMs,
+        long minShardClockMs,
+        boolean hasExactBound,
+        List<ClientTime.Block> blocks,
+        boolean hasSuppliedTimes) {
+
+    /** The offset of the wall clocks changes only beyond this error. */
+    public static final int MAX_WALL_ERROR_MS = 1000;
+
+    /** Returns the blocked time that precedes the run at {@code position}. */
+    public long findBlockedMs(byte[] array, int position) {
+        if (blocks.isEmpty()) {
+            return 0;
+        }
+        ClientTime.Block key = new ClientTime.Block(
+                LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID),
+                LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID),
+                LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE),
+                0);
+        int index = Collections.binarySearch(blocks, key, ClientTime.Block.ORDER);
+        return index < 0 ? 0 : blocks.get(index).blockedMs();
+    }
+
+    public boolean isForEarlierLeader() {
+        return !hasExactBound && minShardClockMs != 0;
+    }
+
+    /** Returns 0 unless the bound holds. */
+    public long getExactMinShardClockMs() {
+        return hasExactBound ? minShardClockMs : 0;
+    }
+}

@@ -1,0 +1,80 @@
+package io.postrider.core.shard.timer.state;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+
+/** The events of a mailbox that wait until no input can deliver a much earlier one. Equal times keep their order of acceptance. */
+public final class Stage {
+    private static final Comparator<Item> ORDER =
+            Comparator.comparingLong((Item item) -> item.event.timeMs()).thenComparingLong(Item::index);
+
+    private final PriorityQueue<Item> items = new PriorityQueue<>(2, ORDER);
+
+    /** All channels of one sender name keep one order. */
+    private final Map<String, Item> lastItemsBySender = new HashMap<>(2);
+
+    private long addedCount;
+    private long byteCount;
+    private long maxTimeMs;
+
+    private record Item(StagedEvent event, long index) {}
+
+    /** The time of {@code event} must be at least {@link #getLastTimeMs} of its sender. */
+    public void addEvent(StagedEvent event) {
+        Item item = new Item(event, addedCount++);
+        items.add(item);
+        lastItemsBySender.put(event.sender(), item);
+        byteCount += event.getByteCount();
+        maxTimeMs = Math.max(maxTimeMs, event.timeMs());
+    }
+
+    public StagedEvent removeFirst() {
+        Item item = items.remove();
+        lastItemsBySender.remove(item.event.sender(), item);
+        byteCount -= item.event.getByteCount();
+        return item.event;
+    }
+
+    /** Returns a copy in which the events of {@code senders} are later by {@code delayMs}. */
+    public Stage delayEvents(Set<String> senders, long delayMs) {
+        Stage delayed = new Stage();
+        listEvents().forEach(event -> delayed.addEvent(event.addDelay(senders.contains(event.sender()) ? delayMs : 0)));
+        return delayed;
+    }
+
+    /** Returns the time of the last event of {@code sender}, or 0 if it has none here. */
+    public long getLastTimeMs(String sender) {
+        Item item = lastItemsBySender.get(sender);
+        return item == null ? 0 : item.event.timeMs();
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if the stage is empty. */
+    public long getFirstTimeMs() {
+        return items.isEmpty() ? Long.MAX_VALUE : items.element().event.timeMs();
+    }
+
+    public StagedEvent getFirstEvent() {
+        return items.element().event;
+    }
+
+    public long getMaxTimeMs() {
+        return maxTimeMs;
+    }
+
+    public int getEventCount() {
+        return items.size();
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the events in their order. */
+    public List<StagedEvent> listEvents() {
+        return items.stream().sorted(ORDER).map(Item::event).toList();
+    }
+}
