@@ -155,7 +155,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N160 | Open | [A new relay keeps no send times](../design/logical-time.md#open-problems) |
 | N161 | Open | [Tolerances add up along relays](../design/logical-time.md#open-problems) |
 | N162 | Open | [A timer of a run can precede an earlier message after a full outage](logical-time-random-seeds.md#a-clock-that-is-behind) |
-| N171 | Open | [A tick hides the clock's step after a full outage](logical-time-random-seeds.md#a-tick-still-hides-the-step-n171) |
+| N171 | Fixed | [A tick hides the clock's step after a full outage](logical-time-random-seeds.md#a-tick-still-hides-the-step-n171) |
 | N163 | Fixed | [A new sender hides a silence in a full outage](logical-time-random-seeds.md) |
 | N164 | Fixed | [A cycle stalls near time 0](logical-time-random-seeds.md) |
 | N165 | Fixed | [A full stage and a control effect deadlock](logical-time-random-seeds.md) |

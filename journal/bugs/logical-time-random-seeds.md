@@ -33,7 +33,7 @@ A paused mailbox now releases its stage at once, with `outage` (`StagedDeletionT
 |---|---|
 | A stale batch follows the timer of a later run (N162) | If the wall clock leads by over 250 ms, a batch that was created for an earlier leader is refused once. Its repetition has an exact reading. |
 | A new channel hides the step, or overtakes timers (N163) | It is provisional (`ProvisionalOffsets`): its messages are staged until the older channels have promised, and its offset, timers and staged messages follow their step. |
-| A tick at an old frontier hides the step | Only a recent tick corrects the wall offset. `BufferedDeviceTest` found this one. |
+| A tick at an old frontier hides the step | Only a recent tick corrected the wall offset, until [N171](#a-tick-still-hides-the-step-n171). `BufferedDeviceTest` found this one. |
 
 Stepping by the wall clock's lead at the start of a term was not built. It is simpler and covers every sender, but a new leader whose wall clock is ahead would expire the timers of closed channels
 early by that error, and nothing could take the step back. Here a wrong wall clock costs one round trip.
@@ -58,11 +58,15 @@ The leader now proposes a confirming limit even if it is not higher. The seed pa
 
 ## A tick still hides the step (N171)
 
-Quick seed 97 fails since exclusive subscriptions shifted the seeds. Shard 12 is down from 4 to 34 s. Its next leader logs a tick at 4,161 ms, which is the time at which its clock had stopped.
+Quick seed 97 failed once exclusive subscriptions shifted the seeds. Shard 12 is down from 4 to 34 s. Its next leader logs a tick at 4,161 ms, which is the time at which its clock had stopped.
 A later exact reading of the client shows a lead of 29 s, but the mailbox does not step. It lowers the channel's offset, all delayed messages get nearly one time, and a silence of 2 s among them goes unreported.
 
-The probable cause, from the trace and the code: `ClockAligner.isRecent` compares the tick with the stopped clock, so the tick counts as current, and the wall offset absorbs the outage.
-`stepClock` then finds no wall error that confirms the lead. The trace has no jump of a clock. Seed 9200337 on an earlier commit looked alike.
-It is not fixed. The seed has left the quick seeds, and runs as a test that is expected to fail. A tick should correct the wall offset only if every promise behind it came with an exact reading of this term.
+The tick at 4,161 ms was harmless. The next one, at 5,177 ms, was within 250 ms of the stopped clock, so `ClockAligner.isRecent` took it as current, and the wall offset absorbed the outage.
+Its frontier came from a stamp of before the outage. `stepClock` then found no wall error that confirmed the lead.
 
-On 21522f9e, which has this fix, all 2,500 fresh seeds from 38000000 passed (51,839 simulated seconds).
+Three more events absorbed the lead without evidence: a reading of a relay whose clock had stood still too, a plain HTTP message, and a client's reading of any width. `OutageClockTest` has the tick and the relay, and both fail without the fix.
+
+**Now a tick proves nothing.** While the wall clock leads, the leader asks each input for a reading, and logs `ConfirmClock` once all of them agree with the mailbox's clock. Only a client's exact reading, or an only input, confirms it alone.
+A flag on the tick was the first idea, but would have left the other three. A reversible absorption needs a second replicated offset.
+
+On 21522f9e, before this fix, all 2,500 fresh seeds from 38000000 passed (51,839 simulated seconds).

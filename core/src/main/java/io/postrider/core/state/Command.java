@@ -222,6 +222,10 @@ public sealed interface Command {
             long blockedMs)
             implements Command {}
 
+    /** Records that no input's clock leads the mailbox's, so a lead of the wall clock is no time for which that clock has stood still. */
+    @Tag(192)
+    record ConfirmClock(long mailboxId) implements Command {}
+
     /** Has no effect beyond the clock of its entry. */
     @Tag(41)
     record AdvanceClock() implements Command {}

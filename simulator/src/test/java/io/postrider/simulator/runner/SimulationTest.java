@@ -13,17 +13,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     private static final int QUICK_SEED_COUNT = 180;
-    private static final long N171_SEED = 97;
 
     @Test
     void quickSeedsPassAndReachTheHardCases() {
         Coverage coverage = new Coverage();
         LongStream.range(0, QUICK_SEED_COUNT)
-                .filter(seed -> seed != N171_SEED)
                 .parallel()
                 .mapToObj(SimulationTest::runSeed)
                 .forEachOrdered(coverage::addAll);
@@ -52,13 +49,6 @@ class SimulationTest {
                         "data loss by empty disk",
                         "data loss by corrupt file",
                         "data loss by destroyed machine");
-    }
-
-    /** A change of the workload shifts the seed. This then passes, and needs a scripted replacement unless the bug is fixed. */
-    @Test
-    @ExpectedToFail(value = "N171", withExceptions = AssertionError.class)
-    void silenceDuringAnOutageRaisesItsAlarm() {
-        runSeed(N171_SEED);
     }
 
     @Test

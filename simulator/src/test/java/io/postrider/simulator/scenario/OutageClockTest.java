@@ -30,6 +30,7 @@ class OutageClockTest {
     private final Scheduler scheduler = scenario.scheduler;
     private final List<Invocation> invocations = new ArrayList<>();
     private Predicate<Object> dropsDeviceRequest = _ -> false;
+    private boolean hasLostPower;
 
     @Test
     void timerOfOnFailoverFollowsAMessageFromTheOutage() {
@@ -62,6 +63,53 @@ class OutageClockTest {
         dropsDeviceRequest = _ -> false;
 
         assertThat(countExpirationsBefore(message)).isOne();
+    }
+
+    @Test
+    void tickAtAPromiseFromBeforeTheOutageHidesNoSilence() {
+        SendStream device = startDevice(run -> {
+            ReceivedMessage received = run.getInvocation().message();
+            if (received != null && !received.sender().equals("rig") && received.sequence() <= 2) {
+                run.emitEffect(new Effect.SetTimer("short", 30, false));
+                if (received.sequence() == 1) {
+                    scenario.history.emitMessage(run, "rig", 0);
+                } else if (!hasLostPower) {
+                    // The mailbox's promise to itself keeps the next message staged until the outage.
+                    run.setDurationMs(500);
+                }
+            }
+            resetWatchdog(run);
+        });
+        scheduler.runFor(500);
+        device.sendMessage(20);
+        scheduler.runFor(150);
+        SentMessage staged = device.sendMessage(20);
+        scenario.waitUntilAnswered(device);
+        assertThat(staged.acceptance).isNull();
+
+        assertThat(countSilencesInOutage(device)).isOne();
+    }
+
+    @Test
+    void relayWhoseClockHasStoodStillTooHidesNoSilence() {
+        scenario.createMailbox("relay", scenario.getMachine(1), "relay");
+        SendStream device = startDevice(run -> {
+            if (!run.getInvocation().mailbox().equals("relay")) {
+                resetWatchdog(run);
+                if (run.getInvocation().handler() == Handler.FAILOVER) {
+                    run.emitEffect(new Effect.SetTimer("query", 100, false));
+                }
+            } else if (run.getInvocation().handler() == Handler.ARRIVAL) {
+                scenario.history.emitMessage(run, "rig", 0);
+            }
+        });
+        for (int index = 2; index >= 1; index--) {
+            scenario.moveMailbox("relay", scenario.getMachine(index));
+            scheduler.runFor(500);
+        }
+        scenario.sendMessages(device, 1);
+
+        assertThat(countSilencesInOutage(device)).isOne();
     }
 
     @Test
@@ -114,6 +162,8 @@ class OutageClockTest {
             }
         });
         SendStream newSender = scenario.openSender(null).getStream("rig");
+        // The first batch to another shard has no exact reading, which would confirm the mailbox's clock.
+        scenario.moveMailbox("rig", scenario.getMachine(1));
         scenario.sendMessages(device, 1);
         dropsDeviceRequest = _ -> true;
 
@@ -128,6 +178,29 @@ class OutageClockTest {
         scheduler.runFor(10_000);
 
         assertThat(newSender.messages).allMatch(message -> message.acceptance != null);
+    }
+
+    private static void resetWatchdog(Run run) {
+        if (run.getInvocation().message() != null) {
+            run.emitEffect(new Effect.SetTimer("silence", 3000, false));
+        }
+    }
+
+    private void cutPower() {
+        hasLostPower = true;
+        dropsDeviceRequest = _ -> true;
+        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+    }
+
+    /** The device is silent for 5 s of the outage, and reaches the next leader a second late. */
+    private long countSilencesInOutage(SendStream device) {
+        cutPower();
+        scheduler.runFor(2000);
+        device.sendMessage(20);
+        SentMessage message = sendDuringOutage(device, 5500, 5000);
+        scheduler.runFor(1000);
+        dropsDeviceRequest = _ -> false;
+        return countExpirationsBefore(message, "silence"::equals);
     }
 
     private SendStream startDevice(Consumer<Run> behavior) {
@@ -149,8 +222,7 @@ class OutageClockTest {
 
     /** Returns when the mailbox has a new leader, which has received no request from {@code device}. */
     private SentMessage sendDuringOutage(SendStream device, int outageMs, int sendDelayMs) {
-        dropsDeviceRequest = _ -> true;
-        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        cutPower();
         scheduler.runFor(sendDelayMs);
         SentMessage message = device.sendMessage(20);
         scheduler.runFor(outageMs - sendDelayMs);
@@ -162,6 +234,10 @@ class OutageClockTest {
     }
 
     private long countExpirationsBefore(SentMessage message) {
+        return countExpirationsBefore(message, _ -> true);
+    }
+
+    private long countExpirationsBefore(SentMessage message, Predicate<String> matchesName) {
         Predicate<Invocation> handlesMessage =
                 invocation -> invocation.message() != null && message.isAcceptedAs(invocation.message());
         scenario.cluster.waitUntil(
@@ -169,7 +245,7 @@ class OutageClockTest {
                 () -> message.acceptance != null && invocations.stream().anyMatch(handlesMessage));
         return invocations.stream()
                 .takeWhile(handlesMessage.negate())
-                .filter(invocation -> invocation.handler() == Handler.TIMER)
+                .filter(invocation -> invocation.handler() == Handler.TIMER && matchesName.test(invocation.timerName()))
                 .count();
     }
 }

@@ -123,6 +123,7 @@ public final class CommandApplier {
             case Command.AdvanceClock _ -> {}
             case Command.RaiseLimit raise -> StageApplier.raiseLimit(state, raise);
             case Command.AlignClock align -> ClockAligner.applyReading(state, align);
+            case Command.ConfirmClock confirm -> ClockAligner.confirmClock(state, confirm);
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());
             case Command.RegisterClient register -> ChannelApplier.registerClient(state, register);

@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.shard.timer.InputQueries.Reading;
+import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.core.shard.timer.state.SenderClock;
 import io.postrider.protocol.model.TimeFlags;
@@ -202,6 +203,10 @@ final class ClientPromises {
         long timeMs = convertTime(stream, mailbox, channel, stampMs);
         frontier.blockedMs = mailbox.isMerging() ? 0 : blockedMs;
         alignClock(frontier, stream, mailbox, channel, blockedMs);
+        if (frontier.hasWallLead && channel.isBound() && !hasExactReading(stream, channel)) {
+            frontier.awaitsAlignment = true;
+            queryStream(client, stream, mailbox);
+        }
         if (timeMs < frontier.targetMs
                 && !(isCovered && expectsBatch(stream, frontier.graceMs, nowMs))
                 && !defersQuery(frontier, mailbox, nowMs + mailbox.clockOffsetMs - timeMs, nowMs)) {
@@ -225,6 +230,8 @@ final class ClientPromises {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
             return Frontier.EXCLUDED;
         }
+        // Its clock is the wall clock, so its next message or promise makes up for the lead.
+        frontier.awaitsAlignment |= frontier.hasWallLead;
         return timeMs;
     }
 
@@ -313,6 +320,13 @@ final class ClientPromises {
         boolean isNeeded = ageMs > toleranceMs / 2;
         frontier.hasDeferredQuery |= isNeeded;
         return !shared.tryReserveRequest(nowMs, isNeeded ? 0 : toleranceMs / 4);
+    }
+
+    private static boolean hasExactReading(Stream stream, Channel channel) {
+        Reading reading = stream.reading;
+        return reading != null
+                && isOwner(stream.device, channel)
+                && ClockAligner.isExact(channel, reading.minShardClockMs(), reading.maxShardClockMs());
     }
 
     private void alignClock(Frontier frontier, Stream stream, Mailbox mailbox, Channel channel, long blockedMs) {

@@ -23,8 +23,14 @@ final class Frontier {
     /** Why an input is not awaited, here or upstream. */
     int mark = TimeFlags.NO_MARK;
 
-    /** Whether the mailbox's clock is about to be corrected. */
+    /** Whether the wall clock leads the mailbox's, which may have stood still. Each input is then asked for a reading of its clock. */
+    boolean hasWallLead;
+
+    /** Whether the mailbox's clock is about to be corrected, or a client has yet to show that it is current. */
     boolean awaitsAlignment;
+
+    /** Whether a relay has yet to show that. */
+    boolean awaitsRelayClock;
 
     /** Whether a client may have to be asked soon, unless another one's answer brings its promise. */
     boolean hasDeferredQuery;

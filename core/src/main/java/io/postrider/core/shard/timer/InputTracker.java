@@ -4,10 +4,13 @@ import io.postrider.core.context.TimeSettings;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.state.InputProgress;
+import io.postrider.core.state.Command;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -24,6 +27,7 @@ final class InputTracker {
     private final TimeSettings settings;
     private final LinkPromises links;
     private final Long2ObjectOpenHashMap<Scan> recentScans = new Long2ObjectOpenHashMap<>();
+    private final LongOpenHashSet confirmingMailboxIds = new LongOpenHashSet();
 
     private record Scan(Frontier frontier, long expiryMs) {}
 
@@ -46,12 +50,17 @@ final class InputTracker {
             return recent.frontier();
         }
         Frontier frontier = new Frontier(nowMs + mailbox.clockOffsetMs, targetMs, graceMs, MAX_QUERIES_PER_SCAN);
+        frontier.hasWallLead = ClockAligner.hasWallLead(
+                mailbox, nowMs, leadership.context.loop().getWallClockMs());
         int maxLagMs = mailbox.getMaxLagMs(settings.maxLagMs());
         for (int index = 0; index < channels.size(); index++) {
             Channel channel = channels.get(index);
             if (!channel.closed) {
                 addInput(frontier, mailbox, channel, maxLagMs, nowMs);
             }
+        }
+        if (frontier.hasWallLead && !frontier.awaitsAlignment && !frontier.awaitsRelayClock) {
+            confirmClock(mailbox);
         }
         if (mailbox.isMerging()) {
             // An earlier message would get this time anyway.
@@ -65,6 +74,12 @@ final class InputTracker {
 
     void removeMailbox(Mailbox mailbox) {
         recentScans.remove(mailbox.id);
+    }
+
+    private void confirmClock(Mailbox mailbox) {
+        if (confirmingMailboxIds.add(mailbox.id)) {
+            leadership.propose(new Command.ConfirmClock(mailbox.id), 0, _ -> confirmingMailboxIds.remove(mailbox.id));
+        }
     }
 
     private void addInput(Frontier frontier, Mailbox mailbox, Channel channel, int maxLagMs, long nowMs) {

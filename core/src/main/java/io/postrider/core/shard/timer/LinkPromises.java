@@ -4,6 +4,7 @@ import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.InputQueries.Reading;
+import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
@@ -55,7 +56,14 @@ final class LinkPromises {
         frontier.addMark(mark);
         frontier.awaitsAlignment |= progress != null && progress.awaitsAlignment;
         long timeMs = stampMs <= 0 ? 0 : stampMs + getOffsetMs(mailbox, channel);
-        if (timeMs < frontier.targetMs && queries.tryBeginQuery(frontier, channel.getOrCreateProgress(), nowMs)) {
+        boolean needsReading = frontier.hasWallLead
+                && channel.isBound()
+                && (progress == null
+                        || progress.answer == null
+                        || progress.answer.maxStepMs() > ClockAligner.MAX_WALL_ERROR_MS);
+        frontier.awaitsRelayClock |= needsReading;
+        if ((timeMs < frontier.targetMs || needsReading)
+                && queries.tryBeginQuery(frontier, channel.getOrCreateProgress(), nowMs)) {
             queryRelay(mailbox, channel, frontier.targetMs);
         }
         return timeMs;

@@ -19,7 +19,7 @@ public final class ClockAligner {
     /** A larger lead, as after a long outage of all replicas, changes the offset instead. Timers have then stood still. */
     private static final int MAX_STEP_MS = 3_600_000;
 
-    private static final int MAX_WALL_ERROR_MS = 250;
+    public static final int MAX_WALL_ERROR_MS = 250;
 
     /** Up to this, the wall clock may be ahead because the mailbox's clock has stood still, which only a current reading can tell. */
     private static final int MAX_UNCONFIRMED_WALL_ERROR_MS = 600_000;
@@ -56,17 +56,28 @@ public final class ClockAligner {
         if (mailbox.lastEventTimeMs == 0 || mustSetWallOffset(errorMs, isClockCurrent)) {
             mailbox.wallOffsetMs += errorMs;
         }
-        if (mailbox.provisionalSinceMs != 0 && !mayBeBehind(mailbox, state.clockMs, state.timeMs)) {
+        if (mailbox.provisionalSinceMs != 0 && !hasWallLead(mailbox, state.clockMs, state.timeMs)) {
             ProvisionalOffsets.confirmChannels(state, mailbox);
         }
     }
 
-    /** An old frontier cannot show that the clock has run since. */
-    static boolean isRecent(ShardState state, Mailbox mailbox, long frontierMs) {
-        return frontierMs >= state.clockMs + mailbox.clockOffsetMs - MAX_WALL_ERROR_MS;
+    public static void confirmClock(ShardState state, Command.ConfirmClock command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null) {
+            updateWallOffset(state, mailbox, true);
+            state.finishUpdate(mailbox);
+        }
     }
 
-    static boolean mayBeBehind(Mailbox mailbox, long shardClockMs, long wallClockMs) {
+    /** Returns whether a reading between these times of the shard's clock would show a lead of its sender's. */
+    public static boolean isExact(Channel channel, long minShardClockMs, long maxShardClockMs) {
+        // A wide interval from a relay means that its clock may yet step.
+        return minShardClockMs != 0
+                && maxShardClockMs - minShardClockMs
+                        <= (channel.isLink() ? MAX_WALL_ERROR_MS : SenderClock.MAX_WALL_ERROR_MS);
+    }
+
+    public static boolean hasWallLead(Mailbox mailbox, long shardClockMs, long wallClockMs) {
         return measureWallErrorMs(mailbox, shardClockMs, wallClockMs) > MAX_WALL_ERROR_MS;
     }
 
@@ -88,7 +99,7 @@ public final class ClockAligner {
                 }
             }
         } else if (clock == null) {
-            updateWallOffset(state, mailbox, true);
+            updateWallOffset(state, mailbox, !mailbox.isMerging());
         } else {
             // A delayed first batch must not overtake the timers that were due meanwhile.
             long ageMs = state.timeMs - (clock.nowMs() + clock.wallOffsetMs());
@@ -172,7 +183,7 @@ public final class ClockAligner {
         if (!channel.isBound()) {
             updateWallOffset(state, mailbox, mailbox.hasOneInput());
             mailbox.setChannelOffset(channel, maxShardClockMs + mailbox.clockOffsetMs - senderNowMs);
-            if (mayBeBehind(mailbox, state.clockMs, state.timeMs)) {
+            if (hasWallLead(mailbox, state.clockMs, state.timeMs)) {
                 ProvisionalOffsets.addChannel(state, mailbox, channel);
             }
             return;
@@ -186,10 +197,9 @@ public final class ClockAligner {
             postponeSenderTimers(state, mailbox, channel, -errorMs, -errorMs, untilMs);
         }
         mailbox.setChannelOffset(channel, channel.getOffsetMs() - errorMs);
-        // A wide interval from a relay means that its clock may yet step.
-        boolean isExact =
-                minShardClockMs != 0 && (!channel.isLink() || maxShardClockMs - minShardClockMs <= MAX_WALL_ERROR_MS);
-        updateWallOffset(state, mailbox, isExact && (!channel.isProvisional || mailbox.hasOneInput()));
+        // A relay's clock may have stood still too, which only another input would show.
+        boolean isEvidence = mailbox.hasOneInput() || !(channel.isLink() || channel.isProvisional);
+        updateWallOffset(state, mailbox, isEvidence && isExact(channel, minShardClockMs, maxShardClockMs));
     }
 
     /**

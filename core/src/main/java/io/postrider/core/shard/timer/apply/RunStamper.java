@@ -127,7 +127,7 @@ public final class RunStamper {
     public boolean needsCurrentReading(Mailbox mailbox, long shardClockMs, long wallMs) {
         return senderClock != null
                 && senderClock.isForEarlierLeader()
-                && ClockAligner.mayBeBehind(mailbox, shardClockMs, wallMs);
+                && ClockAligner.hasWallLead(mailbox, shardClockMs, wallMs);
     }
 
     boolean hasSuppliedTimes() {

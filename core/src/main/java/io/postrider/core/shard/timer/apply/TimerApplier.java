@@ -37,8 +37,7 @@ public final class TimerApplier {
         EventTimes times = EventTimes.createUnstamped(state.timeMs);
         if (state.getFormatVersion() >= 4) {
             StageApplier.releaseEvents(state, mailbox, tick.timeMs(), tick.mark());
-            ClockAligner.updateWallOffset(
-                    state, mailbox, ClockAligner.isRecent(state, mailbox, tick.timeMs() + tick.blockedMs()));
+            ClockAligner.updateWallOffset(state, mailbox, false);
             RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
             times = stamper.times;
             times.eventTimeMs = tick.timeMs();
