@@ -8,6 +8,7 @@ import io.postrider.bench.mailbox.Layout;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.MailboxInfo;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Target;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -76,7 +78,7 @@ public record CampaignPlan(
                 client,
                 _ -> groups,
                 new RelocationPlan(this)::getInitialSite,
-                lab.hasRetention() ? RetentionCheck.RETENTION : null);
+                lab.hasRetention() ? Retention.ofAge(TimeUnit.SECONDS.toMillis(lab.retentionSeconds())) : null);
     }
 
     /** Returns the fraction of a sample of mailboxes that the cluster has at another location than their devices' last one. */

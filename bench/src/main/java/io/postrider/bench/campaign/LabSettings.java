@@ -10,7 +10,7 @@ import io.postrider.bench.load.RunClock;
  * @param relocation whether devices change sites and mailboxes follow them, instead of moving at random
  * @param runSeconds the length of the only phase, over which relocations and silences are planned
  * @param hotCount the number of mailboxes, from index 0, that each get {@code hotShare} of the traffic from {@code hotSenderCount} devices
- * @param hasRetention whether the rigs keep their history
+ * @param retentionSeconds the time for which the rigs keep their history, or 0 for no retention
  * @param opensAllChannels whether the channel at a device's later site opens during the set-up, instead of with its first message
  */
 public record LabSettings(
@@ -21,12 +21,21 @@ public record LabSettings(
         int hotCount,
         double hotShare,
         int hotSenderCount,
-        boolean hasRetention,
+        int retentionSeconds,
         boolean opensAllChannels) {
-    public static final LabSettings NONE = new LabSettings(false, 0, false, 0, 0, 0, 0, false, false);
-    public static final LabSettings FULL_DIGEST_ONLY = new LabSettings(true, 0, false, 0, 0, 0, 0, false, false);
+    public static final LabSettings NONE = new LabSettings(false, 0, false, 0, 0, 0, 0, 0, false);
+    public static final LabSettings FULL_DIGEST_ONLY = new LabSettings(true, 0, false, 0, 0, 0, 0, 0, false);
 
     private static final int HEARTBEATS_PER_TIMEOUT = 8;
+
+    public boolean hasRetention() {
+        return retentionSeconds > 0;
+    }
+
+    /** Returns whether messages expire during the run, so that no replay can judge all of it. */
+    public boolean hasExpiry() {
+        return hasRetention() && retentionSeconds < runSeconds;
+    }
 
     long getHeartbeatMicros() {
         return watchdogMs * RunClock.MILLISECOND / HEARTBEATS_PER_TIMEOUT;

@@ -9,7 +9,6 @@ import io.postrider.bench.mailbox.LoadContext;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.MessageHistory;
 import io.postrider.protocol.history.HistoryQuery;
-import io.postrider.protocol.history.Retention;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,7 +22,8 @@ import java.util.stream.Collectors;
 
 /** Reads the histories of a campaign's rigs: their last messages during the load, and afterwards all messages of a sample. */
 public final class RetentionCheck {
-    static final Retention RETENTION = Retention.ofAge(TimeUnit.DAYS.toMillis(1));
+    /** The part of an expiring history that is checked. The rest allows for the time of the read. */
+    private static final double CHECKED_AGE_SHARE = 0.9;
 
     private static final int SAMPLE_SIZE = 200;
     private static final int PAGE_BYTES = 8 << 20;
@@ -82,11 +82,20 @@ public final class RetentionCheck {
                 messageCount, RunClock.toMillis(RunClock.getMicros() - startMicros));
     }
 
+    private HistoryQuery createQuery() {
+        long ageMs =
+                (long) (CHECKED_AGE_SHARE * TimeUnit.SECONDS.toMillis(plan.lab().retentionSeconds()));
+        return plan.lab().hasExpiry()
+                ? HistoryQuery.ALL.withFromMs(System.currentTimeMillis() - ageMs)
+                : HistoryQuery.ALL.withFromOffset(0);
+    }
+
     private long checkRig(int index, List<DeviceTally> devices) {
         String mailbox = plan.layout().getMailbox(index);
         Map<Integer, Long> counts = new HashMap<>();
         Map<Integer, Integer> digests = new HashMap<>();
-        for (HistoryQuery query = HistoryQuery.ALL.withFromOffset(0); query != null; ) {
+        Map<Integer, Long> lastSequences = new HashMap<>();
+        for (HistoryQuery query = createQuery(); query != null; ) {
             MessageHistory history =
                     context.client().readMessages(mailbox, query, PAGE_BYTES).join();
             if (!history.gaps().isEmpty()) {
@@ -96,6 +105,13 @@ public final class RetentionCheck {
                 Map<?, ?> body =
                         (Map<?, ?>) Objects.requireNonNull(message.body().decode());
                 int device = ((Number) Objects.requireNonNull(body.get("device"))).intValue();
+                long sequence = ((Number) Objects.requireNonNull(body.get("sequence"))).longValue();
+                Long previous = lastSequences.put(device, sequence);
+                if (previous != null && sequence != previous + 1) {
+                    context.gate()
+                            .addViolation("the history of " + mailbox + " has sequence " + sequence + " of device "
+                                    + device + " after " + previous);
+                }
                 counts.merge(device, 1L, Long::sum);
                 digests.put(device, DeviceChannel.digestBody(digests.getOrDefault(device, 0), body));
             }
@@ -104,7 +120,13 @@ public final class RetentionCheck {
         for (DeviceTally tally : devices) {
             int device = plan.layout().getDevice(index, tally.slot());
             long count = counts.getOrDefault(device, 0L);
-            if (count != tally.messageCount() || digests.getOrDefault(device, 0) != tally.digest()) {
+            if (plan.lab().hasExpiry()) {
+                if (count > 0 && lastSequences.getOrDefault(device, 0L) != tally.messageCount()) {
+                    context.gate()
+                            .addViolation("the history of " + mailbox + " ends with sequence "
+                                    + lastSequences.get(device) + " of device " + device + "; expected " + tally);
+                }
+            } else if (count != tally.messageCount() || digests.getOrDefault(device, 0) != tally.digest()) {
                 context.gate()
                         .addViolation("the history of " + mailbox + " has " + count + " messages of device " + device
                                 + " with the digest " + digests.get(device) + "; expected " + tally);

@@ -222,7 +222,7 @@ final class CampaignScenario extends Scenario {
 
             cpuMeter.addFigures(record.load(), report);
             CampaignResult result = campaign.createResult(record);
-            if (labOptions.hasRetention) {
+            if (plan.lab().hasRetention() && !plan.lab().hasExpiry()) {
                 replay.checkResults();
             }
             return result;

@@ -145,7 +145,7 @@ final class FailoverScenario extends Scenario {
                 getMovesPerMinute(),
                 kind.affectsSite() ? CampaignPlan.Attachment.NONE : CampaignPlan.Attachment.SAME_CODE,
                 ZipfTraffic.MAX_SHARE,
-                new LabSettings(true, watchdogSeconds * 1000, false, runSeconds, 0, 0, 0, false, false));
+                new LabSettings(true, watchdogSeconds * 1000, false, runSeconds, 0, 0, 0, 0, false));
     }
 
     private void measureFault(

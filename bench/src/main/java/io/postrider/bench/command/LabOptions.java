@@ -12,6 +12,8 @@ final class LabOptions {
     /** The main job of 2,000,000 messages per second has three hot mailboxes. */
     private static final int RATE_PER_HOT_MAILBOX = 700_000;
 
+    private static final int DEFAULT_RETENTION_SECONDS = 24 * 3600;
+
     static final int DEFAULT_WATCHDOG_SECONDS = 8;
 
     @Option(
@@ -58,6 +60,14 @@ final class LabOptions {
     boolean hasRetention;
 
     @Option(
+            names = "--retention-seconds",
+            paramLabel = "N",
+            converter = PositiveInteger.class,
+            description = "Let the history of --retention expire at this age, below the run's length. No replay runs.")
+    @Nullable
+    Integer retentionSeconds;
+
+    @Option(
             names = "--open-all-channels",
             description =
                     "Open the channels of relocated devices during the set-up. Otherwise one that relocates across a partition raises an alarm.")
@@ -76,6 +86,11 @@ final class LabOptions {
                 replaySecond == null || (hasRetention && replaySecond < phase.measuredSeconds()),
                 "--replay-at needs --retention, and must be below the " + phase.measuredSeconds()
                         + " seconds of the window");
+        int runSeconds = phase.getWarmUpSeconds() + phase.measuredSeconds();
+        scenario.checkUsage(
+                retentionSeconds == null || (hasRetention && replaySecond == null && retentionSeconds < runSeconds),
+                "--retention-seconds needs --retention, excludes --replay-at, and must be below the " + runSeconds
+                        + " seconds of the run");
         if (baseline) {
             scenario.checkUsage(
                     watchdogSeconds == null && hotCount == null && hotRate == null && !hasRetention,
@@ -100,11 +115,11 @@ final class LabOptions {
                 true,
                 seconds * 1000,
                 true,
-                phase.getWarmUpSeconds() + phase.measuredSeconds(),
+                runSeconds,
                 count,
                 (double) rate / phase.rate(),
                 hotSenderCount,
-                hasRetention,
+                hasRetention ? Objects.requireNonNullElse(retentionSeconds, DEFAULT_RETENTION_SECONDS) : 0,
                 opensAllChannels);
     }
 }

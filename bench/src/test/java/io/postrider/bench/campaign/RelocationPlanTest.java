@@ -19,7 +19,7 @@ class RelocationPlanTest {
     @ValueSource(ints = {1, 600})
     void keepsOneTenthRemoteAtRequestedMoveRate(int minutes) {
         Layout layout = Layout.of("", MAILBOX_COUNT, SITE_COUNT, 1, Collections.nCopies(SITE_COUNT, Target.ANY));
-        LabSettings lab = new LabSettings(true, 8000, true, 60 * minutes, 1, 0.3, 100, false, false);
+        LabSettings lab = new LabSettings(true, 8000, true, 60 * minutes, 1, 0.3, 100, 0, false);
         RelocationPlan plan = new RelocationPlan(
                 new CampaignPlan(layout, minutes, 2, 0, 300, CampaignPlan.Attachment.NONE, 0.025, lab));
         List<RelocationPlan.Move> moves = plan.listMoves(SiteRange.ofCount(SITE_COUNT));

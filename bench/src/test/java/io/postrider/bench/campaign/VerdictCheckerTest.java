@@ -20,7 +20,7 @@ class VerdictCheckerTest {
             0,
             CampaignPlan.Attachment.NONE,
             1,
-            new LabSettings(true, 8000, false, 100, 1, 0.1, 1, false, false));
+            new LabSettings(true, 8000, false, 100, 1, 0.1, 1, 0, false));
     private static final int SILENT_INDEX =
             IntStream.range(0, 1000).filter(PLAN::isSilent).findFirst().orElseThrow();
     private static final Map<String, Object> ALARM = Map.of("verdict", "fail", "silenceCount", 1);

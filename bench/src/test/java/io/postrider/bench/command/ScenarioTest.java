@@ -103,6 +103,13 @@ class ScenarioTest {
         }
 
         @Test
+        void checksHistoryThatExpires() throws IOException {
+            JsonNode result = runOnCluster("campaign --retention --retention-seconds 1");
+            assertThat(result.has("historyReadP50Ms")).isTrue();
+            assertThat(result.has("replayMs")).isFalse();
+        }
+
+        @Test
         void runsCampaignWithChainsAndSeveralSenders() throws IOException {
             JsonNode result = runOnCluster(
                     "campaign --moves-per-minute 1200 --chain-length 1 --senders-per-mailbox 3 --groups 3 --retention");
@@ -162,7 +169,7 @@ class ScenarioTest {
         @Test
         void failsGateWhenWatchdogOfSendingDeviceExpires() {
             Layout layout = Layout.of("false-alarm/", 1, 1, 1, List.of(Target.ANY));
-            LabSettings lab = new LabSettings(true, 32_000, false, 1, 0, 0, 0, false, false);
+            LabSettings lab = new LabSettings(true, 32_000, false, 1, 0, 0, 0, 0, false);
             CampaignPlan plan = new CampaignPlan(layout, 1, 2, 0, 0, CampaignPlan.Attachment.NONE, 1, lab);
             // The final message follows the others after most of a heartbeat period of 4 s.
             String source = TextResources.readText("/io/postrider/bench/groups/verdict.js")
