@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.HistoryFileName;
@@ -22,6 +23,10 @@ public sealed interface HistoryRequest extends Request {
     /** Answered with {@code HistoryChecked}, which is about the history up to at least {@code position}. */
     @Tag(225)
     record CheckHistory(long position) implements HistoryRequest {}
+
+    /** Makes the removed replica on {@code node} a source for reads and copies. Answered as {@link CheckHistory}. */
+    @Tag(228)
+    record OfferHistory(NodeInfo node, long position) implements HistoryRequest {}
 
     /** Answered with {@code BulkScanned}, from this replica alone. */
     @Tag(227)

@@ -1,6 +1,7 @@
 package io.postrider.replication.api;
 
 import io.postrider.protocol.log.StateMachine;
+import io.postrider.protocol.topology.Membership;
 import java.io.IOException;
 
 /** The owner of a loop's replicas. All calls happen on the loop. */
@@ -29,8 +30,8 @@ public interface HostListener {
     /** The replica has begun to follow another leader. */
     default void onLeaderFound(Replica replica) {}
 
-    /** Is asked repeatedly about a replica that was removed in its absence. While it holds, the data stays for its return as a learner. */
-    default boolean isReplicaExpectedBack(int shardId) {
+    /** Is asked repeatedly about a replica that {@code membership} has removed. While it holds, the data stays. */
+    default boolean isRemovedReplicaNeeded(Membership membership) {
         return false;
     }
 }

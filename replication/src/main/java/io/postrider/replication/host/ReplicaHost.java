@@ -247,7 +247,7 @@ public final class ReplicaHost {
         }
         if (log.divergesFrom(history.termStarts())) {
             Objects.requireNonNull(replicas.get(log.getShardId())).stopDivergedReplica(null);
-        } else if (!listener.isReplicaExpectedBack(log.getShardId())) {
+        } else if (!listener.isRemovedReplicaNeeded(membership)) {
             resetReplica(log, membership);
         }
     }

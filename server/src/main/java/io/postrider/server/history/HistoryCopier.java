@@ -50,6 +50,9 @@ final class HistoryCopier {
     /** The holes that the last conclusive round could not fill. */
     private List<OffsetRange> acceptedHoles = List.of();
 
+    /** Changes when a peer is added, so that a round which has not asked it is not conclusive. */
+    private int peerVersion;
+
     private long nextRoundMs;
     private @Nullable Long silentSinceMs;
     private boolean isRunning;
@@ -89,6 +92,11 @@ final class HistoryCopier {
         return copiedBytes;
     }
 
+    void onPeerAdded() {
+        acceptedHoles = List.of();
+        peerVersion++;
+    }
+
     void onTick() {
         List<OffsetRange> holes = replica.listHoles();
         long delayMs = isComplete() ? (long) SETTLED_INTERVAL_FACTOR * volume.settings.collectionIntervalMs() : 0;
@@ -96,13 +104,14 @@ final class HistoryCopier {
             return;
         }
         isRunning = true;
+        int askedVersion = peerVersion;
         peers.callAll(
                 new HistoryRequest.ListHistoryFiles(holes.getLast().beforeOffset()),
                 CALL_TIMEOUT_MS,
-                responses -> onListed(holes, responses));
+                responses -> onListed(holes, askedVersion, responses));
     }
 
-    private void onListed(List<OffsetRange> holes, Map<NodeInfo, Response> responses) {
+    private void onListed(List<OffsetRange> holes, int askedVersion, Map<NodeInfo, Response> responses) {
         List<Source> sources = new ArrayList<>();
         Map<NodeInfo, Long> missingCounts = new HashMap<>();
         responses.forEach((peer, response) -> {
@@ -124,7 +133,7 @@ final class HistoryCopier {
             isRunning = false;
             nextRoundMs = volume.loop.getMonotonicMs() + RETRY_DELAY_MS;
             isShortOfSpace = outcome == Outcome.NO_SPACE || (isShortOfSpace && outcome == Outcome.INTERRUPTED);
-            if (outcome != Outcome.INTERRUPTED && isConclusive) {
+            if (outcome != Outcome.INTERRUPTED && isConclusive && askedVersion == peerVersion) {
                 List<OffsetRange> filled = fileSet.getFiles().stream()
                         .map(HistoryFile::getPositions)
                         .toList();

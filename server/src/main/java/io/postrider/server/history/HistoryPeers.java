@@ -13,17 +13,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Calls the other replicas of a shard about their history. */
 final class HistoryPeers {
     private static final int CHECK_TIMEOUT_MS = 2000;
     private static final int CHECK_LIFETIME_MS = 5000;
 
+    private static final int OFFER_LIFETIME_MS = 5 * HistoryOffer.INTERVAL_MS;
+
+    final NodeInfo self;
+
     private final Replica replica;
     private final Router router;
     private final AddressBook addresses;
-    private final long nodeId;
+
     private final Map<Long, Check> checksByNodeId = new HashMap<>();
+
+    private final Map<NodeInfo, Long> offerTimesMs = new LinkedHashMap<>();
 
     /** Repeated questions about one node. They keep their first {@code position}, which a follower of a busy shard can reach. */
     private static final class Check {
@@ -37,11 +44,11 @@ final class HistoryPeers {
         }
     }
 
-    HistoryPeers(Replica replica, Router router, AddressBook addresses, long nodeId) {
+    HistoryPeers(Replica replica, Router router, AddressBook addresses, NodeInfo self) {
         this.replica = replica;
         this.router = router;
         this.addresses = addresses;
-        this.nodeId = nodeId;
+        this.self = self;
     }
 
     int getShardId() {
@@ -49,18 +56,35 @@ final class HistoryPeers {
     }
 
     boolean isSelf(NodeInfo node) {
-        return node.id() == nodeId;
+        return node.id() == self.id();
     }
 
     void callPeer(NodeInfo peer, HistoryRequest request, int timeoutMs, Consumer<Response> callback) {
         router.callNode(addresses.resolveNode(peer), replica.getShardId(), request, timeoutMs, callback);
     }
 
-    /** Reports the responses of all other members, including the failures of silent ones. */
+    /** Counts the removed replica on {@code node} as a peer for some time. Returns whether it is a new one. */
+    boolean addFormerMember(NodeInfo node) {
+        removeExpiredOffers();
+        return offerTimesMs.put(node, router.getLoop().getMonotonicMs()) == null;
+    }
+
+    /** Reports the responses of all other members and of the former ones that offer their files, including the failures of silent ones. */
     void callAll(HistoryRequest request, int timeoutMs, Consumer<Map<NodeInfo, Response>> callback) {
-        List<NodeInfo> peers = replica.getMembership().listMembers().stream()
-                .filter(node -> !isSelf(node))
-                .toList();
+        removeExpiredOffers();
+        List<NodeInfo> members = replica.getMembership().listMembers();
+        callPeers(
+                Stream.concat(
+                                members.stream().filter(node -> !isSelf(node)),
+                                offerTimesMs.keySet().stream().filter(node -> !node.isIn(members)))
+                        .toList(),
+                request,
+                timeoutMs,
+                callback);
+    }
+
+    void callPeers(
+            List<NodeInfo> peers, HistoryRequest request, int timeoutMs, Consumer<Map<NodeInfo, Response>> callback) {
         Map<NodeInfo, Response> responses = new LinkedHashMap<>();
         if (peers.isEmpty()) {
             callback.accept(responses);
@@ -91,5 +115,10 @@ final class HistoryPeers {
             });
         }
         return check.state;
+    }
+
+    private void removeExpiredOffers() {
+        long nowMs = router.getLoop().getMonotonicMs();
+        offerTimesMs.values().removeIf(timeMs -> nowMs - timeMs > OFFER_LIFETIME_MS);
     }
 }

@@ -15,11 +15,13 @@ import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.HistoryRequest;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.replication.disk.DiskFile;
 import io.postrider.replication.disk.DiskFullException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,6 +49,7 @@ public final class HistoryReplica implements HistoryArchive {
     private final Scrubber scrubber;
     private EventBuffer buffer;
     private @Nullable Owner owner;
+    private @Nullable HistoryOffer offer;
 
     /** Where the buffer starts. */
     private long bufferPosition;
@@ -201,7 +204,30 @@ public final class HistoryReplica implements HistoryArchive {
                         exception -> responder.accept(createFailure(String.valueOf(exception.getMessage()))));
             case HistoryRequest.CheckHistory(long position) ->
                 responder.accept(new DataResponse.HistoryChecked(getState(position)));
+            case HistoryRequest.OfferHistory(NodeInfo node, long position) -> {
+                if (peers.addFormerMember(node)) {
+                    copier.onPeerAdded();
+                }
+                responder.accept(new DataResponse.HistoryChecked(getState(position)));
+            }
         }
+    }
+
+    /** Returns whether the voters of {@code membership}, which lacks this replica, may still need its history. {@code onReleased} runs once they do not. */
+    public boolean offerHistory(Membership membership, Runnable onReleased) {
+        if (getStoredBytes() == 0) {
+            return false;
+        }
+        if (offer == null || offer.membership.version() < membership.version()) {
+            offer = new HistoryOffer(peers, membership, volume.loop.getMonotonicMs(), onReleased);
+            sendOfferIfDue();
+        }
+        return !Objects.requireNonNull(offer).isComplete();
+    }
+
+    /** Must be called when this replica is a member again. */
+    public void withdrawOffer() {
+        offer = null;
     }
 
     /** Returns the last known state of the member {@code node}. The answer of another node arrives later, so the caller must repeat this. */
@@ -237,6 +263,7 @@ public final class HistoryReplica implements HistoryArchive {
 
     void onTick() {
         startIfRestored();
+        sendOfferIfDue();
         if (owner != null && owner.getPosition() > 0) {
             copier.onTick();
             compactor.onTick(owner);
@@ -273,6 +300,15 @@ public final class HistoryReplica implements HistoryArchive {
             if (fileSet.streamAllFiles().anyMatch(isLater)) {
                 volume.queue.submitCleanup(() -> fileSet.deleteFiles(isLater));
             }
+        }
+    }
+
+    private void sendOfferIfDue() {
+        if (offer != null) {
+            long position = fileSet.streamAllFiles()
+                    .mapToLong(file -> file.getPositions().beforeOffset())
+                    .reduce(owner == null ? 0 : owner.getPosition(), Math::max);
+            offer.sendIfDue(position, volume.loop.getMonotonicMs());
         }
     }
 

@@ -1,6 +1,7 @@
 package io.postrider.server.history;
 
 import io.postrider.core.log.PageAllocator;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.history.HistoryFileName;
 import io.postrider.protocol.history.HistoryState;
 import io.postrider.protocol.runtime.EventLoop;
@@ -79,10 +80,9 @@ public final class HistoryVolume {
         }
     }
 
-    public HistoryReplica openReplica(Replica replica, Router router, AddressBook addresses, long nodeId) {
+    public HistoryReplica openReplica(Replica replica, Router router, AddressBook addresses, NodeInfo self) {
         FileSet fileSet = fileSets.computeIfAbsent(replica.getShardId(), _ -> new FileSet(disk));
-        HistoryReplica history =
-                new HistoryReplica(this, fileSet, new HistoryPeers(replica, router, addresses, nodeId));
+        HistoryReplica history = new HistoryReplica(this, fileSet, new HistoryPeers(replica, router, addresses, self));
         replicas.put(replica.getShardId(), history);
         return history;
     }

@@ -23,6 +23,7 @@ import io.postrider.replication.api.HostListener;
 import io.postrider.replication.api.Replica;
 import io.postrider.replication.host.ReplicaHost;
 import io.postrider.routing.access.Router;
+import io.postrider.server.history.HistoryReplica;
 import io.postrider.server.history.HistoryVolume;
 import io.postrider.server.node.agent.NodeAgent;
 import io.postrider.server.node.config.LoopEnvironment;
@@ -309,11 +310,7 @@ final class NodeLoop implements HostListener, LoopContext {
                 config.validator(),
                 config.settings().shard(),
                 ShardIds.isDataShard(shardId)
-                        ? history.openReplica(
-                                replica,
-                                router,
-                                agent.getAddresses(),
-                                config.node().id())
+                        ? history.openReplica(replica, router, agent.getAddresses(), config.node())
                         : HistoryArchive.NONE,
                 environment.webhooks());
         if (shardId != ShardIds.CATALOG) {
@@ -358,11 +355,18 @@ final class NodeLoop implements HostListener, LoopContext {
     @Override
     public void onMembershipChanged(Replica replica) {
         Objects.requireNonNull(supervisors.get(replica.getShardId())).onMembershipChanged();
+        HistoryReplica archive = history.findReplica(replica.getShardId());
+        if (archive != null) {
+            archive.withdrawOffer();
+        }
     }
 
     @Override
-    public boolean isReplicaExpectedBack(int shardId) {
-        return Objects.requireNonNull(supervisors.get(shardId)).isExpectedBack();
+    public boolean isRemovedReplicaNeeded(Membership membership) {
+        HistoryReplica archive = history.findReplica(membership.shardId());
+        boolean keepsHistory = archive != null
+                && archive.offerHistory(membership, () -> getHost().observeMembership(membership));
+        return Objects.requireNonNull(supervisors.get(membership.shardId())).isExpectedBack() || keepsHistory;
     }
 
     @Override

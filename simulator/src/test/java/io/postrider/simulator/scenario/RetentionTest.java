@@ -17,6 +17,7 @@ import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.HistoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
@@ -125,6 +126,47 @@ final class RetentionTest {
             scenario.getMachine(index).start();
             waitForStatus(ClusterStatus::isHealthy);
         }
+        assertWholeHistory();
+    }
+
+    /** No successor can copy a file before the last of the first three replicas is replaced. */
+    @Test
+    void replacedReplicasKeepTheirHistoryUntilItIsCopied() {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(600);
+        int shardId = scenario.history.findMailbox(NAME).shardId;
+        for (int index = 0; index < 3; index++) {
+            scenario.cluster.addMachine().start();
+        }
+        scenario.waitUntilSettled();
+        scenario.scheduler.runFor(40_000);
+        SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
+                || !(RequestFrame.decodeFrame(frame, Role.NODE).request() instanceof HistoryRequest.ReadHistoryFile);
+        scenario.cluster.getNetwork().addFilter(filter);
+        for (int index = 0; index < 3; index++) {
+            SimulatedMachine machine = scenario.getMachine(index);
+            NodeInfo node = machine.getNodes().getFirst().getInfo();
+            machine.cutPower();
+            scenario.scheduler.runFor(30_000);
+            assertThat(node.isIn(scenario.cluster
+                            .findLeader(shardId)
+                            .getReplica()
+                            .getMembership()
+                            .voters()))
+                    .isFalse();
+            // A drained node is not added again.
+            var _ = scenario.operator.drain(Target.ofMachine(machine.getName()));
+            scenario.scheduler.runFor(5000);
+            machine.start();
+            scenario.scheduler.runFor(60_000);
+        }
+        assertWholeHistory();
+
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.cluster.waitUntil(
+                "the replaced replicas have no history",
+                () -> IntStream.range(0, 3)
+                        .allMatch(index -> listFiles(scenario.getMachine(index)).isEmpty()));
         assertWholeHistory();
     }
 
