@@ -44,8 +44,8 @@ assertEqual(
 );
 assertEqual(listGroups('replay/attach').forwarder.replay, {
   fromOffset: 0,
-  nextOffset: 3,
-  liveOffset: 3,
+  nextOffset: 4,
+  liveOffset: 4,
   finished: true,
   gaps: [],
   error: null,
@@ -141,6 +141,27 @@ assertEqual(listBodies('replay/watchdog', watchdog), alarms);
 sendAll('replay/watchdog', [5]);
 waitUntil(() => readRecorded('replay/watchdog/output').length === 1);
 assertEqual(readRecorded('replay/watchdog/output')[0] > alarms.at(-1), true);
+
+// Replayed runs see the location of the live ones, and the moves that no group has handled.
+const traveller = defineGroup('traveller', {
+  createBriefcase: () => [],
+  onAttach: (ctx) => ctx.briefcase.push(`attach ${ctx.location.site}`),
+  onMessage: ({ body }, ctx) => ctx.briefcase.push(`${body} ${ctx.location.site}`),
+  onArrival: (ctx) => ctx.briefcase.push(`arrival ${ctx.location.site}`),
+});
+createRig('replay/location');
+moveMailbox('replay/location', { site: 'site-2' });
+sendAll('replay/location', [4]);
+attachGroup('replay/location', traveller, { from: 'start' });
+assertEqual(getBriefcase('replay/location', traveller), [
+  'attach site-0',
+  '1 site-0',
+  '2 site-0',
+  'arrival site-1',
+  '3 site-1',
+  'arrival site-2',
+  '4 site-2',
+]);
 
 // An alarm that a buffered device has yet to confirm is live, also behind a relay.
 const relayedWatchdog = defineGroup('relayedWatchdog', {

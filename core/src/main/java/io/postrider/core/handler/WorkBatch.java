@@ -1,5 +1,6 @@
 package io.postrider.core.handler;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
@@ -99,6 +100,9 @@ public final class WorkBatch {
 
         /** For the scheduler: 0 unless the runs are replayed, and then the time from which the timers of a run without an event time count. */
         public long replayedTimeMs;
+
+        /** {@code ctx.location} of replayed runs, or null for that of the worker. */
+        public @Nullable NodeInfo location;
 
         /** For the scheduler: the position of the last message, or -1. */
         public int lastRecordPosition;

@@ -1,10 +1,12 @@
 package io.postrider.protocol.history;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.Slice;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the events of many mailboxes in one archive, which decompresses each block once for all of them. */
 public record BulkScan(List<Range> ranges) {
@@ -16,8 +18,16 @@ public record BulkScan(List<Range> ranges) {
      */
     public record Range(long mailboxId, OffsetRange offsets, long minMs, long maxMs, int maxBytes) {}
 
-    /** Consecutive event records of the range with {@code rangeIndex}. */
-    public record Run(int rangeIndex, OffsetRange offsets, Slice records) {}
+    /** Consecutive event records of the range with {@code rangeIndex}. The shard's leader adds the {@code location} that handled them. */
+    public record Run(
+            int rangeIndex,
+            OffsetRange offsets,
+            Slice records,
+            @Nullable NodeInfo location) {
+        public Run(int rangeIndex, OffsetRange offsets, Slice records) {
+            this(rangeIndex, offsets, records, null);
+        }
+    }
 
     /** The runs may overlap. {@code isUncertain} means that a replica which did not answer may have more. */
     public record Result(List<Run> runs, boolean isUncertain) {

@@ -61,6 +61,10 @@ public final class JavaProtocol {
         output.writeInt(task.runCount);
         output.writeInt(task.recordPosition);
         output.writeLong(task.handler == Handler.MESSAGE ? task.firstOffset : task.nowMs);
+        output.writeBoolean(task.location != null);
+        if (task.location != null) {
+            LOCATION_CODEC.write(output, task.location);
+        }
         if (task.handler == Handler.TIMER) {
             writeStrings(output, task.timerNames);
             output.writeByte(task.uncertainty.ordinal());
@@ -82,6 +86,7 @@ public final class JavaProtocol {
         task.recordPosition = input.readInt();
         task.firstOffset = input.readLong();
         task.nowMs = task.firstOffset;
+        task.location = input.readBoolean() ? LOCATION_CODEC.read(input) : null;
         if (task.handler == Handler.TIMER) {
             task.timerNames = readStrings(input);
             task.uncertainty = Uncertainty.values()[input.readByte()];

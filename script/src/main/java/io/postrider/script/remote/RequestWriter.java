@@ -20,6 +20,7 @@ import io.postrider.script.v8.WorkerProtocol.BriefcaseForm;
 import io.postrider.script.v8.WorkerProtocol.Command;
 import io.postrider.script.worker.LiveGroup;
 import io.postrider.transport.LocalSocket;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,11 +54,7 @@ final class RequestWriter {
     RequestWriter(SlotTable slots, NodeInfo location, boolean tracesLines) {
         this.tracesLines = tracesLines;
         this.slots = slots;
-        commands.writeByte(Command.LOCATION.ordinal());
-        new ValueWriter(commands)
-                .writeString(location.getName())
-                .writeString(location.machine())
-                .writeString(location.site());
+        writeLocation(Command.LOCATION, location);
     }
 
     void replaceMemory(@Nullable RequestMemory successor) {
@@ -126,6 +123,7 @@ final class RequestWriter {
         int namesPosition = WorkerProtocol.REQUEST_HEADER_BYTES + WorkerProtocol.TASK_BYTES * batch.getTaskCount();
         int firstTaskIndex = batch.getTaskCount();
         ByteWriter names = timerNames.reset().getOutput();
+        Map<NodeInfo, IntArrayList> slotsByLocation = null;
         for (int index = 0; index < batch.getTaskCount(); index++) {
             WorkBatch.Task task = batch.getTask(index);
             boolean isOwn = isOwnSlot.test(task.slot);
@@ -138,6 +136,12 @@ final class RequestWriter {
             tasks.writeInt(task.runCount);
             tasks.writeInt(hasMessages ? task.recordPosition : namesPosition + names.getSize());
             tasks.writeDouble((double) (hasMessages ? task.firstOffset : task.nowMs));
+            if (isOwn && task.location != null) {
+                slotsByLocation = slotsByLocation == null ? new HashMap<>() : slotsByLocation;
+                slotsByLocation
+                        .computeIfAbsent(task.location, _ -> new IntArrayList())
+                        .add(SlotTable.toWorkerSlot(task.slot));
+            }
             if (task.handler == Handler.TIMER) {
                 timerNames.writeString(Objects.requireNonNullElse(task.uncertainty.getScriptName(), ""));
                 for (int runIndex = 0; runIndex < task.timerNames.size(); runIndex++) {
@@ -147,7 +151,24 @@ final class RequestWriter {
             }
         }
         tasks.writeRaw(names.getArray(), 0, names.getSize());
+        if (slotsByLocation != null) {
+            slotsByLocation.forEach(this::writeReplayedLocation);
+        }
         return firstTaskIndex;
+    }
+
+    private void writeReplayedLocation(NodeInfo location, IntArrayList workerSlots) {
+        writeLocation(Command.REPLAYED_LOCATION, location);
+        commands.writeVarInt(workerSlots.size());
+        workerSlots.forEach((int slot) -> commands.writeVarInt(slot));
+    }
+
+    private void writeLocation(Command command, NodeInfo location) {
+        commands.writeByte(command.ordinal());
+        new ValueWriter(commands)
+                .writeString(location.getName())
+                .writeString(location.machine())
+                .writeString(location.site());
     }
 
     private void writeLoad(WorkBatch.Load load) {

@@ -60,7 +60,9 @@ public final class WorkerProtocol {
         /** A slot. */
         UNLOAD,
         /** A slot, a definition number, a mailbox name, a flag and if set the previous definition's number, and a {@link BriefcaseForm}. */
-        LOAD
+        LOAD,
+        /** A node, machine and site, and the counted slots whose tasks in this request see them. */
+        REPLAYED_LOCATION
     }
 
     /** Follows the int32 length of a frame from the worker. */

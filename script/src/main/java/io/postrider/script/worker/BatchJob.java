@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -182,6 +183,7 @@ public final class BatchJob implements Job {
     private void startTask(Workspace workspace, WorkBatch.Task task, boolean isLate) {
         completedCount = 0;
         int slot = task.slot;
+        workspace.getContext().setLocation(Objects.requireNonNullElse(task.location, location));
         LiveGroup group = workspace.getGroup(slot);
         runningGroup = group;
         if (group == null) {

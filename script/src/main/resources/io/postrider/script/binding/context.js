@@ -37,6 +37,8 @@ class TaskState {
   /** @type {string | null} */
   uncertainty = null;
   location = { node: '', machine: '', site: '' };
+  /** @type {Map<Slot | null, TaskState['location']>} The locations of the replayed tasks in the batch. */
+  replayedLocations = new Map();
   /** The end of the last complete effect. A call that throws leaves bytes beyond it. */
   effectsEnd = 0;
   effectBytes = 0;
@@ -295,7 +297,7 @@ const accessors = {
   },
   /** A new object each time, so a handler can keep and change it like any other value. */
   get location() {
-    return { ...task.location };
+    return { ...(task.replayedLocations.get(task.slot) ?? task.location) };
   },
 };
 

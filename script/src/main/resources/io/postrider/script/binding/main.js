@@ -79,7 +79,13 @@ function applyCommand(input) {
     codes.push(new Code(input.readString(), input.readByte() !== 0, input.readByte() !== 0));
   else if (command === Command.FORGET_DEFINITIONS) definitions = [];
   else if (command === Command.FORGET_CODE) codes = [];
-  else task.location = { node: input.readString(), machine: input.readString(), site: input.readString() };
+  else {
+    const location = { node: input.readString(), machine: input.readString(), site: input.readString() };
+    if (command === Command.LOCATION) task.location = location;
+    else
+      for (let count = input.readVarInt(); count > 0; count--)
+        task.replayedLocations.set(slots[input.readVarInt()], location);
+  }
 }
 
 /** @param {number} item */
@@ -303,6 +309,7 @@ export function runBatch() {
   batch.taskTicks = input.readInt();
   batch.announcesTasks = input.readInt() !== 0;
   batch.recordsPosition = input.readInt();
+  if (task.replayedLocations.size > 0) task.replayedLocations.clear();
   for (input.position = input.readInt(); input.position < byteCount;) applyCommand(input);
   output.reset();
   batch.resultsEnd = 0;

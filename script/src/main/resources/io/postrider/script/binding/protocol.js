@@ -9,6 +9,7 @@ export const Command = Object.freeze({
   FORGET_DEFINITIONS: 4,
   UNLOAD: 5,
   LOAD: 6,
+  REPLAYED_LOCATION: 7,
 });
 
 export const Item = Object.freeze({

@@ -17,6 +17,7 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.RecordedEffect;
+import io.postrider.protocol.model.Target;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -311,6 +312,37 @@ class GroupOperationsTest extends ClientFixture {
                         .effects())
                 .map(RecordedEffect::mailbox)
                 .containsExactly("pager");
+    }
+
+    @Test
+    void javaGroupReplaysTheHistoryWithItsLocations(@TempDir Path directory) throws IOException {
+        Path source = Files.writeString(directory.resolve("Machines.java"), """
+                import io.postrider.protocol.handler.*;
+                import java.util.*;
+
+                public class Machines implements HandlerGroup<List<Object>> {
+                    public List<Object> createBriefcase(Object params) {
+                        return new ArrayList<>();
+                    }
+
+                    public void onMessage(HandlerMessage message, HandlerContext<List<Object>> context) {
+                        context.getBriefcase().add(context.getLocation().machine());
+                    }
+                }
+                """);
+        createMailbox(mailbox, defineGroup("sum", SUM_SOURCE, Map.of("step", 1)));
+        client.setRetention(selector, Retention.ofBytes(1 << 20)).join();
+        List<String> machines = List.of("machine-0", "machine-1", "machine-2");
+        for (String machine : machines) {
+            client.moveMailbox(selector, Target.ofMachine(machine)).join();
+            sendMessages(mailbox, 1);
+            client.waitUntilHandled(selector).join();
+        }
+
+        GroupSpec group = PostriderClient.defineJavaGroup("machines", source, "Machines", Map.of());
+        client.attachGroup(selector, List.of(group), ReplayOptions.FROM_START).join();
+
+        assertThat(awaitBriefcase(mailbox, "machines")).isEqualTo(machines);
     }
 
     @Test

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -209,6 +210,7 @@ final class SimulatedWorker implements HandlerWorker {
                 : null;
         return new Invocation(
                 engine.node,
+                Objects.requireNonNullElse(task.location, engine.node),
                 slot.load.mailbox(),
                 slot.load.definition(),
                 task.handler,

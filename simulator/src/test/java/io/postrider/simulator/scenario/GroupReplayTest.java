@@ -27,6 +27,7 @@ import io.postrider.simulator.check.RetentionChecker;
 import io.postrider.simulator.engine.HandlerBehavior;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.ReceivedMessage;
+import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -90,6 +91,29 @@ final class GroupReplayTest {
         assertThat(getCopy().countRuns(Handler.TIMER))
                 .isGreaterThan(5)
                 .isEqualTo(mailbox.getGroup(ReplayChecker.TWIN).countRuns(Handler.TIMER));
+    }
+
+    @Test
+    void replayedRunsSeeTheLocationsOfTheLiveOnes() {
+        startCluster(Retention.ofBytes(1L << 40));
+        for (int hop = 1; hop <= 4; hop++) {
+            sendAndHandle(30);
+            scenario.moveMailbox(NAME, scenario.getMachine(hop % 3));
+        }
+        sendAndHandle(30);
+        SimulatedMachine leader = scenario.getLeaderMachine(mailbox.shardId);
+        leader.cutPower();
+        scenario.scheduler.runFor(3000);
+        sendAndHandle(30);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        scenario.cluster.startMachines();
+        scenario.waitUntilSettled();
+        attachCopy(ReplayOptions.FROM_START);
+        scenario.waitUntilHandled(NAME);
+
+        List<Long> liveIds = listLocationIds(mailbox.getGroup(ReplayChecker.TWIN));
+        assertThat(liveIds.subList(125, liveIds.size()).stream().distinct()).hasSize(2);
+        assertThat(listLocationIds(getCopy())).isEqualTo(liveIds);
     }
 
     /** The history has no tick during the silence, and a live group would run at most 10,000 periods before one event. */
@@ -254,6 +278,14 @@ final class GroupReplayTest {
 
     private static GroupSpec defineGroup(String name, String source) {
         return HandlerRuntime.defineGroup(name, source, HANDLER_MASK, null);
+    }
+
+    private static List<Long> listLocationIds(GroupHistory group) {
+        return group.runs.stream()
+                .map(Run::getInvocation)
+                .filter(invocation -> invocation.message() != null)
+                .map(invocation -> invocation.location().id())
+                .toList();
     }
 
     private void sendAndHandle(int count) {

@@ -159,6 +159,9 @@ public final class CommandApplier {
     private void takeOwnership(Command.TakeOwnership command) {
         boolean isFailover = state.owner != null
                 && (command.isRestarted() || state.owner.id() != command.node().id());
+        if (state.owner != null && !state.owner.equals(command.node())) {
+            state.history.onOwnerReplaced(state.owner, state.timeMs);
+        }
         state.owner = command.node();
         if (state.limitsVersion == 0) {
             state.limits = command.limits();

@@ -4,13 +4,14 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.replay.state.Replay;
+import io.postrider.core.shard.replay.state.ReplayWindow;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import java.util.Objects;
 
-/** Keeps the replayed runs of a group apart from its live ones, and gives them the times of the past. */
+/** Keeps the replayed runs of a group apart from its live ones, and gives them the times and locations of the past. */
 final class ReplayedTasks {
     private ReplayedTasks() {}
 
@@ -45,6 +46,7 @@ final class ReplayedTasks {
         Inbox events = Objects.requireNonNull(group.findEvents());
         long wallClockMs = leadership.context.loop().getWallClockMs();
         long offset = group.executedOffset;
+        task.location = events instanceof ReplayWindow window ? window.findLocation(offset) : null;
         task.nowMs = offset < events.getNextOffset() ? EventRecord.getNowMs(events.readHeader(offset), 0) : wallClockMs;
         long presentMs = leadership.clock.getNowMs() + group.mailbox.clockOffsetMs;
         task.replayedTimeMs = Math.max(1, task.nowMs - findWallOffsetMs(events, offset, wallClockMs - presentMs));

@@ -7,6 +7,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.inbox.state.Event;
 import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.replay.state.ReplayWindow;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
@@ -230,6 +231,9 @@ final class TaskPlanner {
 
         boolean precedesStepEnd = offset < group.stepEndOffset;
         long limit = Math.min(endOffset - offset, LanePolicy.getRunLimit(group));
+        if (group.replay != null && getEvents(group) instanceof ReplayWindow window) {
+            limit = Math.min(limit, window.findLocationEnd(offset) - offset);
+        }
         if (precedesStepEnd) {
             limit = Math.clamp(group.stepStartOffset - offset, 1, limit);
         }

@@ -127,7 +127,11 @@ public final class HistoryServer {
                     .state
                     .history
                     .getArchive()
-                    .scanInBulk(scan, result -> leadership.execute(() -> callback.accept(result)));
+                    .scanInBulk(
+                            scan,
+                            result -> leadership.execute(
+                                    () -> callback.accept(leadership.state.history.formerOwners.locateRuns(
+                                            result, leadership.context.node()))));
             return;
         }
         callShard(

@@ -12,7 +12,7 @@ import io.postrider.core.shard.replay.state.ReplayWindow;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
-import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.OffsetRange;
 import io.postrider.protocol.runtime.CoalescedTask;
@@ -341,20 +341,20 @@ public final class ReplayDriver {
 
     private void loadWindow(Job job, WindowRead read) {
         Group group = job.group;
-        List<Slice> records = read.joinRuns();
+        List<BulkScan.Run> runs = read.joinRuns();
         ReplayWindow earlier = job.replay.window;
         job.read = null;
-        if (earlier != null && (earlier.getNextOffset() != read.cursor || records.isEmpty())) {
+        if (earlier != null && (earlier.getNextOffset() != read.cursor || runs.isEmpty())) {
             job.minMs = 0;
             updateWindow(job, earlier);
             return;
         }
-        if (earlier == null && (group.cursor != read.cursor || records.isEmpty())) {
+        if (earlier == null && (group.cursor != read.cursor || runs.isEmpty())) {
             handleMissingEvents(job, read);
             return;
         }
         ReplayWindow window = earlier == null ? new ReplayWindow(store, read.cursor) : earlier;
-        window.appendRecords(records);
+        runs.forEach(window::appendRun);
         job.minMs = window.readEvent(window.getNextOffset() - 1).acceptedAtMs();
         job.replay.unreachableGap = null;
         leadership.counters.replayedWindows++;

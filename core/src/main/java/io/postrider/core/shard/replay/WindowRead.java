@@ -4,7 +4,6 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.history.state.RetainedHistory;
 import io.postrider.core.shard.history.state.Span;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.OffsetRange;
@@ -90,18 +89,22 @@ final class WindowRead {
     }
 
     /** Returns the records from the first offset up to the first one that no shard has supplied. */
-    List<Slice> joinRuns() {
+    List<BulkScan.Run> joinRuns() {
         runs.sort(Comparator.comparingLong(run -> run.offsets().fromOffset()));
-        List<Slice> records = new ArrayList<>(runs.size());
+        List<BulkScan.Run> joined = new ArrayList<>(runs.size());
         long offset = offsets.fromOffset();
         for (BulkScan.Run run : runs) {
             if (run.offsets().contains(offset)) {
-                records.add(EventRecord.sliceRecords(
-                        run.records(), offset - run.offsets().fromOffset(), Long.MAX_VALUE));
+                joined.add(new BulkScan.Run(
+                        run.rangeIndex(),
+                        new OffsetRange(offset, run.offsets().beforeOffset()),
+                        EventRecord.sliceRecords(
+                                run.records(), offset - run.offsets().fromOffset(), Long.MAX_VALUE),
+                        run.location()));
                 offset = run.offsets().beforeOffset();
             }
         }
-        return records;
+        return joined;
     }
 
     /** Returns the offsets at the start that no shard has supplied. */

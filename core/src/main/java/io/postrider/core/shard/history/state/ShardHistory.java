@@ -1,5 +1,6 @@
 package io.postrider.core.shard.history.state;
 
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.HistoryTrim;
@@ -33,6 +34,8 @@ public final class ShardHistory implements HistoryArchive.Owner {
     private static final int MAX_IMAGE_ENTRIES = 4096;
     private static final int MAX_REUSED_BYTES = 256 << 10;
 
+    public final FormerOwners formerOwners = new FormerOwners();
+
     private final int shardId;
     private final LongSupplier clockMs;
     private final Supplier<Collection<? extends HistorySource>> mailboxes;
@@ -53,7 +56,11 @@ public final class ShardHistory implements HistoryArchive.Owner {
     public record TrimBatch(int shardId, List<HistoryTrim> trims) {}
 
     /** A part of the state in a snapshot. */
-    public record Image(long position, List<Holding> holdings, List<TrimBatch> pendingTrims) {}
+    public record Image(
+            long position,
+            List<Holding> holdings,
+            List<TrimBatch> pendingTrims,
+            List<FormerOwners.Entry> formerOwners) {}
 
     public ShardHistory(int shardId, LongSupplier clockMs, Supplier<Collection<? extends HistorySource>> mailboxes) {
         this.shardId = shardId;
@@ -109,6 +116,12 @@ public final class ShardHistory implements HistoryArchive.Owner {
             holdings.put(
                     mailbox.getId(),
                     new Holding(mailbox.getId(), offsets, byteCount + (earlier == null ? 0 : earlier.byteCount)));
+        }
+    }
+
+    public void onOwnerReplaced(NodeInfo formerOwner, long timeMs) {
+        if (position > 0) {
+            formerOwners.addEntry(new FormerOwners.Entry(formerOwner, timeMs));
         }
     }
 
@@ -186,16 +199,18 @@ public final class ShardHistory implements HistoryArchive.Owner {
             images.add(new Image(
                     position,
                     allHoldings.subList(index, Math.min(allHoldings.size(), index + MAX_IMAGE_ENTRIES)),
-                    List.of()));
+                    List.of(),
+                    index == 0 ? formerOwners.listEntries() : List.of()));
         }
         for (int shardId : pendingTrims.keySet()) {
-            images.add(new Image(position, List.of(), List.of(listTrims(shardId, Integer.MAX_VALUE))));
+            images.add(new Image(position, List.of(), List.of(listTrims(shardId, Integer.MAX_VALUE)), List.of()));
         }
         return images;
     }
 
     public void restoreImage(Image image) {
         position = image.position;
+        image.formerOwners.forEach(formerOwners::addEntry);
         image.holdings.forEach(holding -> holdings.put(holding.mailboxId, holding));
         image.pendingTrims.forEach(batch -> batch.trims.forEach(trim -> addPendingTrim(batch.shardId, trim)));
     }

@@ -236,7 +236,8 @@ public final class MoveApplier {
                 ? RequestId.NONE
                 : mailbox.moves.getFirst().requestId();
         completeSatisfiedMoves(mailbox);
-        if (mailbox.needsEvent(Handler.ARRIVAL)) {
+        // A group that replays the history may have the handler.
+        if (mailbox.needsEvent(Handler.ARRIVAL) || mailbox.history != null) {
             mailbox.addOwnerEvent(Handler.ARRIVAL, state.timeMs);
         }
         if (isReservationLost) {
