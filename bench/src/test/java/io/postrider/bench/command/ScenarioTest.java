@@ -104,7 +104,9 @@ class ScenarioTest {
 
         @Test
         void checksHistoryThatExpires() throws IOException {
-            JsonNode result = runOnCluster("campaign --retention --retention-seconds 1");
+            JsonNode result = runScenario(
+                    "campaign --retention --retention-seconds 2 --mailboxes 20 --rate 400 --warm-up-seconds 0"
+                            + " --duration-seconds 4 --cluster " + cluster.getOperatorFile());
             assertThat(result.has("historyReadP50Ms")).isTrue();
             assertThat(result.has("replayMs")).isFalse();
         }

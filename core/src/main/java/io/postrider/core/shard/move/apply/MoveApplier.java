@@ -237,7 +237,7 @@ public final class MoveApplier {
                 : mailbox.moves.getFirst().requestId();
         completeSatisfiedMoves(mailbox);
         // A group that replays the history may have the handler.
-        if (mailbox.needsEvent(Handler.ARRIVAL) || mailbox.history != null) {
+        if (mailbox.needsEvent(Handler.ARRIVAL) || (mailbox.history != null && !mailbox.isRetaining())) {
             mailbox.addOwnerEvent(Handler.ARRIVAL, state.timeMs);
         }
         if (isReservationLost) {
