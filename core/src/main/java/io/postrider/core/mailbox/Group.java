@@ -483,6 +483,17 @@ public final class Group extends GroupExecution {
         value.forEach(this::putTimer);
     }
 
+    /** Drops the briefcase and the timers, and returns the encoded size that they had. */
+    public long discardContent() {
+        long byteCount = getTimerBytes() + (briefcase == null ? 0 : briefcase.getByteCount());
+        // A null briefcase would make the attach handler due.
+        briefcase = briefcase == null ? null : new Briefcase();
+        timers = null;
+        liveTimers = null;
+        proposedChanges = null;
+        return byteCount;
+    }
+
     private void updateStopOffset() {
         stopOffset = briefcase == null
                 ? 0

@@ -25,6 +25,7 @@ public final class HeapAccount {
     private static final int RECORD_BYTES = 128;
 
     private final HeapCharge charge;
+    private final HeapCharge snapshotCharge;
 
     /** Definitions, and through them code and params, and controllers. Each is charged once. */
     private final IdentityHashMap<Object, Integer> referenceCounts = new IdentityHashMap<>();
@@ -36,6 +37,7 @@ public final class HeapAccount {
 
     public HeapAccount(HeapBudget budget) {
         charge = new HeapCharge(budget);
+        snapshotCharge = new HeapCharge(budget);
     }
 
     public long getBytes() {
@@ -90,8 +92,14 @@ public final class HeapAccount {
         unservedBytes = byteCount;
     }
 
+    /** Charges what only an unfinished snapshot retains. */
+    public void setSnapshotBytes(long byteCount) {
+        snapshotCharge.setBytes(byteCount);
+    }
+
     /** Call it when the state is discarded. */
     public void releaseCharge() {
+        snapshotCharge.setBytes(0);
         charge.setBytes(0);
     }
 

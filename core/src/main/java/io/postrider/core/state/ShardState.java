@@ -2,6 +2,8 @@ package io.postrider.core.state;
 
 import io.postrider.core.code.CodeTable;
 import io.postrider.core.handler.Effect;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.core.mailbox.HeapAccount;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
@@ -16,6 +18,7 @@ import io.postrider.core.shard.recovery.state.RecoveryState;
 import io.postrider.core.shard.recovery.state.SuspendedCopy;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.MailboxLocation;
@@ -254,6 +257,33 @@ public final class ShardState {
         listener.onMailboxRemoved(mailbox);
     }
 
+    /** Call it when a copy leaves the state for good. A leader's queues may still refer to it, but the account omits it. */
+    @ApplierOnly
+    public void discardContent(Mailbox mailbox) {
+        mailbox.inbox.clear();
+        for (Group group : mailbox.groups) {
+            discardContent(group);
+        }
+    }
+
+    @ApplierOnly
+    public void discardContent(Group group) {
+        long byteCount = group.discardContent();
+        if (openSnapshot != null) {
+            openSnapshot.recordDiscardedBytes(byteCount);
+        }
+    }
+
+    @ApplierOnly
+    public void changeBriefcase(Group group, BriefcaseChange change) {
+        long previousBytes = group.briefcase == null ? 0 : group.briefcase.getByteCount();
+        group.changeBriefcase(change);
+        if (openSnapshot != null && group.briefcase != null) {
+            openSnapshot.recordDiscardedBytes(
+                    previousBytes + Briefcase.measureChange(change) - group.briefcase.getByteCount());
+        }
+    }
+
     @ApplierOnly
     public void addDeparture(Departure departure) {
         departures.put(departure.getKey(), departure);
@@ -289,7 +319,7 @@ public final class ShardState {
         }
         history.discardHistory(mailbox);
         removeMailbox(mailbox);
-        mailbox.inbox.clear();
+        discardContent(mailbox);
         mailbox.getRoutes().forEach(this::closeChannel);
         listener.onDeleted(deletion);
     }

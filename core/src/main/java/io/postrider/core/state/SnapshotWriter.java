@@ -41,6 +41,12 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
     private int nextMailboxIndex;
     private @Nullable ByteWriter encodedItems;
 
+    /** The approximate size of the state that {@link #captured} refers to. */
+    private long capturedBytes;
+
+    /** An upper bound of the part of that which the shard no longer has. */
+    private long retainedBytes;
+
     private interface ItemSource {
         /** Writes at least one item, and returns whether more remain. */
         boolean writeNext(ByteWriter target);
@@ -110,6 +116,8 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 sourceCount++;
             }
         }
+        capturedBytes = captured.isEmpty() ? 0 : capturedBytes;
+        recordDiscardedBytes(0);
         return chunk.getSize() == 0 ? null : Slice.of(chunk.toByteArray());
     }
 
@@ -117,6 +125,13 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
     public void close() {
         state.openSnapshot = null;
         state.store.setPinned(false);
+        state.heap.setSnapshotBytes(0);
+    }
+
+    /** Keeps {@code byteCount} bytes that have left the state in the node's account, because captured items may refer to them. */
+    void recordDiscardedBytes(long byteCount) {
+        retainedBytes = Math.min(retainedBytes + byteCount, capturedBytes);
+        state.heap.setSnapshotBytes(retainedBytes);
     }
 
     private void prefetchMailboxes() {
@@ -166,6 +181,7 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
                 + mailboxWriter.estimateNewCodeBytes(mailbox);
         boolean isSmall = byteCount - inbox.getByteCount() < MAX_SMALL_MAILBOX_BYTES && mailbox.diagnostics == null;
         boolean includesEvents = isSmall && byteCount < MAX_SMALL_MAILBOX_BYTES;
+        capturedBytes += isSmall ? 0 : byteCount - inbox.getByteCount();
         encodedItems = !isSmall ? null : output == null ? earlyItems : output;
         addItem(new SnapshotItem.Begin(mailbox.id, mailbox.name, reservation, departureReservationId));
         mailboxWriter.writeBulk(mailbox);
@@ -194,7 +210,9 @@ public final class SnapshotWriter implements StateMachine.SnapshotSource {
             return;
         }
         captured.add(target -> {
+            int previousSize = target.getSize();
             SnapshotItem.CODEC.write(target, item);
+            capturedBytes = Math.max(0, capturedBytes - (target.getSize() - previousSize));
             return false;
         });
     }

@@ -1,22 +1,28 @@
 package io.postrider.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.shard.timer.state.Timer;
+import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.Operation;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the charge with the real heap, so that a new field or table of a mailbox cannot go uncounted. */
 class HeapAccountTest {
     private static final int MAILBOX_COUNT = 4000;
+    private static final int LARGE_BYTES = 1 << 20;
 
     private final ShardFixture shard = new ShardFixture(10);
 
@@ -54,6 +60,50 @@ class HeapAccountTest {
             shard.execute(id, new Operation.Delete(true, false));
         }
         assertThat(shard.state.heap.getBytes()).isZero();
+    }
+
+    @Test
+    void referenceToADeletedMailboxRetainsNoBriefcaseOrTimer() {
+        Group group = createLargeGroup(1);
+        addContent(group, Content.TIMERS);
+        WeakReference<Object> briefcase = new WeakReference<>(group.briefcase);
+        WeakReference<Object> timer = new WeakReference<>(group.findTimer("timer-0"));
+
+        shard.execute(1, new Operation.Delete(true, false));
+        System.gc();
+
+        assertThat(briefcase.get()).isNull();
+        assertThat(timer.get()).isNull();
+        assertThat(MailboxSizes.measureMailbox(group.mailbox)).isLessThan(4000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void briefcaseThatOnlyASnapshotRetainsIsChargedUntilItIsWritten(boolean isDeleted) {
+        Group group = createLargeGroup(1);
+        createLargeGroup(2);
+        SnapshotWriter writer = new SnapshotWriter(shard.state, ShardFixture.CHUNK_BYTES);
+        shard.append(2, 1, 1);
+        assertThat(shard.budget.getStateBytes()).isEqualTo(shard.state.heap.getBytes());
+
+        if (isDeleted) {
+            shard.execute(1, new Operation.Delete(true, false));
+        } else {
+            shard.append(1, 1, 1);
+            shard.commit(group, group.version, 1);
+        }
+        assertThat(shard.budget.getStateBytes() - shard.state.heap.getBytes())
+                .isCloseTo(LARGE_BYTES, withinPercentage(1));
+
+        while (writer.readChunk() != null) {}
+        assertThat(shard.budget.getStateBytes()).isEqualTo(shard.state.heap.getBytes());
+    }
+
+    private Group createLargeGroup(long mailboxId) {
+        Group group = shard.createMailbox(mailboxId, ShardFixture.createGroup("check")).groups[0];
+        group.changeBriefcase(new BriefcaseChange.Whole(new byte[LARGE_BYTES]));
+        shard.state.finishUpdate(group.mailbox);
+        return group;
     }
 
     private void addContent(Group group, Content content) {

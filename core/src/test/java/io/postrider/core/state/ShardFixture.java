@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 final class ShardFixture implements PageAllocator {
     static final int CHUNK_BYTES = 200;
 
+    final HeapBudget budget = HeapBudget.createUnlimited();
     final ShardState state;
     int pageCount;
     int formatVersion;
@@ -123,7 +124,7 @@ final class ShardFixture implements PageAllocator {
 
     @Override
     public HeapBudget getHeapBudget() {
-        return HeapBudget.createUnlimited();
+        return budget;
     }
 
     @Override

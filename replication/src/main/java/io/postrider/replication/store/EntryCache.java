@@ -95,7 +95,19 @@ public final class EntryCache {
     void addEntry(LogRecord record, StoredEntry entry) {
         entry.cachedRecord = record;
         evictedIndex = Math.min(evictedIndex, record.index() - 1);
-        addBytes(entry.byteCount + ENTRY_OVERHEAD_BYTES);
+        entry.cachedBytes = entry.byteCount + ENTRY_OVERHEAD_BYTES;
+        addBytes(entry.cachedBytes);
+        if (record.index() - 1 > index.getBaseIndex()) {
+            StoredEntry previous = index.getEntry(record.index() - 1);
+            LogRecord fragment = previous.cachedRecord;
+            // The parts of a proposal share its array, which stays in the heap until the last of them is evicted.
+            if (fragment != null
+                    && fragment.type() == RecordType.FRAGMENT
+                    && fragment.payload().array() == record.payload().array()) {
+                entry.cachedBytes += previous.cachedBytes;
+                previous.cachedBytes = 0;
+            }
+        }
     }
 
     /** Evicts what nobody will read, then applied entries above the budget, then any above four times the budget. */
@@ -117,7 +129,7 @@ public final class EntryCache {
             StoredEntry entry = index.getEntry(entryIndex);
             if (entry.cachedRecord != null) {
                 entry.cachedRecord = null;
-                addBytes(-entry.byteCount - ENTRY_OVERHEAD_BYTES);
+                addBytes(-entry.cachedBytes);
             }
         }
     }

@@ -21,6 +21,9 @@ final class StoredEntry {
     @Nullable
     LogRecord cachedRecord;
 
+    /** The heap that the eviction of {@link #cachedRecord} frees. */
+    int cachedBytes;
+
     StoredEntry(LogRecord record, Segment segment, long position) {
         this.segment = segment;
         this.position = position;

@@ -43,6 +43,33 @@ class SegmentStoreTest {
     }
 
     @Test
+    void cacheRetainsNoPartOfAProposalThatExceedsItsBudget() throws IOException {
+        int partBytes = 1 << 20;
+        int partCount = 8;
+        try (StoreFixture fixture = new StoreFixture(directory, ReplicationSettings.DEFAULT.limitCache(4 << 20))) {
+            ShardLog log = fixture.store.createLog(MEMBERSHIP);
+            byte[] proposal = new byte[partCount * partBytes];
+            for (int index = 1; index <= partCount; index++) {
+                log.appendEntry(new LogRecord(
+                        index < partCount ? RecordType.FRAGMENT : RecordType.DATA,
+                        log.getShardId(),
+                        index,
+                        1,
+                        new Slice(proposal, (index - 1) * partBytes, partBytes)));
+            }
+            appendEntry(log, partCount + 1, 1, new byte[partBytes]);
+            fixture.runTasks();
+
+            log.evictEntries(0, partCount + 1);
+
+            assertThat(log.getCache().getEntries(partCount, partCount, partBytes))
+                    .isEmpty();
+            assertThat(log.getCache().getEntries(partCount + 1, partCount + 1, partBytes))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void entriesAndStateSurviveReopeningAndTruncation() throws IOException {
         SplittableRandom random = new SplittableRandom(1);
         List<byte[]> expected = new ArrayList<>();

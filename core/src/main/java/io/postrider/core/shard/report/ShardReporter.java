@@ -79,6 +79,7 @@ public final class ShardReporter {
 
     public void onMailboxRemoved(Mailbox mailbox) {
         suspects.remove(mailbox.id);
+        rates.onMailboxRemoved(mailbox);
         outboxLags.onMailboxRemoved(mailbox);
     }
 

@@ -55,7 +55,6 @@ public final class RateTracker {
                                 .filter(mailbox -> hottest.isEmpty()
                                         || arrivalTimesMs.containsKey(mailbox.id)
                                         || lateArrivalIds.contains(mailbox.id))
-                                .filter(mailbox -> leadership.state.findMailbox(mailbox.id) == mailbox)
                                 .map(this::computeRate))
                 .toList();
     }
@@ -132,6 +131,13 @@ public final class RateTracker {
         }
     }
 
+    public void onMailboxRemoved(Mailbox mailbox) {
+        if (mailbox.isAmongHottest && candidates.remove(mailbox)) {
+            mailbox.isAmongHottest = false;
+            thresholdCount = 0;
+        }
+    }
+
     private void joinWindow(Mailbox mailbox) {
         if (!isWindowOpen) {
             openWindow();
@@ -172,13 +178,10 @@ public final class RateTracker {
     }
 
     private void closeWindow() {
-        List<Mailbox> served = candidates.stream()
-                .filter(mailbox -> leadership.state.findMailbox(mailbox.id) == mailbox)
-                .toList();
-        hottest = served.stream().map(this::computeRate).toList();
+        hottest = candidates.stream().map(this::computeRate).toList();
         Long2DoubleOpenHashMap costsPercent = new Long2DoubleOpenHashMap(priorCostsPercent);
         costsPercent.keySet().removeIf(mailboxId -> !leadership.state.reservations.containsKey(mailboxId));
-        served.forEach(mailbox -> costsPercent.put(mailbox.id, estimateCostPercent(mailbox)));
+        candidates.forEach(mailbox -> costsPercent.put(mailbox.id, estimateCostPercent(mailbox)));
         priorCostsPercent = costsPercent;
         isWindowOpen = false;
         if (!candidates.isEmpty()) {

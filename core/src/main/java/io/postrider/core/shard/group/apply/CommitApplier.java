@@ -119,7 +119,7 @@ public final class CommitApplier {
         group.failureCount = 0;
         BriefcaseChange briefcase = commit.briefcase();
         if (briefcase != null) {
-            group.changeBriefcase(briefcase);
+            state.changeBriefcase(group, briefcase);
         }
         for (int index = 0; index < commit.timers().size(); index++) {
             TimerApplier.applyChange(group, commit.timers().get(index));

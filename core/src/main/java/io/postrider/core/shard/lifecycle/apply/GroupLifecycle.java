@@ -400,6 +400,7 @@ public final class GroupLifecycle implements LifecycleRules {
         completeDetachRequests(group, result);
         group.mailbox.removeGroup(group);
         state.listener.onGroupRemoved(group);
+        state.discardContent(group);
         return result;
     }
 

@@ -274,5 +274,6 @@ public final class ReplayApplier {
     private void removeGroup(Group group) {
         group.mailbox.removeGroup(group);
         state.listener.onGroupRemoved(group);
+        state.discardContent(group);
     }
 }

@@ -62,7 +62,7 @@ public final class MoveApplier {
             case Command.Release release -> {
                 Departure departure = state.departures.remove(release.key());
                 if (departure != null) {
-                    departure.mailbox().inbox.clear();
+                    state.discardContent(departure.mailbox());
                 }
             }
         }
@@ -171,7 +171,7 @@ public final class MoveApplier {
         state.recovery.discardSuspendedCopy(request.mailboxId());
         if (served != null) {
             state.removeMailbox(served);
-            served.inbox.clear();
+            state.discardContent(served);
         }
         if (existing != null) {
             discardReservation(existing);
@@ -186,7 +186,7 @@ public final class MoveApplier {
 
     private void discardReservation(Reservation reservation) {
         state.reservations.remove(reservation.mailbox().id);
-        reservation.mailbox().inbox.clear();
+        state.discardContent(reservation.mailbox());
     }
 
     /** Returns the index of the next chunk of this chunk's stream, or -1 without the reservation. */
@@ -204,7 +204,7 @@ public final class MoveApplier {
                 header.id(), header.moveId(), header.sourceShardId(), chunk.streamId(), expectedIndex + 1);
         Mailbox mailbox = reservation.mailbox();
         if (chunk.chunkIndex() == 0) {
-            mailbox.inbox.clear();
+            state.discardContent(mailbox);
             mailbox = new Mailbox(mailbox.id, mailbox.name, state.store);
         }
         MailboxAssembler assembler = new MailboxAssembler(state.interner);

@@ -171,7 +171,7 @@ public final class RecoveryApplier {
         for (Reservation reservation : state.reservations.values()) {
             state.recovery.addLostReservations(
                     reservation.header().id(), reservation.header().id());
-            reservation.mailbox().inbox.clear();
+            state.discardContent(reservation.mailbox());
         }
         state.reservations.clear();
         long lastLostId = Math.max(
