@@ -4,6 +4,7 @@ import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.Cancellable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class HeapBudget {
     private static final long MIN_BACKLOG_COUNT = 16;
     private static final long MIN_COMMIT_WINDOW_BYTES = 64 << 10;
 
-    /** A follower holds the fragments of a log entry, the joined entry and the decoded commit. */
+    /** A replica holds a log entry, its decoded commit, and parts that are in transit or cached. */
     private static final int RESULT_COPY_COUNT = 3;
 
     /** The retained events of all replicas. */
@@ -37,7 +38,7 @@ public final class HeapBudget {
     /** Their dead letters, which do not drain and so must not use up the space of outboxes. */
     public final SharedQuota deadLetters = new SharedQuota();
 
-    /** The results above {@link #getLargeResultBytes}, from their admission until their commits apply. */
+    /** The results above {@link #getLargeResultBytes}, from their admission until their commits apply, and such entries of other leaders. */
     public final SharedQuota largeResults = new SharedQuota();
 
     /** The batches that wait for the logs of the shards that this node leads. */
@@ -202,6 +203,16 @@ public final class HeapBudget {
         }
         largeResults.addUsedBytes(byteCount);
         return true;
+    }
+
+    /** Like {@link #tryReserveLargeResult}, for a log entry that another node has proposed. Returns null instead of false. */
+    public @Nullable Cancellable tryReserveEntry(long byteCount) {
+        if (byteCount <= getLargeResultBytes()) {
+            return Cancellable.NONE;
+        }
+        return tryReserveLargeResult(byteCount, getResultSpaceBytes())
+                ? () -> largeResults.addUsedBytes(-byteCount)
+                : null;
     }
 
     /** Counts a response from its creation until the socket has taken it. A negative {@code byteCount} releases it. */

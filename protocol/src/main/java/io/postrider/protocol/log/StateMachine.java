@@ -1,6 +1,7 @@
 package io.postrider.protocol.log;
 
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.runtime.Cancellable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ public interface StateMachine {
     /** Returns whether entries should wait, because the output of earlier ones has yet to reach the disk. */
     default boolean isSaturated() {
         return false;
+    }
+
+    /** Reserves the heap to join and apply a fragmented entry of {@code byteCount} bytes. Returns null if the entry must wait. */
+    default @Nullable Cancellable tryReserveEntry(long byteCount) {
+        return Cancellable.NONE;
     }
 
     /** Returns the last index at which the state was unusually small, or 0. */

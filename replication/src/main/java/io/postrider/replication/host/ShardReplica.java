@@ -428,7 +428,7 @@ final class ShardReplica implements ConsensusListener {
     }
 
     private void evictEntries() {
-        log.evictEntries(getReplicatedIndex(), applier.getAppliedIndex());
+        log.evictEntries(getReplicatedIndex(), applier.getStateIndex(), applier.getAppliedIndex());
     }
 
     private void updateLag() {

@@ -271,10 +271,10 @@ public final class ShardLog {
         writer.runWhenDurable(() -> durabilityListener.run());
     }
 
-    /** Removes from the heap the entries that are applied and on all members, and others if memory is short. */
-    public void evictEntries(long newReplicatedIndex, long appliedIndex) {
+    /** Removes from the heap the entries up to {@code stateIndex} that are on all members, and others if memory is short. */
+    public void evictEntries(long newReplicatedIndex, long stateIndex, long appliedIndex) {
         replicatedIndex = newReplicatedIndex;
-        cache.evictEntries(Math.min(replicatedIndex, appliedIndex), appliedIndex, getDurableIndex());
+        cache.evictEntries(Math.min(replicatedIndex, stateIndex), appliedIndex, getDurableIndex());
     }
 
     public @Nullable SnapshotInfo getSnapshot() {

@@ -60,7 +60,7 @@ class SegmentStoreTest {
             appendEntry(log, partCount + 1, 1, new byte[partBytes]);
             fixture.runTasks();
 
-            log.evictEntries(0, partCount + 1);
+            log.evictEntries(0, partCount + 1, partCount + 1);
 
             assertThat(log.getCache().getEntries(partCount, partCount, partBytes))
                     .isEmpty();

@@ -7,6 +7,7 @@ import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.log.ReplicatedLog;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.Replica;
 import io.postrider.simulator.environment.SimulatedProcess;
@@ -145,6 +146,11 @@ public final class ObservedReplica implements ShardService {
     @Override
     public void setFollowerHeapUsages(List<HeapUsage> usages) {
         service.setFollowerHeapUsages(usages);
+    }
+
+    @Override
+    public @Nullable Cancellable tryReserveEntry(long byteCount) {
+        return service.tryReserveEntry(byteCount);
     }
 
     @Override

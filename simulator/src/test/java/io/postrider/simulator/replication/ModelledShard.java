@@ -117,7 +117,8 @@ final class ModelledShard implements StateMachine {
     }
 
     void onTick() {
-        log.evictEntries(random.nextLong(log.getIndex().getLastIndex() + 1), log.getCommitIndex());
+        log.evictEntries(
+                random.nextLong(log.getIndex().getLastIndex() + 1), log.getCommitIndex(), log.getCommitIndex());
         compactor.onTick(
                 log.getCommitIndex(), random.nextInt(4) == 0 ? log.getIndex().getBaseIndex() : Long.MAX_VALUE, false);
     }

@@ -14,6 +14,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.replication.api.Replica;
 import io.postrider.server.node.discovery.AddressBook;
@@ -186,6 +187,11 @@ public final class HostedShard implements StateMachine {
     @Override
     public void setFollowerHeapUsages(List<HeapUsage> usages) {
         service.setFollowerHeapUsages(usages);
+    }
+
+    @Override
+    public @Nullable Cancellable tryReserveEntry(long byteCount) {
+        return service.tryReserveEntry(byteCount);
     }
 
     @Override
