@@ -126,6 +126,7 @@ class LostCreationScenario(DataLossTestCase):
             for mailbox in self.run_script("listMailboxes('late/*')")
             if sum(replica["machine"] in self.LOST_MACHINES for replica in mailbox["replicas"]) < 2
         ]
+        self.assertEqual(len(intact_names), 200)
         self.cluster.erase_disks(self.LOST_MACHINES)
         self.addCleanup(self.cluster.start_nodes().wait)
         self.run_script("sleep(10_000)")

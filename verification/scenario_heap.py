@@ -178,6 +178,21 @@ class HeapScenario(SmallHeapTestCase):
                }"""
         )
 
+    def test_large_results_of_all_leaders_at_once_halt_no_node(self):
+        self.run_script(
+            """var large = defineGroup('large', { onMessage({ body }, ctx) {
+                 ctx.briefcase.bytes = new Uint8Array(20 << 20).fill(body.index);
+                 ctx.log('commits this run');
+               } });
+               var names = listNames('box', 6);
+               names.forEach((name, index) => createMailbox(name, { machine: `machine-${index % 3}`, groups: large }));
+               for (let round = 0; round < 5; round++) {
+                 sendNumbered(names, 1);
+                 waitUntilHandled(names);
+               }"""
+        )
+        self.assert_other_mailboxes_serve()
+
     def test_many_small_briefcases_halt_no_node_before_or_after_a_reboot(self):
         self.run_script(
             """var groups = listNames('group', 12).map((name) => defineGroup(name.replace('/', '-'), {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Group;
-import io.postrider.core.shard.timer.state.Timer;
 import io.postrider.core.mailbox.MailboxSizes;
+import io.postrider.core.shard.timer.state.Timer;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.rpc.Operation;

@@ -13,6 +13,8 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mailboxes with the failure domain {@code site}, in a cluster whose other mailboxes stay within their site. */
 class CrossSiteMailboxTest {
@@ -116,10 +118,11 @@ class CrossSiteMailboxTest {
                 .containsExactly(fixture.describeMailbox(NAME).location().shardId());
     }
 
-    @Test
-    void newShardAvoidsAFollowerThatIsDown() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void newShardAvoidsAFollowerThatIsDown(int machineIndex) {
         startSites(2, 2, 2);
-        sites.get(1).getFirst().kill();
+        sites.get(1).get(machineIndex).kill();
         createMailbox(Target.ofMachine(fixture.getMachine(0).getName()));
         assertThreeSites("site-0");
     }

@@ -6,6 +6,7 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.log.StateMachine;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.replication.api.Replica;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -15,6 +16,8 @@ final class DigestStateMachine implements StateMachine {
     private static final int RETAINED_ENTRY_COUNT = 8;
 
     final Replica replica;
+    boolean hasHeapSpace = true;
+    long reservedBytes;
     private final LogHistory history;
     private final ArrayDeque<Slice> retainedEntries = new ArrayDeque<>();
     private long appliedIndex;
@@ -55,6 +58,7 @@ final class DigestStateMachine implements StateMachine {
 
     void onDeleted() {
         assertThat(isLeader || isSnapshotOpen).isFalse();
+        assertThat(reservedBytes).isZero();
         isDeleted = true;
     }
 
@@ -74,6 +78,13 @@ final class DigestStateMachine implements StateMachine {
         if (attachment instanceof Runnable callback) {
             callback.run();
         }
+    }
+
+    @Override
+    public Cancellable tryReserveEntry(long byteCount) {
+        assertThat(reservedBytes).isZero();
+        reservedBytes = hasHeapSpace ? byteCount : 0;
+        return hasHeapSpace ? () -> reservedBytes -= byteCount : null;
     }
 
     @Override

@@ -30,6 +30,8 @@ class BusyMachineTest extends LoadedSiteScenario {
         basePercents.put(owner, 55);
         scenario.scheduler.runFor(10_000);
         assertThat(countMailboxes(neighbor)).isEqualTo(MAILBOX_COUNT);
+        assertThat(scenario.cluster.await(scenario.operator.getStatus()).settled())
+                .isTrue();
 
         basePercents.put(owner, IDLE_PERCENT);
         scenario.scheduler.runFor(120_000);
@@ -46,6 +48,19 @@ class BusyMachineTest extends LoadedSiteScenario {
         stealPercents.put(neighbor, neighborStealPercent);
         scenario.scheduler.runFor(60_000);
         assertThat(countRelocations()).isZero();
+    }
+
+    @Test
+    void mailboxesReturnWhenTheirNewMachineIsOverloaded() {
+        startSite(2);
+        basePercents.put(owner, 55);
+        scenario.scheduler.runFor(10_000);
+        assertThat(countMailboxes(neighbor)).isEqualTo(MAILBOX_COUNT);
+
+        basePercents.put(owner, IDLE_PERCENT);
+        basePercents.put(neighbor, 60);
+        scenario.scheduler.runFor(20_000);
+        assertThat(countMailboxes(owner)).isEqualTo(MAILBOX_COUNT);
     }
 
     @Test
