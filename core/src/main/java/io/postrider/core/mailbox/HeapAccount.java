@@ -92,6 +92,13 @@ public final class HeapAccount {
         unservedBytes = byteCount;
     }
 
+    /** Releases the charge of an unserved copy before the next {@link #measureUnservedState}. */
+    public void removeCopy(Mailbox mailbox) {
+        long byteCount = Math.min(unservedBytes, measureCopy(mailbox));
+        charge.addBytes(-byteCount);
+        unservedBytes -= byteCount;
+    }
+
     /** Charges what only an unfinished snapshot retains. */
     public void setSnapshotBytes(long byteCount) {
         snapshotCharge.setBytes(byteCount);

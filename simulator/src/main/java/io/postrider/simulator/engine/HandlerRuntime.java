@@ -24,6 +24,7 @@ public final class HandlerRuntime {
 
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
     EngineFaults faults = EngineFaults.NONE;
+    double formChangeProbability = 0.2;
     int controllerDelayMs;
     boolean areChecksUnavailable;
     boolean vetoed;
@@ -52,6 +53,11 @@ public final class HandlerRuntime {
 
     public void setBehavior(HandlerBehavior behavior) {
         this.behavior = behavior;
+    }
+
+    /** Keeps each new briefcase as one value. A change of its form halves or doubles its charge. */
+    public void disableFormChanges() {
+        formChangeProbability = 0;
     }
 
     public void setFaults(EngineFaults faults) {

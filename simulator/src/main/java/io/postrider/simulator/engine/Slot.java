@@ -77,7 +77,7 @@ final class Slot {
         byte[] encoded = Values.encodeBriefcase(complete);
         runtime.registerProducer(encoded, run);
         boolean wasStoredByKey = storedByKey;
-        storedByKey ^= runtime.scheduler.drawChance(0.2);
+        storedByKey ^= runtime.scheduler.drawChance(runtime.formChangeProbability);
         if (!storedByKey) {
             return new BriefcaseChange.Whole(encoded);
         }

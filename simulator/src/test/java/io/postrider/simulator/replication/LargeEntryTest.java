@@ -3,6 +3,7 @@ package io.postrider.simulator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.replication.api.ReplicationSettings;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -12,8 +13,11 @@ class LargeEntryTest {
     void followerWithoutHeapSpaceStoresALargeEntryAndAppliesItLater() {
         ReplicaCluster cluster = new ReplicaCluster(1, 1, ReplicationSettings.TINY);
         cluster.waitForConvergence();
-        cluster.nodes.forEach(node -> node.shards.get(0).hasHeapSpace = false);
-        DigestStateMachine follower = cluster.nodes.get(1).shards.get(0);
+        List<DigestStateMachine> replicas = cluster.nodes.subList(0, 3).stream()
+                .map(node -> node.shards.get(0))
+                .toList();
+        replicas.forEach(replica -> replica.hasHeapSpace = false);
+        DigestStateMachine follower = replicas.get(1);
         long earlierIndex = follower.getAppliedIndex();
         AtomicBoolean isApplied = new AtomicBoolean();
 
@@ -23,7 +27,7 @@ class LargeEntryTest {
         assertThat(isApplied).isTrue();
         assertThat(follower.getAppliedIndex()).isEqualTo(earlierIndex);
 
-        cluster.nodes.forEach(node -> node.shards.get(0).hasHeapSpace = true);
+        replicas.forEach(replica -> replica.hasHeapSpace = true);
         cluster.waitForConvergence();
 
         assertThat(follower.getRestoreCount()).isZero();

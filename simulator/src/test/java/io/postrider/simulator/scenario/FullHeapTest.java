@@ -79,6 +79,7 @@ class FullHeapTest {
 
     @Test
     void arrivalThatFollowersHaveYetToReportRefusesNoOperation() {
+        cluster.getHandlers().disableFormChanges();
         scenario.createMailbox("rig", scenario.getMachine(0), "check");
         cluster.getHandlers().setBehavior(run -> run.writeField(HEAP_BYTES / 9));
         scenario.openStream("rig");

@@ -62,6 +62,7 @@ public final class MoveApplier {
             case Command.Release release -> {
                 Departure departure = state.departures.remove(release.key());
                 if (departure != null) {
+                    state.heap.removeCopy(departure.mailbox());
                     state.discardContent(departure.mailbox());
                 }
             }
