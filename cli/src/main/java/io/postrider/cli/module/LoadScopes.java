@@ -21,12 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Makes a module in the console report the captured variables of the scopes that it creates while it loads: its top level, and the
- * functions that this calls or passes to a call. Its factories also report while other modules load. Other functions keep their text,
- * which a definition may ship.
+ * functions that this calls or passes to a call. Its factories also report while other modules load. The other functions of a package report
+ * the variables that their closures change. Those of the user's modules keep their text, which a definition may ship.
  */
 final class LoadScopes {
     private static final int MAX_CALL_DEPTH = 3;
@@ -47,9 +48,15 @@ final class LoadScopes {
     static String instrumentModule(ModuleFile file, SourceEditor editor) {
         LoadScopes scopes = new LoadScopes(file, editor);
         scopes.collectFunctions(scopes.source.tree(), 0);
-        scopes.source.scopes().scopes.stream()
-                .filter(scope -> scopes.loadFunctions.contains(scope.tree) || isFactory(file, scope))
-                .forEach(scopes::instrumentFunction);
+        for (Scope scope : scopes.source.scopes().scopes) {
+            if (scopes.loadFunctions.contains(scope.tree) || isFactory(file, scope)) {
+                scopes.instrumentFunction(scope, scopes.formatReport(scope));
+            } else if (file.isPackage() && scope.tree instanceof FunctionDeclarationTree) {
+                // Its copies cannot be identified, so it counts as foreign.
+                scopes.instrumentFunction(
+                        scope, scopes.formatReport(scope, file.getWrittenVariables()::contains, "true"));
+            }
+        }
         return editor.getText() + "\n;"
                 + scopes.formatReport(scopes.source.scopes().getTopLevel()) + ";var __isLoaded=true";
     }
@@ -148,22 +155,25 @@ final class LoadScopes {
         }
     }
 
-    /** Returns an empty string if {@code scope} has no captured variable. */
     private String formatReport(Scope scope) {
+        return formatReport(scope, variable -> variable.isCaptured, "!!__isLoaded");
+    }
+
+    /** Returns an empty string if no variable of {@code scope} satisfies {@code isReported}. */
+    private String formatReport(Scope scope, Predicate<Scope.Variable> isReported, String isForeignExpression) {
         List<String> names = scope.variables.values().stream()
-                .filter(variable ->
-                        variable.isCaptured && !List.of("this", "arguments").contains(variable.name))
+                .filter(variable -> isReported.test(variable)
+                        && !List.of("this", "arguments").contains(variable.name))
                 .map(variable -> variable.name)
                 .toList();
         return names.isEmpty()
                 ? ""
                 : "__isLoaded&&!__postriderLoad.isLoading||__postriderTrack(" + path + ","
                         + getScopeId(scope) + ","
-                        + StateTracker.formatObject(names, name -> "()=>" + name) + ",!!__isLoaded)";
+                        + StateTracker.formatObject(names, name -> "()=>" + name) + "," + isForeignExpression + ")";
     }
 
-    private void instrumentFunction(Scope scope) {
-        String report = formatReport(scope);
+    private void instrumentFunction(Scope scope, String report) {
         if (report.isEmpty()) {
             return;
         }

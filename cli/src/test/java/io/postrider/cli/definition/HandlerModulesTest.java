@@ -103,7 +103,6 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K16", withExceptions = AssertionError.class)
     void settingInTheClosureOfAPackagesMethodIsRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("method-setting", directory);
     }
