@@ -176,7 +176,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | K13 | Fixed | [A dead client hid the silence of senders that share a timer](k13-shared-timer.md) |
 | K14 | Fixed in part | [A change of leader shifted timers](k14-failover-shifts-timers.md) |
 | K15 | Impossible, by argument | [A device that changed sites under overload got a false alarm](k15-timers-under-overload.md) |
-| K16 | Fixed in part | [A setting in a closure or a package's variable is lost](k16-hidden-settings.md) |
+| K16 | Fixed | [A setting in a closure or a package's variable is lost](k16-hidden-settings.md) |
 | K17 | Fixed | [Changes to a package outlasted their run](k17-lasting-package-state.md) |
 | K18 | Fixed in part | [K18: Java state outside the briefcase changed at a move](k18-undetected-java-state.md) |
 | K19 | Fixed in part | [Commit timing decides whether a transient excess fails a JavaScript group](k19-transient-briefcase-size.md) |
@@ -280,6 +280,7 @@ Most were read in the code, and not reproduced.
 - K18: a field that one briefcase class uses both as a ring's index and as an unwritten counter. With over 32 Java codes whose rings hold equal values, a worker reloads classes at each commit, and is 7 times slower.
 - N73: an equal body under a used sequence counts as a retry. Nothing can tell the two apart.
 - N82: offsets repeat if the clocks were set back too. A restore can go unnoticed if, in addition, its first leader fails at once.
+- K16: a package's setting in a variable of an inner block or a getter, or one that only an alias changes, is not compared.
 - N86: a stored cache of an unknown shape that gains a function fails the run.
 - N103: a change whose repeat takes over 30 s can starve behind continuous changes of the same mailbox. At a round trip of 2.6 s, `setParams` times out on a mailbox that moves every 0.5 s, as in 0.5.0.
 - N132: the CPU time of blocked Python senders grows with the square of their number. 400 used 1.1 cores, and 0.45 with 0.5.0.

@@ -12,8 +12,10 @@ that the rest of this entry describes is deleted, because each of its rules miss
 The second row is the cost: such a script must define its groups first. The `this` of a bound function is compared too.
 A first version still accepted a script that only configured d3-format, which replaces a closure by one with the same text; the identity of those is now compared too.
 Fourteen modules that configure or use one of these packages while they load are accepted, and give the script's values. 
-**Still open.** The scopes of methods and of some nested functions are not reported (`settingInTheClosureOfAPackagesMethodIsRefused`, an expected failure). Reporting every
-scope with a changing variable fixed that test, but refused an unused lodash, whose `shortOut` counter depends on the clock. Comparing such scopes only with their own values at the end of loading was not tried.
+
+**Methods and nested functions** (`settingInTheClosureOfAPackagesMethodIsRefused`). Comparing every scope with a changing variable with its shipped copy refused an unused lodash,
+whose `shortOut` counter depends on the clock. Such scopes are now compared only with their own values at the end of loading. Of fourteen real packages, none is refused after a mere import.
+After one use by the script, six are refused instead of five: the new one is lodash after `_.curry`. Loading took about as long, in single runs on a busy machine.
 
 A known limitation, which a tester (a model) reproduced: after a script calls a package's `setLimit(50)`, handlers use the default. Nodes evaluate the package again, and `defineGroup` compared only what it exports.
 
