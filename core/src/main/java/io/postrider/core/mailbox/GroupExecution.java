@@ -17,6 +17,9 @@ public abstract class GroupExecution extends GroupHotFields {
 
     /** The version once all proposed commits have applied. */
     public long proposedVersion;
+
+    /** When the last commit was proposed, on the monotonic clock. */
+    public long lastCommitMs = Long.MIN_VALUE;
     /** This group's part of {@link MailboxExecution#proposedEffectBytes}. */
     public long proposedEffectBytes;
 

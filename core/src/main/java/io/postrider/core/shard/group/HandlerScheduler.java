@@ -405,6 +405,7 @@ public final class HandlerScheduler {
             Group group, Handler handler, @Nullable BriefcaseChange briefcase, List<Effect> effects) {
         group.proposedOffset = group.executedOffset;
         group.proposedFailureCount = 0;
+        group.lastCommitMs = leadership.getMonotonicMs();
         if (briefcase != null) {
             group.recordProposedChange(briefcase);
         }

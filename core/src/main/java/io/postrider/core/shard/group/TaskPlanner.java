@@ -60,8 +60,10 @@ final class TaskPlanner {
         this.lane = lane;
         loop = leadership.context.loop();
         store = leadership.state.store;
-        commitThreshold =
-                new CommitThreshold(leadership.context.settings().commitEventCount(), leadership.context::getLimits);
+        commitThreshold = new CommitThreshold(
+                leadership.context.settings().commitEventCount(),
+                leadership.context::getLimits,
+                leadership::getMonotonicMs);
         growth = leadership.growth;
         clock = leadership.clock;
         this.leadership = leadership;
