@@ -53,11 +53,14 @@ export function replaceMembers(prototype, members) {
   }
 }
 
+/** @type {(type: any) => Function} Precedes the replacement of the getter. */
+const findSizeGetter = (type) => /** @type {Function} */ (Object.getOwnPropertyDescriptor(type.prototype, 'size')?.get);
+
 /** @type {(type: any, defaultIterator: string) => void} */
 function replaceCommonMembers(type, defaultIterator) {
   const { prototype } = type;
   const { delete: deleteEntry, clear, forEach } = prototype;
-  const getSize = /** @type {Function} */ (Object.getOwnPropertyDescriptor(prototype, 'size')?.get);
+  const getSize = findSizeGetter(type);
   replaceMembers(prototype, {
     get size() {
       return findTable(this)?.size ?? getSize.call(this);
@@ -91,17 +94,20 @@ function replaceCommonMembers(type, defaultIterator) {
 export function replaceCollectionMethods() {
   // The frequent methods have call sites of their own, which stay monomorphic.
   const { get, set, has: hasKey } = Map.prototype;
+  // V8 calls its runtime to find that a private field is absent, so a collection with entries of its own is not asked.
+  const getMapSize = findSizeGetter(Map);
+  const getSetSize = findSizeGetter(Set);
   replaceMembers(Map.prototype, {
     get(/** @type {unknown} */ key) {
-      const table = findTable(this);
+      const table = getMapSize.call(this) > 0 ? undefined : findTable(this);
       return table === undefined ? get.call(this, key) : table.get(key);
     },
     has(/** @type {unknown} */ key) {
-      return findTable(this)?.has(key) ?? hasKey.call(this, key);
+      return getMapSize.call(this) > 0 ? hasKey.call(this, key) : (findTable(this)?.has(key) ?? false);
     },
     set(/** @type {unknown} */ key, /** @type {unknown} */ value) {
       checkMutable(this, 'set', Map);
-      const table = findTable(this);
+      const table = getMapSize.call(this) > 0 ? undefined : findTable(this);
       if (table === undefined) set.call(this, key, value);
       else table.set(key, value);
       return this;
@@ -110,11 +116,11 @@ export function replaceCollectionMethods() {
   const { add, has: hasElement } = Set.prototype;
   replaceMembers(Set.prototype, {
     has(/** @type {unknown} */ element) {
-      return findTable(this)?.has(element) ?? hasElement.call(this, element);
+      return getSetSize.call(this) > 0 ? hasElement.call(this, element) : (findTable(this)?.has(element) ?? false);
     },
     add(/** @type {unknown} */ element) {
       checkMutable(this, 'add', Set);
-      const table = findTable(this);
+      const table = getSetSize.call(this) > 0 ? undefined : findTable(this);
       if (table === undefined) add.call(this, element);
       else table.set(element, element === 0 ? 0 : element);
       return this;

@@ -85,7 +85,8 @@ export class Decoder extends ByteReader {
     try {
       value = bodyReader === null ? this.readValue(0) : bodyReader.readBody(this);
     } catch (error) {
-      value = this.repeatWithTargets(error, start, () => this.readValue(0));
+      // A closure would make each call allocate a context.
+      value = this.repeatWithTargets(error, start, this.readValue.bind(this, 0));
     }
     if (this.position !== end) throw new TypeError(`value has ${this.position - start} bytes; expected ${end - start}`);
     return value;
