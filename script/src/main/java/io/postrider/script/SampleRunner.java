@@ -1,5 +1,6 @@
 package io.postrider.script;
 
+import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
 import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WarmUpTask;
@@ -10,17 +11,20 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats sample runs in a worker until its compiler has optimized their code, and discards the results. Each batch starts from
- * the sample's briefcases again, so the runs take the branches that the real ones take.
+ * Repeats sample runs in a worker until its compiler has optimized their code, and discards the results. Each task starts from
+ * its sample's briefcase again, so the runs take the branches that the real ones take.
  */
 final class SampleRunner {
     /** Enough for V8 and the JVM to optimize the code that runs once per message. */
     private static final int RUN_COUNT = 20_000;
 
-    private static final int MAX_BATCH_COUNT = 160;
+    private static final int MAX_PASS_COUNT = 160;
+    /** Keeps the batches of live groups from waiting long. */
+    private static final int BATCH_RUN_COUNT = 512;
 
     /** The binding's code needs most of the runs, and a handler alone needs this fraction. */
     private static final int HANDLER_DIVISOR = 8;
@@ -31,18 +35,26 @@ final class SampleRunner {
     private final HandlerWorker worker;
     private final List<WarmUpTask> tasks;
     private final @Nullable BriefcaseChange[] briefcases;
+    private final Consumer<GroupDefinition> onFault;
     private final Runnable onDone;
     private final long deadlineNs;
     private final int divisor;
-    private int batchCount;
+    private int passCount;
+    private int nextSlot;
     private int runCount;
 
     private SampleRunner(
-            EventLoop loop, HandlerWorker worker, List<WarmUpTask> tasks, boolean isBindingWarm, Runnable onDone) {
+            EventLoop loop,
+            HandlerWorker worker,
+            List<WarmUpTask> tasks,
+            boolean isBindingWarm,
+            Consumer<GroupDefinition> onFault,
+            Runnable onDone) {
         divisor = isBindingWarm ? HANDLER_DIVISOR : 1;
         this.loop = loop;
         this.worker = worker;
         this.tasks = tasks;
+        this.onFault = onFault;
         this.onDone = onDone;
         deadlineNs = loop.getNanoTime() + MAX_DURATION_NS;
         briefcases = tasks.stream().map(task -> task.sample().briefcase()).toArray(BriefcaseChange[]::new);
@@ -50,16 +62,31 @@ final class SampleRunner {
 
     /** Stops at the first fault, so that faulty code costs this node one run. Closes {@code worker} before {@code onDone}. */
     static void start(
-            EventLoop loop, HandlerWorker worker, List<WarmUpTask> tasks, boolean isBindingWarm, Runnable onDone) {
-        new SampleRunner(loop, worker, tasks, isBindingWarm, onDone).submitBatch();
+            EventLoop loop,
+            HandlerWorker worker,
+            List<WarmUpTask> tasks,
+            boolean isBindingWarm,
+            Consumer<GroupDefinition> onFault,
+            Runnable onDone) {
+        new SampleRunner(loop, worker, tasks, isBindingWarm, onFault, onDone).submitBatch();
     }
 
     private void submitBatch() {
         WorkBatch batch = new WorkBatch();
-        for (int slot = 0; slot < tasks.size(); slot++) {
-            addTask(batch, slot);
-        }
+        int endRunCount = runCount + BATCH_RUN_COUNT;
+        do {
+            addTask(batch, nextSlot++);
+        } while (nextSlot < tasks.size() && (runCount < endRunCount || hasPreviousRecords(nextSlot)));
         worker.submit(batch, () -> completeBatch(batch));
+    }
+
+    /** Real tasks with the same records share their bodies, which takes other code. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean hasPreviousRecords(int slot) {
+        return slot > 0
+                && briefcases[slot - 1] != null
+                && tasks.get(slot).sample().records()
+                        == tasks.get(slot - 1).sample().records();
     }
 
     private void addTask(WorkBatch batch, int slot) {
@@ -76,9 +103,11 @@ final class SampleRunner {
             Slice records = source.sample().records();
             task.runCount = source.sample().runCount();
             task.firstOffset = source.sample().firstOffset();
-            task.recordPosition = batch.records.getSize();
-            task.mustCommit = (batchCount + slot) % 2 == 0;
-            batch.records.writeRaw(records.array(), records.offset(), records.length());
+            task.mustCommit = (passCount + slot) % 2 == 0;
+            if (batch.records.getSize() == 0 || !hasPreviousRecords(slot)) {
+                batch.records.writeRaw(records.array(), records.offset(), records.length());
+            }
+            task.recordPosition = batch.records.getSize() - records.length();
         }
         runCount += task.runCount;
     }
@@ -86,16 +115,19 @@ final class SampleRunner {
     private void completeBatch(WorkBatch batch) {
         boolean isFaulty = false;
         for (TaskResult result : batch.results) {
-            if (result instanceof TaskResult.Committed committed && briefcases[result.taskIndex()] == null) {
-                briefcases[result.taskIndex()] = committed.briefcase();
-            }
-            isFaulty |= result instanceof TaskResult.Failed
+            int slot = batch.getTask(result.taskIndex()).slot;
+            if (result instanceof TaskResult.Committed committed && briefcases[slot] == null) {
+                briefcases[slot] = committed.briefcase();
+            } else if (result instanceof TaskResult.Failed
                     || result instanceof TaskResult.Preempted
-                    || result instanceof TaskResult.Evicted;
+                    || result instanceof TaskResult.Evicted) {
+                isFaulty = true;
+                onFault.accept(tasks.get(slot).definition());
+            }
         }
+        nextSlot %= tasks.size();
         if (isFaulty
-                || ++batchCount == MAX_BATCH_COUNT / divisor
-                || runCount >= RUN_COUNT / divisor
+                || (nextSlot == 0 && (++passCount == MAX_PASS_COUNT / divisor || runCount >= RUN_COUNT / divisor))
                 || loop.getNanoTime() - deadlineNs >= 0) {
             worker.close();
             onDone.run();

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the user code of one node in worker processes. */
@@ -33,7 +34,7 @@ public final class ScriptRuntime implements AutoCloseable {
     private volatile Limits limits;
     private final JavaScriptEngines javaScript;
     private final JavaEngines java;
-    private final RecentCache<String, Boolean> warmCodeHashes = new RecentCache<>(256);
+    private final SampleCounts sampleCounts = new SampleCounts();
     private final AtomicBoolean hasWarmedJavaScript = new AtomicBoolean();
 
     public ScriptRuntime(Limits limits) {
@@ -88,30 +89,51 @@ public final class ScriptRuntime implements AutoCloseable {
             // With more cores, each lane has its own isolate, whose compiler threads do not delay the handlers.
             @Override
             public boolean isCold(GroupDefinition definition) {
-                return (sharesIsolate || MixedWorker.isJava(definition))
-                        && warmCodeHashes.find(definition.codeHash()) == null;
+                return (sharesIsolate || MixedWorker.isJava(definition)) && !sampleCounts.hasSamples(definition);
             }
 
             @Override
             public void warmUpCode(List<WarmUpTask> tasks, Runnable onDone) {
-                List<WarmUpTask> coldTasks =
-                        tasks.stream().filter(task -> isCold(task.definition())).toList();
-                if (coldTasks.isEmpty()) {
+                startSamples(tasks, this::isCold, onDone);
+            }
+
+            @Override
+            public boolean needsSamples(GroupDefinition definition) {
+                return isCold(definition)
+                        || (sharesIsolate && !MixedWorker.isJava(definition) && sampleCounts.needsSamples(definition));
+            }
+
+            @Override
+            public void runSamples(List<WarmUpTask> tasks) {
+                startSamples(tasks, this::needsSamples, () -> {});
+            }
+
+            private void startSamples(List<WarmUpTask> tasks, Predicate<GroupDefinition> mayRun, Runnable onDone) {
+                List<WarmUpTask> selectedTasks = tasks.stream()
+                        .filter(task -> mayRun.test(task.definition()))
+                        .toList();
+                if (selectedTasks.isEmpty()) {
                     loop.execute(onDone);
                     return;
                 }
-                List<GroupDefinition> definitions = coldTasks.stream()
+                List<GroupDefinition> definitions = selectedTasks.stream()
                         .map(WarmUpTask::definition)
                         .distinct()
                         .toList();
-                definitions.forEach(definition -> warmCodeHashes.put(definition.codeHash(), true));
+                sampleCounts.addSamples(selectedTasks);
                 boolean isBindingWarm =
                         definitions.stream().noneMatch(MixedWorker::isJava) && hasWarmedJavaScript.getAndSet(true);
                 // The preparer's connection keeps a Java process and its compiled classes alive.
                 CodePreparation.prepareAcceptedGroups(
                         this,
                         definitions,
-                        _ -> SampleRunner.start(loop, openWorker(true), coldTasks, isBindingWarm, onDone));
+                        _ -> SampleRunner.start(
+                                loop,
+                                openWorker(true),
+                                selectedTasks,
+                                isBindingWarm,
+                                sampleCounts::recordFault,
+                                onDone));
             }
 
             @Override

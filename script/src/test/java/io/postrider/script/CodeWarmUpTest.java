@@ -10,6 +10,7 @@ import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WarmUpTask;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
@@ -63,7 +64,7 @@ class CodeWarmUpTest {
 
     @Test
     void handlerOnAWarmBindingGetsFewBatches() {
-        runSamples(createTask(COUNTER, BRIEFCASE), true);
+        runSamples(List.of(createTask(COUNTER, BRIEFCASE)), true);
 
         assertThat(warmUpResults).hasSizeBetween(1, 20);
     }
@@ -84,10 +85,71 @@ class CodeWarmUpTest {
         assertThat(warmUpResults).hasSize(1).noneMatch(TaskResult.Committed.class::isInstance);
     }
 
-    private static WarmUpTask createTask(GroupDefinition definition, BriefcaseChange briefcase) {
+    @Test
+    void followerRunsSamplesUntilTheCodeHasHadEnoughMessages() {
+        List<WarmUpTask> tasks =
+                List.of(new WarmUpTask("rig", COUNTER, createSample(BRIEFCASE, createRecords(1, 4096), 4096)));
+
+        CompletableFuture.runAsync(() -> engine.runSamples(tasks), Fixtures.LOOP::execute)
+                .join();
+        assertThat(engine.isCold(COUNTER)).isFalse();
+        assertThat(engine.needsSamples(COUNTER)).isTrue();
+
+        CompletableFuture.runAsync(() -> engine.runSamples(tasks), Fixtures.LOOP::execute)
+                .join();
+        assertThat(engine.needsSamples(COUNTER)).isFalse();
+    }
+
+    @Test
+    void faultyCodeGetsNoFurtherSamples() {
+        GroupDefinition faulty = Fixtures.defineGroup("{ onMessage() { throw 1; } }");
+        List<WarmUpTask> tasks = List.of(createTask(COUNTER, BRIEFCASE), createTask(faulty, BRIEFCASE));
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+
+        Fixtures.LOOP.execute(() -> engine.warmUpCode(tasks, () -> done.complete(true)));
+
+        assertThat(done).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(engine.needsSamples(faulty)).isFalse();
+        assertThat(engine.needsSamples(COUNTER)).isTrue();
+    }
+
+    @Test
+    void eachTaskOfSeveralBatchesReadsItsOwnRecords() {
+        GroupDefinition echo = Fixtures.defineGroup("""
+                {
+                  createBriefcase: () => ({}),
+                  onMessage(message, ctx) { if (message.offset === 299) ctx.send('output', message.body); },
+                }""");
+        List<WarmUpTask> tasks = new ArrayList<>();
+        for (int body = 1; body <= 3; body++) {
+            Slice records = createRecords(body, 300);
+            tasks.add(new WarmUpTask("rig", echo, createSample(body == 2 ? null : BRIEFCASE, records, 300)));
+            tasks.add(new WarmUpTask("rig", echo, createSample(BRIEFCASE, records, 300)));
+        }
+
+        runSamples(tasks, true);
+
+        assertThat(warmUpResults.stream()
+                        .filter(result ->
+                                !((TaskResult.Committed) result).effects().isEmpty())
+                        .map(CodeWarmUpTest::getOutput))
+                .containsExactly(1, 1, 2, 3, 3, 1, 1, 2, 2, 3, 3);
+    }
+
+    private static Slice createRecords(int body, int count) {
         ByteWriter records = new ByteWriter();
-        Fixtures.appendRecord(records, "probe", 1, Values.encode(1));
-        return new WarmUpTask("rig", definition, new RunSample(0, briefcase, 0, 1, records.toSlice()));
+        for (int sequence = 1; sequence <= count; sequence++) {
+            Fixtures.appendRecord(records, "probe", sequence, Values.encode(body));
+        }
+        return records.toSlice();
+    }
+
+    private static RunSample createSample(BriefcaseChange briefcase, Slice records, int runCount) {
+        return new RunSample(0, briefcase, 0, runCount, records);
+    }
+
+    private static WarmUpTask createTask(GroupDefinition definition, BriefcaseChange briefcase) {
+        return new WarmUpTask("rig", definition, createSample(briefcase, createRecords(1, 1), 1));
     }
 
     private static int getOutput(TaskResult result) {
@@ -108,10 +170,10 @@ class CodeWarmUpTest {
     }
 
     private void runSamples(WarmUpTask task) {
-        runSamples(task, false);
+        runSamples(List.of(task), false);
     }
 
-    private void runSamples(WarmUpTask task, boolean isBindingWarm) {
+    private void runSamples(List<WarmUpTask> tasks, boolean isBindingWarm) {
         HandlerWorker worker = engine.openWorker(true);
         HandlerWorker recorder = new HandlerWorker() {
             @Override
@@ -134,9 +196,9 @@ class CodeWarmUpTest {
         };
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         Fixtures.LOOP.execute(() -> worker.loadCode(
-                List.of(task.definition()),
+                List.of(tasks.getFirst().definition()),
                 () -> SampleRunner.start(
-                        Fixtures.LOOP, recorder, List.of(task), isBindingWarm, () -> done.complete(true))));
+                        Fixtures.LOOP, recorder, tasks, isBindingWarm, _ -> {}, () -> done.complete(true))));
         assertThat(done).succeedsWithin(Duration.ofMinutes(1));
     }
 }

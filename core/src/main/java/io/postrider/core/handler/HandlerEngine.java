@@ -40,6 +40,16 @@ public interface HandlerEngine {
     /** Runs the tasks of cold code for a bounded time, so that it is optimized before it is needed, and discards their results. */
     void warmUpCode(List<WarmUpTask> tasks, Runnable onDone);
 
+    /** Returns whether {@link #runSamples} would run the code of {@code definition}. */
+    default boolean needsSamples(GroupDefinition definition) {
+        return isCold(definition);
+    }
+
+    /** Like {@link #warmUpCode}, but continues with each call until the code has had enough messages to take its rare branches. */
+    default void runSamples(List<WarmUpTask> tasks) {
+        warmUpCode(tasks, () -> {});
+    }
+
     /** Returns why this node cannot start workers, or null. Call it periodically, because a call may start a new attempt. */
     default @Nullable String checkWorkerStart() {
         return null;

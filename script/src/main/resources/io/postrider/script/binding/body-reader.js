@@ -28,6 +28,16 @@ function printHeaderCheck({ bytes, view, position }, start) {
   return `if (${tests.join(' || ')}) return; position += ${length};`;
 }
 
+/**
+ * The bodies of all groups share a hidden class, and V8 discards their handlers' code when one of its fields first gets another type.
+ * @param {string[]} keys
+ */
+function generalizeFields(keys) {
+  const values = keys.map(() => 'value');
+  const createBody = createFunction('value', `return ${printLiteral(keys, values)};`);
+  for (const value of [0, '']) createBody(value);
+}
+
 /** The compiled functions for the objects with the same keys, or the arrays of one length. */
 class BodyLayout {
   /** @param {string[] | number} keys @param {Set<string> | null} usedKeys @param {string} headerCheck */
@@ -44,6 +54,7 @@ class BodyLayout {
     this.copy = /** @type {BodyCopier} */ (
       createFunction(`return function copyBody(body) { ${loads.join('')} return ${printLiteral(keys, values)}; }`)()
     );
+    if (typeof keys !== 'number') generalizeFields(keys);
   }
 }
 

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 
 /**
  * The groups and bodies of a {@link SyntheticLoad}. They use the common types of values, timers and effects, and bodies of two
- * shapes that both groups read, so that the binding's optimized code covers these cases. The busiest mailbox's
- * digests grow into a paged briefcase.
+ * shapes that all groups read, so that the binding's optimized code covers these cases. The busiest mailbox's
+ * digests grow into a paged array, and its ranges into a paged map.
  */
 final class SyntheticGroups {
     static final String OUTPUT_MAILBOX = "output";
@@ -52,6 +52,18 @@ final class SyntheticGroups {
                 const slot = ctx.briefcase.count++ % 4096;
                 while (digests.length <= slot) digests.push(0);
                 digests[slot] = Math.imul(digests[slot] ^ (kind.length + index + level + timeMs + detail.length), 16777619);
+              },
+            }
+            """),
+            createDefinition("ranges", Handler.MESSAGE.getMask(), """
+            {
+              createBriefcase: () => ({ count: 0, ranges: new Map() }),
+              onMessage(message, ctx) {
+                const { index, timeMs } = message.body;
+                const key = ctx.briefcase.count++ % 256;
+                const range = ctx.briefcase.ranges.get(key);
+                if (range === undefined) ctx.briefcase.ranges.set(key, { index, first: timeMs, last: timeMs });
+                else range.last = timeMs;
               },
             }
             """));

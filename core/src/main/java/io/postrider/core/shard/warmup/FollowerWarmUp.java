@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -45,8 +46,7 @@ public final class FollowerWarmUp {
         appliedBytes += state.timeMs > startTimeMs ? entryBytes : 0;
         if (nowNs - lastCheckNs >= CHECK_INTERVAL_NS) {
             if (appliedBytes >= MIN_BUSY_BYTES) {
-                warmUpCode(createTasks(
-                        state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES), FollowerWarmUp::isSandboxed));
+                runSamples(state);
             }
             lastCheckNs = nowNs;
             appliedBytes = 0;
@@ -68,7 +68,8 @@ public final class FollowerWarmUp {
         // The leader's handover commits most runs while the worker starts.
         List<WarmUpTask> tasks = createTasks(
                 Stream.concat(Stream.of(busiest), state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES)),
-                _ -> true);
+                context.engine()::isCold,
+                RunSampler::copySamples);
         CodePreparation.prepareAcceptedGroups(standby, definitions, _ -> {
             var _ = WarmUp.start(
                     context,
@@ -79,9 +80,17 @@ public final class FollowerWarmUp {
         });
     }
 
-    private void warmUpCode(List<WarmUpTask> tasks) {
+    private void runSamples(ShardState state) {
+        Predicate<GroupDefinition> needsSamples =
+                definition -> isSandboxed(definition) && context.engine().needsSamples(definition);
+        List<WarmUpTask> tasks = createTasks(
+                state.getMailboxes().stream()
+                        .limit(MAX_CHECKED_MAILBOXES)
+                        .sorted(Comparator.comparingLong(mailbox -> -mailbox.inbox.getEventCount())),
+                needsSamples,
+                RunSampler::copyCommonSamples);
         if (!tasks.isEmpty()) {
-            context.engine().warmUpCode(tasks, () -> {});
+            context.engine().runSamples(tasks);
         }
     }
 
@@ -90,14 +99,16 @@ public final class FollowerWarmUp {
         return definition.code().language() == GroupCode.Language.JAVASCRIPT;
     }
 
-    private List<WarmUpTask> createTasks(Stream<Mailbox> mailboxes, Predicate<GroupDefinition> mayRun) {
-        Predicate<GroupDefinition> needsWarmUp = mayRun.and(context.engine()::isCold);
+    private static List<WarmUpTask> createTasks(
+            Stream<Mailbox> mailboxes,
+            Predicate<GroupDefinition> needsWarmUp,
+            Function<Mailbox, List<RunSample>> sampler) {
         List<WarmUpTask> tasks = new ArrayList<>();
         mailboxes
                 .takeWhile(_ -> tasks.size() < MAX_TASK_COUNT)
                 .filter(mailbox -> Arrays.stream(mailbox.groups).anyMatch(group -> needsWarmUp.test(group.definition)))
                 .forEach(mailbox -> {
-                    for (RunSample sample : RunSampler.copySamples(mailbox)) {
+                    for (RunSample sample : sampler.apply(mailbox)) {
                         GroupDefinition definition = mailbox.groups[sample.groupIndex()].definition;
                         if (needsWarmUp.test(definition)) {
                             tasks.add(new WarmUpTask(mailbox.name, definition, sample));

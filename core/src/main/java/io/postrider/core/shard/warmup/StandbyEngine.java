@@ -78,4 +78,14 @@ public final class StandbyEngine implements HandlerEngine {
     public void warmUpCode(List<WarmUpTask> tasks, Runnable onDone) {
         engine.warmUpCode(tasks, onDone);
     }
+
+    @Override
+    public boolean needsSamples(GroupDefinition definition) {
+        return engine.needsSamples(definition);
+    }
+
+    @Override
+    public void runSamples(List<WarmUpTask> tasks) {
+        engine.runSamples(tasks);
+    }
 }
