@@ -12,7 +12,7 @@ import java.util.Optional;
 final class HeapExpansion {
     private static final int EXPANDING_FREE_PERCENT = 40;
 
-    private final Optional<MemoryPoolMXBean> oldGeneration = findOldGeneration();
+    private final Optional<LiveHeapEstimate> liveHeap = findOldGeneration().map(LiveHeapEstimate::ofPool);
     private int freePercent = EXPANDING_FREE_PERCENT;
 
     /** Returns an empty result if the collector is not G1. */
@@ -24,9 +24,9 @@ final class HeapExpansion {
 
     /** Applies the usage after the last collection of the old generation. Does nothing with other collectors. */
     void updateFreeRatio() {
-        oldGeneration.ifPresent(pool -> {
+        liveHeap.ifPresent(estimate -> {
             boolean needsSpace =
-                    pool.getCollectionUsage().getUsed() > Runtime.getRuntime().totalMemory() / 3;
+                    estimate.sampleLiveBytes() > Runtime.getRuntime().totalMemory() / 3;
             int percent = needsSpace ? EXPANDING_FREE_PERCENT : 0;
             if (percent != freePercent) {
                 freePercent = percent;

@@ -31,12 +31,14 @@ final class MarkingTrigger {
     private final String configuredIntervalMs =
             options.getVMOption(INTERVAL_OPTION).getValue();
     private final MemoryPoolMXBean oldGeneration;
+    private final LiveHeapEstimate liveHeap;
     private final GarbageCollectorMXBean markingCollector = getCollector("G1 Concurrent GC");
     private long markingPauseCount;
     private long lastCycleNanos;
 
     private MarkingTrigger(MemoryPoolMXBean oldGeneration, long nowNanos) {
         this.oldGeneration = oldGeneration;
+        liveHeap = LiveHeapEstimate.ofPool(oldGeneration);
         lastCycleNanos = nowNanos;
         ((NotificationEmitter) getCollector("G1 Young Generation"))
                 .addNotificationListener((notification, _) -> endRequest(notification), null, null);
@@ -54,7 +56,7 @@ final class MarkingTrigger {
             markingPauseCount = pauseCount;
             lastCycleNanos = nowNanos;
         }
-        long retainedBytes = oldGeneration.getCollectionUsage().getUsed();
+        long retainedBytes = liveHeap.sampleLiveBytes();
         boolean isDue = nowNanos - lastCycleNanos >= MIN_CYCLE_INTERVAL.toNanos()
                 && oldGeneration.getUsage().getUsed() > Math.max(MIN_OLD_BYTES, retainedBytes * 3 / 2);
         if (isDue) {
