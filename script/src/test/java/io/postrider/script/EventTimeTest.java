@@ -92,6 +92,34 @@ class EventTimeTest {
                 .isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @MethodSource("listDefinitions")
+    void messagesRunBetweenExpirations(GroupDefinition definition) {
+        TaskResult.Committed result = runMixedTask(definition, "period");
+        assertThat(result.completedCount()).isEqualTo(5);
+        assertThat(listTimers(result))
+                .containsExactly(createTimer(TimerOrigin.RUN, 3), createTimer(TimerOrigin.RUN_UNLESS_PENDING, 2), createTimer(TimerOrigin.RUN, 0));
+        assertThat(readNowMs(result)).isEqualTo(Fixtures.ACCEPTED_AT_MS - 7);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDefinitions")
+    void taskEndsBeforeAnExpirationThatAMessageHasReset(GroupDefinition definition) {
+        assertThat(runMixedTask(definition, "silence").completedCount()).isEqualTo(3);
+    }
+
+    /** Runs a period, two messages, the timer {@code name}, and a third message. */
+    private static TaskResult.Committed runMixedTask(GroupDefinition definition, String name) {
+        WorkBatch batch = new WorkBatch();
+        WorkBatch.Task task = Fixtures.addTask(batch, 0, Handler.TIMER, 5);
+        task.timerNames = List.of("period", name);
+        task.firstDueMs = EVENT_TIME_MS - 5;
+        task.timerOffsetsMs = new long[] {0, 20};
+        task.messageCounts = new int[] {2, 1};
+        writeMessages(batch, 10, FROM_RUN, RESET_AND_SEND, FROM_RUN);
+        return (TaskResult.Committed) runTask(definition, batch);
+    }
+
     private static Effect createTimer(TimerOrigin origin, int laterRunCount) {
         return new Effect.SetTimer("silence", 100, false, origin, laterRunCount);
     }
@@ -108,6 +136,11 @@ class EventTimeTest {
     private static TaskResult runMessages(GroupDefinition definition, int intervalMs, int... sequences) {
         WorkBatch batch = new WorkBatch();
         Fixtures.addTask(batch, 0, Handler.MESSAGE, sequences.length);
+        writeMessages(batch, intervalMs, sequences);
+        return runTask(definition, batch);
+    }
+
+    private static void writeMessages(WorkBatch batch, int intervalMs, int... sequences) {
         byte[] body = Values.encode(null);
         for (int index = 0; index < sequences.length; index++) {
             batch.records.writeInt(EventRecord.HEADER_BYTES + EventRecord.STAMP_BYTES + body.length);
@@ -118,7 +151,6 @@ class EventTimeTest {
             batch.records.writeInt(-7);
             batch.records.writeRaw(body, 0, body.length);
         }
-        return runTask(definition, batch);
     }
 
     private static TaskResult.Committed runExpirations(GroupDefinition definition, String... names) {

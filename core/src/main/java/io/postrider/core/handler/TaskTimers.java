@@ -1,5 +1,8 @@
 package io.postrider.core.handler;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.TimerOrigin;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,8 +18,17 @@ public final class TaskTimers {
     /** The indexes of the current run's timers whose origin depends on whether it sends. */
     private final IntArrayList defaultIndexes = new IntArrayList();
 
-    public void beginTask() {
+    /** Null unless an expiration of the task follows another run. */
+    private @Nullable Set<String> changedNames;
+
+    public void beginTask(WorkBatch.Task task) {
         firstDueMs = Long.MAX_VALUE;
+        changedNames = task.timerNames.size() > 1 ? new HashSet<>() : null;
+    }
+
+    /** Returns false if an earlier run has changed the timer {@code name}, or has set one that may expire first. */
+    public boolean tryBeginExpiration(WorkBatch.Task task, int runIndex, String name, long dueMs) {
+        return tryBeginRun(task, runIndex, dueMs) && dueMs < firstDueMs && (changedNames == null || !changedNames.contains(name));
     }
 
     /** Returns false if a timer that the task has set must expire before its run {@code runIndex}, which has {@code runTimeMs}. */
@@ -25,11 +37,19 @@ public final class TaskTimers {
         laterRunCount = task.runCount - 1 - runIndex;
         hasRunSent = false;
         defaultIndexes.clear();
-        return task.handler == Handler.TIMER ? runTimeMs < firstDueMs : runTimeMs <= firstDueMs;
+        return runTimeMs <= firstDueMs;
+    }
+
+    /** Records that the current run sets or cancels the timer {@code name}. */
+    public void recordChange(String name) {
+        if (changedNames != null) {
+            changedNames.add(name);
+        }
     }
 
     /** Adds {@code timer} to {@code effects}, or merges it with an equal last one. Returns whether the list has grown. */
     public boolean addTimer(List<Effect> effects, Effect.SetTimer timer, boolean hasDefaultOrigin) {
+        recordChange(timer.name());
         firstDueMs = Math.min(firstDueMs, eventTimeMs + timer.delayMs());
         if (!effects.isEmpty()
                 && effects.getLast() instanceof Effect.SetTimer last

@@ -84,13 +84,19 @@ public final class WorkBatch {
         /** {@code ctx.nowMs} for handlers other than {@code MESSAGE}. */
         public long nowMs;
         /**
-         * For each run of a {@code TIMER} task, the first argument. The task ends early after a run that sets or cancels a
-         * timer whose name comes later in this list, or sets one that is due no later than the next run.
+         * For each expiration of a {@code TIMER} task, the first argument. The task ends early before one whose timer an earlier run
+         * has set or cancelled, or that is not due before all timers which earlier runs have set.
          */
         public List<String> timerNames = List.of();
 
         /** For each name, the time of its run after {@link #nowMs}, in ascending order. Null stands for zeros. */
         public long @Nullable [] timerOffsetsMs;
+
+        /** For each name, the number of messages that run after it. Null stands for zeros. */
+        public int @Nullable [] messageCounts;
+
+        /** The due time of the first expiration, on the scale of the messages' event times. */
+        public long firstDueMs;
 
         /** For the scheduler: the event time of the last run, or {@code EventRecord.UNSTAMPED}. */
         public long lastEventTimeMs;
@@ -106,7 +112,7 @@ public final class WorkBatch {
 
         /** For the scheduler: the position of the last message, or -1. */
         public int lastRecordPosition;
-        /** {@code NONE} unless the handler is {@code TIMER}. */
+        /** That of the expirations. */
         public Uncertainty uncertainty = Uncertainty.NONE;
         /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */
         public boolean mustCommit;
@@ -126,8 +132,21 @@ public final class WorkBatch {
         /** Set by the worker: the time of the watchdog's ticks that fell into this task. */
         public int sampledTimeMs;
 
-        public long getTimerOffsetMs(int runIndex) {
-            return timerOffsetsMs == null ? 0 : timerOffsetsMs[runIndex];
+        public long getTimerOffsetMs(int expirationIndex) {
+            return timerOffsetsMs == null ? 0 : timerOffsetsMs[expirationIndex];
+        }
+
+        public int getMessageCount(int expirationIndex) {
+            return messageCounts == null ? 0 : messageCounts[expirationIndex];
+        }
+
+        /** Returns the number of expirations among the first {@code completedCount} runs. */
+        public int countExpirations(int completedCount) {
+            int count = 0;
+            for (int runIndex = 0; handler == Handler.TIMER && runIndex < completedCount; count++) {
+                runIndex += 1 + getMessageCount(count);
+            }
+            return count;
         }
     }
 

@@ -68,8 +68,11 @@ public final class JavaProtocol {
         if (task.handler == Handler.TIMER) {
             writeStrings(output, task.timerNames);
             output.writeByte(task.uncertainty.ordinal());
+            output.writeLong(task.firstOffset);
+            output.writeLong(task.firstDueMs);
             for (int index = 0; index < task.timerNames.size(); index++) {
                 output.writeVarLong(task.getTimerOffsetMs(index));
+                output.writeVarInt(task.getMessageCount(index));
             }
         }
     }
@@ -90,8 +93,14 @@ public final class JavaProtocol {
         if (task.handler == Handler.TIMER) {
             task.timerNames = readStrings(input);
             task.uncertainty = Uncertainty.values()[input.readByte()];
+            task.firstOffset = input.readLong();
+            task.firstDueMs = input.readLong();
             task.timerOffsetsMs = new long[task.timerNames.size()];
-            Arrays.setAll(task.timerOffsetsMs, _ -> input.readVarLong());
+            task.messageCounts = new int[task.timerNames.size()];
+            for (int index = 0; index < task.timerNames.size(); index++) {
+                task.timerOffsetsMs[index] = input.readVarLong();
+                task.messageCounts[index] = input.readVarInt();
+            }
         }
     }
 

@@ -144,9 +144,13 @@ final class RequestWriter {
             }
             if (task.handler == Handler.TIMER) {
                 timerNames.writeString(Objects.requireNonNullElse(task.uncertainty.getScriptName(), ""));
-                for (int runIndex = 0; runIndex < task.timerNames.size(); runIndex++) {
-                    timerNames.writeString(task.timerNames.get(runIndex));
-                    names.writeDouble((double) task.getTimerOffsetMs(runIndex));
+                names.writeVarInt(task.recordPosition);
+                names.writeDouble((double) task.firstOffset);
+                names.writeDouble((double) task.firstDueMs);
+                for (int nameIndex = 0; nameIndex < task.timerNames.size(); nameIndex++) {
+                    timerNames.writeString(task.timerNames.get(nameIndex));
+                    names.writeDouble((double) task.getTimerOffsetMs(nameIndex));
+                    names.writeVarInt(task.getMessageCount(nameIndex));
                 }
             }
         }

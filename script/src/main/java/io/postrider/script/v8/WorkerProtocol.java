@@ -21,7 +21,9 @@ import java.util.Arrays;
  *       by a {@link Frame#PROGRESS}, the position of the records, and the position of the commands
  *   <li>for each task: int32 slot or -1 to skip it, int8 handler, int8 mustCommit, uint16 maxEffectBytes in units,
  *       int32 run count, int32 position of its first record or timer name, and float64 first offset or time
- *   <li>the uncertainty and the timer names, each with its float64 offset, of each task that has them, message records and {@link Command}s
+ *   <li>for each task with expirations: the uncertainty, the position of its first record, float64 first offset and due time, and
+ *       the timer names, each with its float64 offset and the number of messages after it
+ *   <li>message records and {@link Command}s
  * </ol>
  */
 public final class WorkerProtocol {

@@ -1,5 +1,7 @@
 package io.postrider.script.worker;
 
+import io.postrider.protocol.model.Uncertainty;
+import io.postrider.core.handler.TaskTimers;
 import io.postrider.core.handler.CommitSizes;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
@@ -250,13 +252,11 @@ public final class BatchJob implements Job {
     private void runTask(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
         RunContext context = workspace.getContext();
         context.getMonitor().setTimeoutMs(group.getDefinition().timeoutMs());
-        context.setUncertainty(task.uncertainty);
-        context.getEffects().timers.beginTask();
+        context.setUncertainty(Uncertainty.NONE);
+        context.getEffects().timers.beginTask(task);
         boolean isStorable = true;
-        if (task.handler == Handler.MESSAGE) {
-            isStorable = runMessages(workspace, task, group);
-        } else if (task.handler == Handler.TIMER) {
-            runExpirations(workspace, task, group);
+        if (task.handler == Handler.MESSAGE || task.handler == Handler.TIMER) {
+            isStorable = runEvents(workspace, task, group);
         } else if (task.runCount > 0) {
             if (task.handler == Handler.ATTACH) {
                 group.setCommitted(null);
@@ -285,47 +285,38 @@ public final class BatchJob implements Job {
         }
     }
 
-    private void runExpirations(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
-        EffectBuffer effects = workspace.getContext().getEffects();
-        Watchdog watchdog = workspace.getWatchdog();
-        Map<String, Integer> lastIndexes = new HashMap<>();
-        for (int index = 0; index < task.timerNames.size(); index++) {
-            lastIndexes.put(task.timerNames.get(index), index);
-        }
-        int startTick = watchdog.getTickCount();
-        for (String name : task.timerNames) {
-            long offsetMs = task.getTimerOffsetMs(completedCount);
-            if (!effects.timers.tryBeginRun(task, completedCount, offsetMs)) {
-                return;
-            }
-            workspace.getContext().setNowMs(task.nowMs + offsetMs);
-            group.runEvent(Handler.TIMER, name);
-            completedCount++;
-            if (watchdog.getTickCount() - startTick >= getTaskTicks()
-                    || !group.checkAfterRun()
-                    || effects.hasRunChangedTimer(changed -> lastIndexes.getOrDefault(changed, -1) >= completedCount)
-                    || !effects.tryBeginRun(task.maxEffectBytes)) {
-                return;
-            }
-        }
-    }
-
-    /** Returns false if it stopped at a briefcase that must fail its commit. */
-    private boolean runMessages(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
+    /** Runs messages and expirations. Returns false if it stopped at a briefcase that must fail its commit. */
+    private boolean runEvents(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
         RunContext context = workspace.getContext();
+        TaskTimers timers = context.getEffects().timers;
         Watchdog watchdog = workspace.getWatchdog();
         byte[] records = batch.records.getArray();
         int position = task.recordPosition;
+        int expirationCount = 0;
+        int nextExpirationRun = task.handler == Handler.TIMER ? 0 : task.runCount;
         int taskTicks = getTaskTicks();
         int startTick = watchdog.getTickCount();
         while (completedCount < task.runCount) {
-            MessageRecord message = new MessageRecord(records, position, task.firstOffset + completedCount);
-            if (!context.getEffects().timers.tryBeginRun(task, completedCount, message.getEventTimeMs())) {
-                break;
+            if (completedCount == nextExpirationRun) {
+                String name = task.timerNames.get(expirationCount);
+                long offsetMs = task.getTimerOffsetMs(expirationCount);
+                if (!timers.tryBeginExpiration(task, completedCount, name, task.firstDueMs + offsetMs)) {
+                    break;
+                }
+                context.setNowMs(task.nowMs + offsetMs);
+                context.setUncertainty(task.uncertainty);
+                group.runEvent(Handler.TIMER, name);
+                context.setUncertainty(Uncertainty.NONE);
+                nextExpirationRun += 1 + task.getMessageCount(expirationCount++);
+            } else {
+                MessageRecord message = new MessageRecord(records, position, task.firstOffset + completedCount - expirationCount);
+                if (!timers.tryBeginRun(task, completedCount, message.getEventTimeMs())) {
+                    break;
+                }
+                context.setNowMs(message.getNowMs());
+                group.runMessage(message);
+                position += message.getLength();
             }
-            context.setNowMs(message.getNowMs());
-            group.runMessage(message);
-            position += message.getLength();
             completedCount++;
             if (!group.checkAfterRun()) {
                 return false;

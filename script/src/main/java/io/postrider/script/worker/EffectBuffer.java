@@ -33,7 +33,6 @@ public final class EffectBuffer {
     private List<Effect> effects = new ArrayList<>();
     private long byteCount;
     private long runStartByteCount;
-    private int runStartIndex;
     private boolean needsCommit;
 
     public EffectBuffer(Limits limits) {
@@ -49,8 +48,11 @@ public final class EffectBuffer {
 
     /** {@code hasDefaultOrigin} marks a timer that counts from its event unless its run sends. */
     public void addEffect(Effect effect, boolean hasDefaultOrigin) {
-        if (effect instanceof Effect.CancelTimer && !effects.isEmpty() && effect.equals(effects.getLast())) {
-            return;
+        if (effect instanceof Effect.CancelTimer cancel) {
+            timers.recordChange(cancel.name());
+            if (!effects.isEmpty() && effect.equals(effects.getLast())) {
+                return;
+            }
         }
         long newByteCount = byteCount + EFFECT_OVERHEAD_BYTES + checkEffect(effect);
         if (newByteCount - runStartByteCount > limits.maxOutboxBytes()) {
@@ -74,17 +76,6 @@ public final class EffectBuffer {
         return needsCommit;
     }
 
-    /** Returns whether the current run has set or cancelled a timer whose name is selected. */
-    boolean hasRunChangedTimer(Predicate<String> isSelected) {
-        for (Effect effect : effects.subList(runStartIndex, effects.size())) {
-            if ((effect instanceof Effect.SetTimer set && isSelected.test(set.name()))
-                    || (effect instanceof Effect.CancelTimer cancel && isSelected.test(cancel.name()))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     boolean isEmpty() {
         return byteCount == 0;
     }
@@ -92,7 +83,6 @@ public final class EffectBuffer {
     /** Returns false if the task must end, and otherwise starts the accounting for its next run. */
     boolean tryBeginRun(int maxTaskBytes) {
         runStartByteCount = byteCount;
-        runStartIndex = effects.size();
         return byteCount < maxTaskBytes;
     }
 
@@ -104,7 +94,6 @@ public final class EffectBuffer {
         effects = new ArrayList<>();
         byteCount = 0;
         runStartByteCount = 0;
-        runStartIndex = 0;
         needsCommit = false;
         return Collections.unmodifiableList(taken);
     }

@@ -50,8 +50,8 @@ class TaskState {
   /** @type {string | null} The name of the last effect, if that set a timer that does not repeat. */
   lastTimerName = null;
   lastTimerDelayMs = 0.5;
-  /** @type {Map<string, number> | null} The last run of each timer that expires in the task. */
-  lastTimerIndexes = null;
+  /** @type {Set<string> | null} The timers that the task has set or cancelled. Null unless an expiration follows another run. */
+  changedTimerNames = null;
   eventTimeMs = 0.5;
   /** No timer that the task has set is due earlier, on the scale of eventTimeMs. */
   firstDueMs = Infinity;
@@ -62,7 +62,6 @@ class TaskState {
   /** @type {number[]} */
   originPositions = [];
   originCount = 0;
-  hasChangedLaterTimer = false;
 
   /** @param {Slot} slot @param {number} runCount */
   beginTask(slot, runCount) {
@@ -74,12 +73,11 @@ class TaskState {
     this.needsCommit = false;
     this.isEncoding = false;
     this.lastTimerName = null;
-    this.lastTimerIndexes = null;
+    this.changedTimerNames = null;
     this.firstDueMs = Infinity;
     this.sendRunIndex = -1;
     this.timerRunIndex = -1;
     this.uncertainty = null;
-    this.hasChangedLaterTimer = false;
   }
 }
 
@@ -140,12 +138,6 @@ function endEffect(isKnownValid) {
   task.effectBytes = effectBytes;
   task.effectsEnd = output.position;
   task.lastTimerName = null;
-}
-
-/** @param {string} name */
-function endTimerEffect(name) {
-  if (task.lastTimerIndexes !== null && (task.lastTimerIndexes.get(name) ?? -1) > words[COMPLETED_COUNT])
-    task.hasChangedLaterTimer = true;
 }
 
 /** @param {any} options */
@@ -245,12 +237,12 @@ const methods = {
     }
     const dueMs = task.eventTimeMs + delayMs;
     if (dueMs < task.firstDueMs) task.firstDueMs = dueMs;
-    endTimerEffect(name);
+    task.changedTimerNames?.add(name);
   },
   cancelTimer(name) {
     beginEffect(CANCEL_TIMER, 'name', name);
     endEffect(isSimpleName(name));
-    endTimerEffect(name);
+    task.changedTimerNames?.add(name);
   },
   log(...values) {
     const text = values.map((value) => displayValue(value)).join(' ');

@@ -16,6 +16,8 @@ import { discardSharedBodies, runEvent, runExpirations, runMessages } from './ru
 import { resetEncoders, Slot } from './slot.js';
 import { collectTypeFeedback } from './type-feedback.js';
 
+/** @import { Expirations } from './runs.js' */
+
 const HEADER_BYTES = 24;
 const TASK_BYTES = 24;
 const EFFECT_UNIT_BYTES = 32;
@@ -155,7 +157,7 @@ function runTask(slot, taskPosition) {
       );
     else {
       task.nowMs = offsetOrTime;
-      if (handlerIndex === TIMER) runExpirations(slot, readExpirations(position, runCount), endTick);
+      if (handlerIndex === TIMER) runExpirations(slot, input, readExpirations(position, runCount), endTick);
       else runEvent(slot, handlerIndex);
     }
     if (slot.loadFields !== null && mayHaveNewGetter(slot.briefcase, code.layout)) slot.loadFields = null;
@@ -332,14 +334,24 @@ export function resumeBatch(item, message) {
   return runRemainingTasks();
 }
 
-/** Also reads the uncertainty, which precedes the names. @param {number} position @param {number} count */
-function readExpirations(position, count) {
+/** @param {number} position @param {number} runCount */
+function readExpirations(position, runCount) {
   const { input } = batch;
   input.position = position;
   input.limit = batch.recordsPosition;
-  task.uncertainty = input.readString() || null;
-  const expirations = [];
-  while (expirations.length < count) expirations.push({ name: input.readString(), offsetMs: input.readFloat() });
+  /** @type {Expirations} */
+  const expirations = {
+    uncertainty: input.readString() || null,
+    recordPosition: batch.recordsPosition + input.readVarInt(),
+    firstOffset: input.readFloat(),
+    firstDueMs: input.readFloat(),
+    items: [],
+  };
+  for (let count = 0; count < runCount; ) {
+    const item = { name: input.readString(), offsetMs: input.readFloat(), messageCount: input.readVarInt() };
+    expirations.items.push(item);
+    count += 1 + item.messageCount;
+  }
   return expirations;
 }
 

@@ -90,8 +90,8 @@ export function discardSharedBodies() {
 }
 
 /**
- * `nextSlot` is that of the next task, if that has the same records.
- * @type {(slot: Slot, nextSlot: Slot | null, input: Decoder, position: number, runCount: number, firstOffset: number, endTick: number) => void}
+ * `nextSlot` is that of the next task, if that has the same records. Returns the position of the next record, or -1 if the task must end.
+ * @type {(slot: Slot, nextSlot: Slot | null, input: Decoder, position: number, runCount: number, firstOffset: number, endTick: number) => number}
  */
 export function runMessages(slot, nextSlot, input, position, runCount, firstOffset, endTick) {
   const { object, handlers, bodyReader, readsSender } = slot.definition.code;
@@ -105,7 +105,7 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
   for (let index = 0; index < runCount; index++) {
     const extensionLength = view.getUint8(position + EXTENSION_LENGTH);
     const eventTimeMs = extensionLength === 0 ? 0 : readLong(view, position + EVENT_TIME_MS);
-    if (eventTimeMs > task.firstDueMs) return;
+    if (eventTimeMs > task.firstDueMs) return -1;
     task.eventTimeMs = eventTimeMs;
     beginStep(DECODE);
     const senderPosition = position + RECORD_HEADER_BYTES + extensionLength;
@@ -133,23 +133,40 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
     task.nowMs = extensionLength === 0 ? acceptedAtMs : acceptedAtMs + view.getInt32(position + NOW_OFFSET_MS, true);
     beginStep(HANDLER);
     handler.call(object, message, context);
-    if (!endRun(endTick)) return;
+    if (!endRun(endTick)) return -1;
     position = end;
   }
+  return position;
 }
 
-/** @type {(slot: Slot, expirations: {name: string, offsetMs: number}[], endTick: number) => void} */
-export function runExpirations(slot, expirations, endTick) {
+/**
+ * @typedef {object} Expirations The fields of a task in WorkBatch.java.
+ * @property {string | null} uncertainty
+ * @property {number} recordPosition
+ * @property {number} firstOffset
+ * @property {number} firstDueMs
+ * @property {{name: string, offsetMs: number, messageCount: number}[]} items
+ */
+
+/** Also runs the messages that follow each. @type {(slot: Slot, input: Decoder, expirations: Expirations, endTick: number) => void} */
+export function runExpirations(slot, input, expirations, endTick) {
   const { object, handlers } = slot.definition.code;
   const { nowMs } = task;
-  task.lastTimerIndexes = expirations.length > 1 ? new Map(expirations.map(({ name }, index) => [name, index])) : null;
-  for (const { name, offsetMs } of expirations) {
-    if (offsetMs >= task.firstDueMs) return;
-    task.eventTimeMs = offsetMs;
+  let { recordPosition, firstOffset } = expirations;
+  task.changedTimerNames = expirations.items.length > 1 ? new Set() : null;
+  for (const { name, offsetMs, messageCount } of expirations.items) {
+    task.eventTimeMs = expirations.firstDueMs + offsetMs;
+    if (task.eventTimeMs >= task.firstDueMs || task.changedTimerNames?.has(name)) return;
     task.nowMs = nowMs + offsetMs;
+    task.uncertainty = expirations.uncertainty;
     beginStep(HANDLER);
     handlers[Handler.TIMER]?.call(object, name, context);
-    if (!endRun(endTick) || task.hasChangedLaterTimer) return;
+    task.uncertainty = null;
+    if (!endRun(endTick)) return;
+    if (messageCount === 0) continue;
+    recordPosition = runMessages(slot, null, input, recordPosition, messageCount, firstOffset, endTick);
+    if (recordPosition < 0) return;
+    firstOffset += messageCount;
   }
 }
 

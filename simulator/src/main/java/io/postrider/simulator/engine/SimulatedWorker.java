@@ -1,5 +1,6 @@
 package io.postrider.simulator.engine;
 
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
@@ -132,23 +133,24 @@ final class SimulatedWorker implements HandlerWorker {
                         || (task.mustCommit && task.runCount <= 1),
                 "a task other than MESSAGE or TIMER must commit and have at most one run");
         ByteReader records = new ByteReader(batch.records.toSlice());
-        if (task.handler == Handler.MESSAGE && task.runCount > 0) {
+        if (task.messageCounts != null || (task.handler == Handler.MESSAGE && task.runCount > 0)) {
             records.skip(task.recordPosition);
         }
         List<Effect> effects = new ArrayList<>();
         TaskTimers timers = new TaskTimers();
+        timers.beginTask(task);
         long effectBytes = 0;
         int completedCount = 0;
         while (completedCount < task.runCount) {
             Invocation invocation = createInvocation(slot, task, records, completedCount);
             ReceivedMessage message = invocation.message();
-            if (!timers.tryBeginRun(
-                    task,
-                    completedCount,
-                    message == null ? task.getTimerOffsetMs(completedCount) : message.eventTimeMs())) {
+            boolean mayRun = invocation.handler() == Handler.TIMER
+                    ? timers.tryBeginExpiration(task, completedCount, invocation.timerName(), task.firstDueMs + invocation.nowMs() - task.nowMs)
+                    : timers.tryBeginRun(task, completedCount, message == null ? 0 : message.eventTimeMs());
+            if (!mayRun) {
                 break;
             }
-            if (task.handler == Handler.ATTACH || invocation.definition().code().hasHandler(task.handler)) {
+            if (task.handler == Handler.ATTACH || invocation.definition().code().hasHandler(invocation.handler())) {
                 Run run = executeRun(slot, invocation);
                 if (run == null) {
                     return new TaskResult.Preempted(taskIndex, completedCount);
@@ -164,12 +166,7 @@ final class SimulatedWorker implements HandlerWorker {
                         .sum();
             }
             completedCount++;
-            if (scheduler.drawChance(runtime.faults.partialCommit())
-                    || effectBytes >= task.maxEffectBytes
-                    || (task.handler == Handler.TIMER
-                            && effects.stream()
-                                    .map(SimulatedWorker::getTimerName)
-                                    .anyMatch(task.timerNames.subList(completedCount, task.runCount)::contains))) {
+            if (scheduler.drawChance(runtime.faults.partialCommit()) || effectBytes >= task.maxEffectBytes) {
                 break;
             }
         }
@@ -191,6 +188,9 @@ final class SimulatedWorker implements HandlerWorker {
         } else if (effect instanceof Effect.Send send) {
             timers.addSend(effects, send);
         } else {
+            if (effect instanceof Effect.CancelTimer cancel) {
+                timers.recordChange(cancel.name());
+            }
             effects.add(effect);
         }
     }
@@ -205,19 +205,21 @@ final class SimulatedWorker implements HandlerWorker {
     }
 
     private Invocation createInvocation(Slot slot, WorkBatch.Task task, ByteReader records, int runIndex) {
-        ReceivedMessage message = task.handler == Handler.MESSAGE
-                ? ReceivedMessage.readMessage(records, task.firstOffset + runIndex)
+        int expirationCount = task.countExpirations(runIndex);
+        Handler handler = task.handler == Handler.TIMER && task.countExpirations(runIndex + 1) == expirationCount ? Handler.MESSAGE : task.handler;
+        ReceivedMessage message = handler == Handler.MESSAGE
+                ? ReceivedMessage.readMessage(records, task.firstOffset + runIndex - expirationCount)
                 : null;
         return new Invocation(
                 engine.node,
                 Objects.requireNonNullElse(task.location, engine.node),
                 slot.load.mailbox(),
                 slot.load.definition(),
-                task.handler,
+                handler,
                 message,
-                task.handler == Handler.TIMER ? task.timerNames.get(runIndex) : "",
-                message == null ? task.nowMs + task.getTimerOffsetMs(runIndex) : message.nowMs(),
-                task.uncertainty,
+                handler == Handler.TIMER ? task.timerNames.get(expirationCount) : "",
+                message == null ? task.nowMs + task.getTimerOffsetMs(expirationCount) : message.nowMs(),
+                message == null ? task.uncertainty : Uncertainty.NONE,
                 task.lastEventTimeMs != EventRecord.UNSTAMPED);
     }
 

@@ -374,9 +374,10 @@ public final class HandlerScheduler {
             return null;
         }
         if (isExpiration) {
-            group.executedOffset += hasCompletedTick ? 1 : 0;
+            int expirationCount = task.countExpirations(runCount);
+            group.executedOffset += hasCompletedTick ? 1 : runCount - expirationCount;
             if (task.uncertainty != Uncertainty.NONE) {
-                group.recordUncertainExpirations(task, runCount);
+                group.recordUncertainExpirations(task, expirationCount);
             }
         } else if (task.handler.consumesEvent()) {
             group.executedOffset += runCount;
@@ -447,8 +448,8 @@ public final class HandlerScheduler {
             }
             leadership.counters.handlerFailures++;
         } else {
-            // All runs of a timer task belong to one event.
-            long failedOffset = group.executedOffset + (task.handler == Handler.TIMER ? 0 : precedingRunCount);
+            // An expiration belongs to the event that it precedes.
+            long failedOffset = group.executedOffset + precedingRunCount - task.countExpirations(precedingRunCount);
             group.failedOffset = isEncodingFailure || task.handler == Handler.TIMER ? Group.NONE : failedOffset;
             group.stepStartOffset = isEncodingFailure ? group.proposedOffset : failedOffset;
             group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);

@@ -1,5 +1,7 @@
 package io.postrider.core.shard.group;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
@@ -111,11 +113,10 @@ final class TaskPlanner {
             }
             if (store.isMessage(inbox.getReference(group.executedOffset))) {
                 long eventTimeMs = inbox.readEventTimeMs(group.executedOffset);
+                long messageEndOffset = Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset));
                 return group.hasTimerBefore(eventTimeMs)
-                        ? addTimerTask(group, eventTimeMs, Expirations.Kind.MESSAGE)
-                        : addMessageTask(
-                                group,
-                                Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset)));
+                        ? addTimerTask(group, eventTimeMs, Expirations.Kind.MESSAGE, messageEndOffset)
+                        : addMessageTask(group, messageEndOffset);
             }
             Event event = inbox.readEvent(group.executedOffset);
             if (event.kind() == Handler.TIMER) {
@@ -176,7 +177,7 @@ final class TaskPlanner {
         }
         if (tick.name().isEmpty()) {
             return group.hasTimerBefore(tick.sequence())
-                    ? addTimerTask(group, tick.sequence(), Expirations.Kind.TICK)
+                    ? addTimerTask(group, tick.sequence(), Expirations.Kind.TICK, group.executedOffset)
                     : null;
         }
         // An event of format 1 names one timer, and its sequence is that timer's generation.
@@ -187,8 +188,11 @@ final class TaskPlanner {
         return expirations == null ? null : addTimerTask(group, expirations, tick.acceptedAtMs());
     }
 
-    /** Runs the timers that are due before {@code timeMs}, the time of the group's next event. */
-    private WorkBatch.Task addTimerTask(Group group, long timeMs, Expirations.Kind kind) {
+    /**
+     * Runs the timers that are due before {@code timeMs}, the time of the group's next event. The messages below {@code endOffset} may
+     * join with their own expirations, because a group with a timer per message would otherwise need two batches for each.
+     */
+    private WorkBatch.Task addTimerTask(Group group, long timeMs, Expirations.Kind kind, long endOffset) {
         Inbox inbox = getEvents(group);
         long offset = group.executedOffset;
         byte[] header = inbox.readHeader(offset);
@@ -197,9 +201,11 @@ final class TaskPlanner {
                 : TimeFlags.getMark(EventRecord.getFlags(header, 0));
         long replayEndMs = ReplayedTasks.findReplayEndMs(group);
         boolean isReplayed = group.minTimerDueMs < replayEndMs;
+        int recordPosition = lane.batch.records.getSize();
+        LongList messageTimesMs = offset < endOffset && mayJoinMessages(group) ? copyJoiningMessages(group, endOffset) : LongList.of();
         Expirations expirations = group.getLiveTimers()
                 .beginExpirations(
-                        new Expirations.Trigger(timeMs, kind, mark, EventRecord.getLagMs(header, 0), isReplayed),
+                        new Expirations.Trigger(timeMs, kind, mark, EventRecord.getLagMs(header, 0), isReplayed, messageTimesMs),
                         Math.min(
                                 limitMs == Long.MAX_VALUE ? limitMs : limitMs + 1,
                                 isReplayed ? replayEndMs : Long.MAX_VALUE),
@@ -207,16 +213,55 @@ final class TaskPlanner {
                         isStepping(group) ? 1 : LanePolicy.getRunLimit(group));
         WorkBatch.Task task =
                 addTimerTask(group, expirations, EventRecord.getNowMs(header, 0) - (timeMs - expirations.getDueMs(0)));
+        task.recordPosition = recordPosition;
         task.replayedTimeMs = isReplayed ? expirations.getDueMs(0) : 0;
         // The runs before these show that the group has yet to commit.
         task.mustCommit = !isReplayed || !group.hasUncommittedRuns() || isCommitDue(group, offset);
         return task;
     }
 
+    /** Failures are isolated, and the effects after a forced recovery are attributed, by tasks with one handler. */
+    private static boolean mayJoinMessages(Group group) {
+        return group.replay == null
+                && group.executedOffset >= group.stepEndOffset
+                && group.countFailedAttempts() == 0
+                && group.mailbox.readerOffsets.recoveryOffsets().isEmpty()
+                && group.definition.code().hasHandler(Handler.MESSAGE)
+                && group.definition.code().hasHandler(Handler.TIMER);
+    }
+
+    /** Copies the next messages while they give an expiration the same clock, mark and lag as the first. Returns their event times. */
+    private LongList copyJoiningMessages(Group group, long endOffset) {
+        ByteWriter records = lane.batch.records;
+        int start = records.getSize();
+        int maxCount = (int) Math.min(endOffset - group.executedOffset, LanePolicy.getRunLimit(group));
+        int count = getEvents(group).copyConsecutiveMessages(group.executedOffset, maxCount, MAX_TASK_BYTES, records);
+        byte[] array = records.getArray();
+        LongList timesMs = new LongArrayList(count);
+        int position = start;
+        while (timesMs.size() < count) {
+            long timeMs = EventRecord.getEventTimeMs(array, position);
+            if (timeMs == EventRecord.UNSTAMPED
+                    || timeMs > limitMs
+                    || EventRecord.countsFromRun(array, position)
+                    || EventRecord.getNowMs(array, position) - timeMs != EventRecord.getNowMs(array, start) - EventRecord.getEventTimeMs(array, start)
+                    || TimeFlags.getMark(EventRecord.getFlags(array, position)) != TimeFlags.getMark(EventRecord.getFlags(array, start))
+                    || EventRecord.getLagMs(array, position) != EventRecord.getLagMs(array, start)) {
+                break;
+            }
+            timesMs.add(timeMs);
+            position += LittleEndian.getInt(array, position + EventRecord.LENGTH);
+        }
+        records.truncate(position);
+        return timesMs;
+    }
+
     /** The cursor cannot show that timers have run, so the task commits. */
     private WorkBatch.Task addTimerTask(Group group, Expirations expirations, long nowMs) {
         List<String> names = expirations.listNames();
-        WorkBatch.Task task = addTask(group, Handler.TIMER, names.size(), true);
+        WorkBatch.Task task = addTask(group, Handler.TIMER, names.size() + expirations.getMessageCount(), true);
+        task.messageCounts = expirations.listMessageCounts();
+        task.firstDueMs = expirations.getDueMs(0);
         task.timerNames = names;
         if (names.size() > 1) {
             task.timerOffsetsMs = new long[names.size()];

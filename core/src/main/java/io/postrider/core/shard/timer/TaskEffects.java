@@ -37,6 +37,11 @@ public final class TaskEffects {
     private int runIndex;
     private int recordPosition;
 
+    /** The last expiration up to that run, and the number of runs since. */
+    private int expirationIndex;
+
+    private int messageCount;
+
     /** The timers that the run of {@link #deadlineRunIndex} has started, which are not pending for that same run. */
     private Set<String> deadlineNames = Set.of();
 
@@ -60,7 +65,7 @@ public final class TaskEffects {
     /** Returns the effects that are committed as such, of the first {@code runCount} runs, which ended at {@code nowMs} on the shard's clock. */
     public List<Effect> applyEffects(int runCount, List<Effect> effects, long nowMs) {
         if (task.handler == Handler.TIMER) {
-            expirations = group.getLiveTimers().completeExpirations(runCount, batch.runTimeMs);
+            expirations = group.getLiveTimers().completeExpirations(task.countExpirations(runCount), batch.runTimeMs);
             driver.scheduleTimers(group);
         }
         List<Effect> otherEffects = List.of();
@@ -108,21 +113,34 @@ public final class TaskEffects {
 
     /** Returns whether the task has run the last expiration of a tick. */
     public boolean hasCompletedTick() {
-        return expirations != null && expirations.completesTick(group.hasTimerBefore(expirations.limitMs));
+        return expirations != null && expirations.completesTick(group.hasTimerBefore(expirations.getLimitMs(0)));
     }
 
     private void selectRun(int laterRunCount) {
         int index = Math.clamp(task.runCount - 1L - laterRunCount, 0, Math.max(0, task.runCount - 1));
         for (; runIndex < index; runIndex++) {
-            if (task.handler == Handler.MESSAGE) {
+            if (isMessageRun()) {
                 recordPosition += LittleEndian.getInt(batch.records.getArray(), recordPosition + EventRecord.LENGTH);
+            }
+            if (expirations != null && ++messageCount > task.getMessageCount(expirationIndex)) {
+                expirationIndex++;
+                messageCount = 0;
             }
         }
     }
 
+    private boolean isMessageRun() {
+        return task.handler == Handler.MESSAGE || messageCount > 0;
+    }
+
+    /** Returns null unless the selected run is an expiration. */
+    private @Nullable Expirations findExpirations() {
+        return messageCount == 0 ? expirations : null;
+    }
+
     private long getEventTimeMs() {
-        if (expirations != null) {
-            return expirations.getDueMs(runIndex);
+        if (expirations != null && !isMessageRun()) {
+            return expirations.getDueMs(expirationIndex);
         }
         // A replayed dead letter still has the time of its first run.
         return task.lastEventTimeMs == EventRecord.UNSTAMPED
@@ -146,27 +164,28 @@ public final class TaskEffects {
     private long setTimer(Effect.SetTimer timer, long presentMs) {
         selectRun(timer.laterRunCount());
         long eventTimeMs = getEventTimeMs();
+        Expirations expired = findExpirations();
         int senderHash = SenderHash.NONE;
-        if (expirations != null) {
-            senderHash = expirations.getSenderHash(runIndex);
-        } else if (task.handler == Handler.MESSAGE) {
+        if (expired != null) {
+            senderHash = expired.getSenderHash(expirationIndex);
+        } else if (isMessageRun()) {
             senderHash = SenderHash.hashRecord(batch.records.getArray(), recordPosition);
         }
         boolean isReplayed = task.replayedTimeMs != 0;
-        eventTimeMs = isReplayed && expirations == null ? getReplayedTimeMs() : eventTimeMs;
+        eventTimeMs = isReplayed && expired == null ? getReplayedTimeMs() : eventTimeMs;
         boolean isEventBased =
                 isReplayed || (eventTimeMs != EventRecord.UNSTAMPED && !task.countsFromRun && !countsFromRun(timer));
         long dueMs;
         if (!isEventBased) {
             // An expiration that sets its own timer again must not be due before the same event forever.
-            dueMs = Math.max(presentMs, Math.max(eventTimeMs, expirations == null ? 0 : expirations.limitMs))
+            dueMs = Math.max(presentMs, Math.max(eventTimeMs, expired == null ? 0 : expired.getLimitMs(expirationIndex)))
                     + timer.delayMs();
-        } else if (expirations == null) {
+        } else if (expired == null) {
             dueMs = eventTimeMs + timer.delayMs();
         } else {
-            dueMs = expirations.computeDueMs(eventTimeMs, timer.delayMs());
+            dueMs = expired.computeDueMs(expirationIndex, timer.delayMs());
         }
-        group.setLiveTimer(timer, dueMs, senderHash, isEventBased, expirations == null);
+        group.setLiveTimer(timer, dueMs, senderHash, isEventBased, expired == null);
         return dueMs;
     }
 
@@ -196,8 +215,9 @@ public final class TaskEffects {
             return send;
         }
         byte[] records = batch.records.getArray();
-        int flags = expirations == null ? EventRecord.getFlags(records, recordPosition) : expirations.mark;
-        int lagMs = expirations == null ? EventRecord.getLagMs(records, recordPosition) : expirations.lagMs;
+        Expirations expired = findExpirations();
+        int flags = expired == null ? EventRecord.getFlags(records, recordPosition) : expired.mark;
+        int lagMs = expired == null ? EventRecord.getLagMs(records, recordPosition) : expired.lagMs;
         return new Effect.Send(
                 send.mailbox(),
                 send.body(),

@@ -1,11 +1,15 @@
 package io.postrider.core.shard.timer.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
-/** The expirations of one task: those due before an event time, with every period of a repeating timer. */
+/** The expirations of one task, with every period of a repeating timer: those due before an event, or before each of several messages. */
 public final class Expirations {
     private static final int MAX_COUNT = 1024;
 
@@ -18,17 +22,21 @@ public final class Expirations {
     /** Bounds the runs of one timer before one event. */
     private static final int MAX_STEP_COUNT = 10_000;
 
-    /** The event time that they precede. */
-    public final long limitMs;
-
-    // Those of that event, which the sends of the expirations pass on.
+    // Those of the events that they precede, which the sends of the expirations pass on.
     public final int mark;
     public final int lagMs;
 
+    private final long triggerMs;
     private final Kind kind;
     private final List<Expiration> items = new ArrayList<>(1);
     private final long minStepMs;
     private final boolean isReplayed;
+
+    /** For each item, the number of the task's messages that precede it. */
+    private final IntArrayList messageIndexes = new IntArrayList(1);
+
+    private final LongList messageTimesMs;
+    private int messageCount;
 
     public enum Kind {
         MESSAGE,
@@ -37,10 +45,18 @@ public final class Expirations {
         FORMAT_1_EVENT
     }
 
-    /** The event before which timers expire. A replay is not late, and lacks the ticks of a live group, so it skips no period. */
-    public record Trigger(long timeMs, Kind kind, int mark, int lagMs, boolean isReplayed) {
+    /**
+     * The event before which timers expire. A replay is not late, and lacks the ticks of a live group, so it skips no period.
+     *
+     * @param messageTimesMs the event times of the messages that may join the task; unless it is empty, the first is {@code timeMs}
+     */
+    public record Trigger(long timeMs, Kind kind, int mark, int lagMs, boolean isReplayed, LongList messageTimesMs) {
         public Trigger(long timeMs, Kind kind, int mark, int lagMs) {
-            this(timeMs, kind, mark, lagMs, false);
+            this(timeMs, kind, mark, lagMs, false, LongList.of());
+        }
+
+        long findLastTimeMs() {
+            return messageTimesMs.isEmpty() ? timeMs : messageTimesMs.longStream().max().orElseThrow();
         }
     }
 
@@ -48,7 +64,8 @@ public final class Expirations {
 
     /** {@code dueTimers} must not be empty. No period from {@code endMs} runs. {@code runMs} is the recent duration of an expiration. */
     Expirations(List<Expiration> dueTimers, Trigger trigger, long endMs, long nowMs, long runMs, int maxCount) {
-        limitMs = trigger.timeMs();
+        triggerMs = trigger.timeMs();
+        messageTimesMs = trigger.messageTimesMs();
         kind = trigger.kind();
         isReplayed = trigger.isReplayed();
         mark = trigger.mark();
@@ -59,14 +76,43 @@ public final class Expirations {
         minStepMs = !isReplayed && nowMs - queue.element().dueMs() > MAX_LATENESS_MS
                 ? Math.max(MIN_LATE_STEP_MS, 2 * runMs)
                 : 1;
-        while (!queue.isEmpty() && items.size() < Math.min(maxCount, MAX_COUNT)) {
-            Expiration next = queue.remove();
-            items.add(next);
-            long dueMs = computeDueMs(next.dueMs(), next.repeatMs());
-            if (next.repeatMs() > 0 && dueMs < endMs) {
-                queue.add(new Expiration(next.name(), dueMs, next.repeatMs(), next.senderHash()));
+        while (items.size() < Math.min(maxCount, MAX_COUNT) && (messageTimesMs.isEmpty() || messageCount < messageTimesMs.size())) {
+            Expiration next = queue.peek();
+            if (next != null && next.dueMs() < Math.min(endMs, getEventTimeMs(messageCount))) {
+                items.add(queue.remove());
+                messageIndexes.add(messageCount);
+                if (next.repeatMs() > 0) {
+                    queue.add(new Expiration(next.name(), computeDueMs(items.size() - 1, next.repeatMs()), next.repeatMs(), next.senderHash()));
+                }
+            } else if (messageTimesMs.isEmpty()) {
+                break;
+            } else {
+                messageCount++;
             }
         }
+    }
+
+    private long getEventTimeMs(int messageIndex) {
+        return messageIndex == 0 ? triggerMs : messageTimesMs.getLong(messageIndex);
+    }
+
+    /** Returns the time of the event that expiration {@code index} precedes. */
+    public long getLimitMs(int index) {
+        return getEventTimeMs(messageIndexes.getInt(index));
+    }
+
+    public int getMessageCount() {
+        return messageCount;
+    }
+
+    /** Returns the number of messages that run after each expiration, or null if the task has no message. */
+    public int @Nullable [] listMessageCounts() {
+        if (messageCount == 0) {
+            return null;
+        }
+        int[] counts = new int[items.size()];
+        Arrays.setAll(counts, index -> (index + 1 < counts.length ? messageIndexes.getInt(index + 1) : messageCount) - messageIndexes.getInt(index));
+        return counts;
     }
 
     public List<String> listNames() {
@@ -83,10 +129,11 @@ public final class Expirations {
         return items.get(index).senderHash();
     }
 
-    /** Returns when a timer is due that an expiration at {@code startMs} sets or repeats. Time advances, so messages cannot starve. */
-    public long computeDueMs(long startMs, long delayMs) {
+    /** Returns when a timer is due that expiration {@code index} sets or repeats. Time advances, so messages cannot starve. */
+    public long computeDueMs(int index, long delayMs) {
+        long startMs = getDueMs(index);
         long stepMs = Math.max(delayMs, minStepMs);
-        return isReplayed ? startMs + stepMs : Math.max(startMs + stepMs, limitMs - MAX_STEP_COUNT * stepMs);
+        return isReplayed ? startMs + stepMs : Math.max(startMs + stepMs, getLimitMs(index) - MAX_STEP_COUNT * stepMs);
     }
 
     /** Returns whether the trigger is an event without a run of its own, and has no further expiration. */

@@ -166,7 +166,7 @@ public final class LiveTimers {
 
     /** Selects the first {@code maxCount} expirations before {@code trigger} and before {@code endMs}, of which there must be one. */
     public Expirations beginExpirations(Expirations.Trigger trigger, long endMs, long nowMs, int maxCount) {
-        long limitMs = Math.min(trigger.timeMs(), endMs);
+        long limitMs = Math.min(trigger.findLastTimeMs(), endMs);
         return beginExpirations(listNextEntries(limitMs, maxCount), trigger, limitMs, nowMs, maxCount);
     }
 
@@ -202,7 +202,7 @@ public final class LiveTimers {
             updateEntry(
                     entry,
                     item.repeatMs() > 0,
-                    begun.computeDueMs(item.dueMs(), item.repeatMs()),
+                    begun.computeDueMs(index, item.repeatMs()),
                     item.repeatMs(),
                     entry.senderHash);
             entry.isEventBased = true;
