@@ -11,6 +11,7 @@ package io.postrider.core.context;
  * @param queriesPerMs bounds the queries of a mailbox with many inputs, whose messages then wait longer
  * @param graceDivisor a timer waits for the next batch of a busy client, and a period for the next message, for about this fraction of its delay, before it asks
  * @param minRelayIntervalMs the least time between two queries that also fetch the promises of other clients
+ * @param maxStreamLagMs a channel is asked singly only if its promise and that of its stream are older
  */
 public record TimeSettings(
         int maxLagMs,
@@ -20,6 +21,6 @@ public record TimeSettings(
         int maxQueryIntervalMs,
         int queriesPerMs,
         int graceDivisor,
-        int minRelayIntervalMs) {
-    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16, 20);
+        int minRelayIntervalMs, int maxStreamLagMs) {
+    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16, 20, 250);
 }

@@ -47,6 +47,7 @@ final class ClientPromises {
     private final InputQueries queries;
     private final ClientQueryBatcher batcher;
     private final int maxLagMs;
+    private final int maxStreamLagMs;
 
     /** By client key, in the order of their last use. */
     private final Long2ObjectLinkedOpenHashMap<Stream> streams = new Long2ObjectLinkedOpenHashMap<>();
@@ -88,6 +89,7 @@ final class ClientPromises {
         this.leadership = leadership;
         this.queries = queries;
         maxLagMs = leadership.context.settings().time().maxLagMs();
+        maxStreamLagMs = leadership.context.settings().time().maxStreamLagMs();
         shared = new SharedPromises(leadership);
         batcher = new ClientQueryBatcher(leadership, shared, this::recordAnswer);
     }
@@ -210,7 +212,9 @@ final class ClientPromises {
         if (timeMs < frontier.targetMs
                 && !(isCovered && expectsBatch(stream, frontier.graceMs, nowMs))
                 && !defersQuery(frontier, mailbox, nowMs + mailbox.clockOffsetMs - timeMs, nowMs)) {
-            if (time != null && isCovered && convertTime(stream, mailbox, channel, time.nowMs()) < frontier.targetMs) {
+            // The stream's promise always lags by its unacknowledged messages, which must not cost each idle channel a query.
+            boolean isRecent = timeMs > nowMs + mailbox.clockOffsetMs - maxStreamLagMs;
+            if (time != null && isCovered && (isRecent || convertTime(stream, mailbox, channel, time.nowMs()) < frontier.targetMs)) {
                 queryStream(client, stream, mailbox);
             } else if (convertTime(stream, mailbox, channel, answeredMs) < frontier.targetMs || blockedMs > 0) {
                 queryChannel(frontier, client, mailbox, channel, nowMs);
