@@ -12,6 +12,7 @@ package io.postrider.core.context;
  * @param graceDivisor a timer waits for the next batch of a busy client, and a period for the next message, for about this fraction of its delay, before it asks
  * @param minRelayIntervalMs the least time between two queries that also fetch the promises of other clients
  * @param maxStreamLagMs a channel is asked singly only if its promise and that of its stream are older
+ * @param pressureChannelsPerMs under CPU pressure, a mailbox scans and asks its inputs at most once per millisecond for each such number
  */
 public record TimeSettings(
         int maxLagMs,
@@ -21,6 +22,6 @@ public record TimeSettings(
         int maxQueryIntervalMs,
         int queriesPerMs,
         int graceDivisor,
-        int minRelayIntervalMs, int maxStreamLagMs) {
-    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16, 20, 250);
+        int minRelayIntervalMs, int maxStreamLagMs, int pressureChannelsPerMs) {
+    public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16, 20, 250, 3);
 }

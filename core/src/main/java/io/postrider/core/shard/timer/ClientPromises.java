@@ -55,6 +55,12 @@ final class ClientPromises {
     /** A decaying maximum. */
     private long maxQueryDurationMs;
 
+    // The client of the previous channel in a scan, which most channels share.
+    private @Nullable Frontier selectedFrontier;
+    private @Nullable ClientId selectedClient;
+    private Stream selectedStream = new Stream();
+    private SharedPromises.@Nullable Entry selectedEntry;
+
     private static final class Stream {
         /** The name of the token that has sent {@link #time}, or empty for other roles and for answers. */
         String device = "";
@@ -156,6 +162,16 @@ final class ClientPromises {
         return stream;
     }
 
+    private Stream selectStream(Frontier frontier, ClientId client, long nowMs) {
+        if (frontier != selectedFrontier || !client.equals(selectedClient)) {
+            selectedFrontier = frontier;
+            selectedClient = client;
+            selectedStream = getStream(client.key(), nowMs);
+            selectedEntry = shared.findEntry(client.key(), nowMs);
+        }
+        return selectedStream;
+    }
+
     /** Returns whether a message through the channel's gateway may have waited unseen, so that its arrival is not its send time. */
     boolean isGatewayDelayed(Channel channel) {
         InputProgress progress = channel.progress;
@@ -173,7 +189,7 @@ final class ClientPromises {
         if (client == null) {
             return Frontier.EXCLUDED;
         }
-        Stream stream = getStream(client.key(), nowMs);
+        Stream stream = selectStream(frontier, client, nowMs);
         // A query gives up after the default maxLagMs, and a group may ask for more.
         boolean isAwaitedLonger = stream.absence == Uncertainty.OUTAGE && mailbox.getMaxLagMs(maxLagMs) > maxLagMs;
         if (stream.absence != null
@@ -198,9 +214,11 @@ final class ClientPromises {
         boolean isCovered = time != null
                 && isCovered(stream, time, mailbox, channel)
                 && !(mayHaveTimers && mayHaveNewBlock(channel, time.lastBlockMs(), time.lastDeliveryBlockMs()));
-        long sharedMs =
-                findSharedPromiseMs(shared.findEntry(client.key(), nowMs), stream, mailbox, channel, mayHaveTimers);
-        long promiseMs = Math.max(Math.max(answeredMs, sharedMs), time != null && isCovered ? time.promiseMs() : 0);
+        long promiseMs = Math.max(answeredMs, time != null && isCovered ? time.promiseMs() : 0);
+        SharedPromises.Entry entry = selectedEntry;
+        if (entry != null && entry.promise().promiseMs() > promiseMs) {
+            promiseMs = Math.max(promiseMs, findSharedPromiseMs(entry, stream, mailbox, channel, mayHaveTimers));
+        }
         long stampMs = Math.max(channel.getLastStampMs(), promiseMs - blockedMs);
         long timeMs = convertTime(stream, mailbox, channel, stampMs);
         frontier.blockedMs = mailbox.isMerging() ? 0 : blockedMs;
@@ -241,12 +259,12 @@ final class ClientPromises {
 
     /** Returns 0 unless {@code entry} covers the channel. One that contradicts the channel's offset leaves the alignment to a query. */
     private long findSharedPromiseMs(
-            SharedPromises.@Nullable Entry entry,
+            SharedPromises.Entry entry,
             Stream stream,
             Mailbox mailbox,
             Channel channel,
             boolean mayHaveTimers) {
-        if (entry == null || !channel.isBound()) {
+        if (!channel.isBound()) {
             return 0;
         }
         SharedPromise promise = entry.promise();
@@ -279,7 +297,7 @@ final class ClientPromises {
     private static boolean isCovered(Stream stream, ClientTime time, Mailbox mailbox, Channel channel) {
         return isKnownHere(mailbox, channel)
                 && time.promiseMs() != 0
-                && !time.delayedMailboxIds().contains(mailbox.id)
+                && (time.delayedMailboxIds().isEmpty() || !time.delayedMailboxIds().contains(mailbox.id))
                 && isOwner(stream.device, channel);
     }
 

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.timer;
 
+import java.util.concurrent.TimeUnit;
 import io.postrider.core.context.TimeSettings;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
@@ -16,6 +17,8 @@ final class InputQueries {
 
     /** A query that is later than its retry by this plus twice the delay begins a new wait. */
     private static final int MAX_RETRY_SLACK_MS = 20;
+
+    private static final int MAX_PRESSURE_DELAY_MS = 40;
 
     private final Leadership leadership;
     private final TimeSettings settings;
@@ -59,12 +62,20 @@ final class InputQueries {
                 hasAdvanced ? 0 : Math.clamp(2L * progress.retryDelayMs, 1, settings.maxQueryIntervalMs());
         long delayMs = Math.max(
                 expectedWaitMs == 0 ? progress.retryDelayMs : Math.min(expectedWaitMs, settings.maxQueryIntervalMs()),
-                mailbox.channels.asList().size() / settings.queriesPerMs());
+                Math.max(mailbox.channels.asList().size() / settings.queriesPerMs(), measurePressureDelayMs(mailbox)));
         progress.nextQueryMs = leadership.clock.getNowMs() + delayMs;
         notifyListener(mailbox);
         if (delayMs > 0 && (!hasAdvanced || delayMs <= MAX_RETRY_SLACK_MS)) {
             leadership.schedule(delayMs, () -> notifyListener(mailbox));
         }
+    }
+
+    /** A mailbox whose inputs are behind would otherwise poll them with all remaining CPU time, and so keep them behind. */
+    long measurePressureDelayMs(Mailbox mailbox) {
+        int delayMs = mailbox.channels.asList().size() / settings.pressureChannelsPerMs();
+        return delayMs == 0 || !mailbox.isMerging()
+                ? 0
+                : Math.min(Math.min(delayMs, MAX_PRESSURE_DELAY_MS), TimeUnit.NANOSECONDS.toMillis(leadership.context.loop().getPressureDelayNs()));
     }
 
     void notifyListener(Mailbox mailbox) {
@@ -75,13 +86,10 @@ final class InputQueries {
 
     /** Returns whether {@code reading} contradicts the channel's offset by enough to delay messages or timers. */
     static boolean isMisaligned(Mailbox mailbox, Channel channel, Reading reading) {
-        return channel.isBound()
-                && Math.abs(ClockAligner.measureErrorMs(
-                                mailbox,
-                                reading.senderNowMs() + channel.getOffsetMs(),
-                                reading.minShardClockMs(),
-                                reading.maxShardClockMs()))
-                        > mailbox.getToleranceMs() / 4;
+        long errorMs = channel.isBound()
+                ? ClockAligner.measureErrorMs(mailbox, reading.senderNowMs() + channel.getOffsetMs(), reading.minShardClockMs(), reading.maxShardClockMs())
+                : 0;
+        return errorMs != 0 && Math.abs(errorMs) > mailbox.getToleranceMs() / 4;
     }
 
     /**

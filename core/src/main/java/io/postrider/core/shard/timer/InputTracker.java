@@ -25,17 +25,19 @@ final class InputTracker {
 
     private final Leadership leadership;
     private final TimeSettings settings;
+    private final InputQueries queries;
     private final LinkPromises links;
     private final Long2ObjectOpenHashMap<Scan> recentScans = new Long2ObjectOpenHashMap<>();
     private final LongOpenHashSet confirmingMailboxIds = new LongOpenHashSet();
 
-    private record Scan(Frontier frontier, long expiryMs) {}
+    /** {@code targetMs} is the highest of the calls that have reused it, which the next scan must serve too. */
+    private record Scan(Frontier frontier, long expiryMs, long targetMs) {}
 
     /** {@code listener} gets a mailbox whose frontier may have advanced. */
     InputTracker(Leadership leadership, Consumer<Mailbox> listener) {
         this.leadership = leadership;
         settings = leadership.context.settings().time();
-        InputQueries queries = new InputQueries(leadership, listener);
+        queries = new InputQueries(leadership, listener);
         clients = new ClientPromises(leadership, queries);
         links = new LinkPromises(leadership, queries);
     }
@@ -44,12 +46,15 @@ final class InputTracker {
     Frontier computeFrontier(Mailbox mailbox, long targetMs, long graceMs) {
         long nowMs = leadership.clock.getNowMs();
         List<Channel> channels = mailbox.channels.asList();
-        int scanIntervalMs = channels.size() / CHANNELS_PER_SCAN_MS;
+        long scanIntervalMs = Math.max(channels.size() / CHANNELS_PER_SCAN_MS, queries.measurePressureDelayMs(mailbox));
         Scan recent = scanIntervalMs == 0 ? null : recentScans.get(mailbox.id);
         if (recent != null && nowMs < recent.expiryMs()) {
+            if (targetMs > recent.targetMs()) {
+                recentScans.put(mailbox.id, new Scan(recent.frontier(), recent.expiryMs(), targetMs));
+            }
             return recent.frontier();
         }
-        Frontier frontier = new Frontier(nowMs + mailbox.clockOffsetMs, targetMs, graceMs, MAX_QUERIES_PER_SCAN);
+        Frontier frontier = new Frontier(nowMs + mailbox.clockOffsetMs, recent == null ? targetMs : Math.max(targetMs, recent.targetMs()), graceMs, MAX_QUERIES_PER_SCAN);
         frontier.hasWallLead = ClockAligner.hasWallLead(
                 mailbox, nowMs, leadership.context.loop().getWallClockMs());
         int maxLagMs = mailbox.getMaxLagMs(settings.maxLagMs());
@@ -67,7 +72,7 @@ final class InputTracker {
             frontier.timeMs = Math.max(frontier.timeMs, mailbox.lastEventTimeMs - mailbox.getToleranceMs());
         }
         if (scanIntervalMs > 0) {
-            recentScans.put(mailbox.id, new Scan(frontier, nowMs + scanIntervalMs));
+            recentScans.put(mailbox.id, new Scan(frontier, nowMs + scanIntervalMs, targetMs));
         }
         return frontier;
     }
