@@ -98,7 +98,10 @@ class EventTimeTest {
         TaskResult.Committed result = runMixedTask(definition, "period");
         assertThat(result.completedCount()).isEqualTo(5);
         assertThat(listTimers(result))
-                .containsExactly(createTimer(TimerOrigin.RUN, 3), createTimer(TimerOrigin.RUN_UNLESS_PENDING, 2), createTimer(TimerOrigin.RUN, 0));
+                .containsExactly(
+                        createTimer(TimerOrigin.RUN, 3),
+                        createTimer(TimerOrigin.RUN_UNLESS_PENDING, 2),
+                        createTimer(TimerOrigin.RUN, 0));
         assertThat(readNowMs(result)).isEqualTo(Fixtures.ACCEPTED_AT_MS - 7);
     }
 

@@ -22,6 +22,8 @@ public record TimeSettings(
         int maxQueryIntervalMs,
         int queriesPerMs,
         int graceDivisor,
-        int minRelayIntervalMs, int maxStreamLagMs, int pressureChannelsPerMs) {
+        int minRelayIntervalMs,
+        int maxStreamLagMs,
+        int pressureChannelsPerMs) {
     public static final TimeSettings DEFAULT = new TimeSettings(600_000, 30_000, 8000, 10, 500, 20, 16, 20, 250, 3);
 }

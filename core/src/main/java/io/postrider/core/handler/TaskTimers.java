@@ -1,12 +1,11 @@
 package io.postrider.core.handler;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
-import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.TimerOrigin;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a worker's rules for timers to the effects of one task. The JavaScript binding has the same rules in context.js. */
 public final class TaskTimers {
@@ -28,7 +27,9 @@ public final class TaskTimers {
 
     /** Returns false if an earlier run has changed the timer {@code name}, or has set one that may expire first. */
     public boolean tryBeginExpiration(WorkBatch.Task task, int runIndex, String name, long dueMs) {
-        return tryBeginRun(task, runIndex, dueMs) && dueMs < firstDueMs && (changedNames == null || !changedNames.contains(name));
+        return tryBeginRun(task, runIndex, dueMs)
+                && dueMs < firstDueMs
+                && (changedNames == null || !changedNames.contains(name));
     }
 
     /** Returns false if a timer that the task has set must expire before its run {@code runIndex}, which has {@code runTimeMs}. */

@@ -48,6 +48,9 @@ public abstract class GroupExecution extends GroupHotFields {
     /** When the group began to wait for a slower one of its relay, on the shard's clock, or 0. */
     public long siblingWaitStartMs;
 
+    /** Whether it has sent under the current leader while its mailbox was a relay with other groups. */
+    public boolean hasRelayed;
+
     /** Null unless the group sends to timers. */
     @Nullable
     ArrayDeque<ProposedSend> proposedSends;
@@ -74,6 +77,7 @@ public abstract class GroupExecution extends GroupHotFields {
         liveTimers = null;
 
         siblingWaitStartMs = 0;
+        hasRelayed = false;
         proposedSends = null;
         lastTimerEffect = null;
         proposedChanges = null;

@@ -1,16 +1,16 @@
 package io.postrider.script.worker;
 
-import io.postrider.protocol.model.Uncertainty;
-import io.postrider.core.handler.TaskTimers;
 import io.postrider.core.handler.CommitSizes;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.TaskResult;
+import io.postrider.core.handler.TaskTimers;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.Uncertainty;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
@@ -309,7 +309,8 @@ public final class BatchJob implements Job {
                 context.setUncertainty(Uncertainty.NONE);
                 nextExpirationRun += 1 + task.getMessageCount(expirationCount++);
             } else {
-                MessageRecord message = new MessageRecord(records, position, task.firstOffset + completedCount - expirationCount);
+                MessageRecord message =
+                        new MessageRecord(records, position, task.firstOffset + completedCount - expirationCount);
                 if (!timers.tryBeginRun(task, completedCount, message.getEventTimeMs())) {
                     break;
                 }

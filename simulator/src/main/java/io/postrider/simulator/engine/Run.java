@@ -23,6 +23,7 @@ public final class Run {
 
     long durationMs;
     long batchEndMs;
+    int batchId;
     int fieldBytes;
 
     @Nullable
@@ -59,6 +60,11 @@ public final class Run {
     }
 
     /** Returns the simulated time of the run. */
+    /** Returns the id of the first run in its batch. */
+    public int getBatchId() {
+        return batchId;
+    }
+
     public long getStartMs() {
         return startMs;
     }

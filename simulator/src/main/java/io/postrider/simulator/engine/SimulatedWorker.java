@@ -1,6 +1,5 @@
 package io.postrider.simulator.engine;
 
-import io.postrider.protocol.model.Uncertainty;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.handler.HandlerWorker;
@@ -12,6 +11,7 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.TimerOrigin;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.simulator.environment.Scheduler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -119,7 +119,10 @@ final class SimulatedWorker implements HandlerWorker {
             timeSliceUsed =
                     timeSliceUsed || batchDurationMs > MAX_BATCH_MS || scheduler.drawChance(runtime.faults.deferral());
         }
-        batchRuns.forEach(run -> run.batchEndMs = run.getStartMs() + batchDurationMs);
+        for (Run run : batchRuns) {
+            run.batchEndMs = run.getStartMs() + batchDurationMs;
+            run.batchId = batchRuns.getFirst().getId();
+        }
         batchRuns.clear();
     }
 
@@ -145,7 +148,11 @@ final class SimulatedWorker implements HandlerWorker {
             Invocation invocation = createInvocation(slot, task, records, completedCount);
             ReceivedMessage message = invocation.message();
             boolean mayRun = invocation.handler() == Handler.TIMER
-                    ? timers.tryBeginExpiration(task, completedCount, invocation.timerName(), task.firstDueMs + invocation.nowMs() - task.nowMs)
+                    ? timers.tryBeginExpiration(
+                            task,
+                            completedCount,
+                            invocation.timerName(),
+                            task.firstDueMs + invocation.nowMs() - task.nowMs)
                     : timers.tryBeginRun(task, completedCount, message == null ? 0 : message.eventTimeMs());
             if (!mayRun) {
                 break;
@@ -206,7 +213,9 @@ final class SimulatedWorker implements HandlerWorker {
 
     private Invocation createInvocation(Slot slot, WorkBatch.Task task, ByteReader records, int runIndex) {
         int expirationCount = task.countExpirations(runIndex);
-        Handler handler = task.handler == Handler.TIMER && task.countExpirations(runIndex + 1) == expirationCount ? Handler.MESSAGE : task.handler;
+        Handler handler = task.handler == Handler.TIMER && task.countExpirations(runIndex + 1) == expirationCount
+                ? Handler.MESSAGE
+                : task.handler;
         ReceivedMessage message = handler == Handler.MESSAGE
                 ? ReceivedMessage.readMessage(records, task.firstOffset + runIndex - expirationCount)
                 : null;

@@ -126,7 +126,9 @@ public final class RandomSpecs {
                 scheduler.drawElement(List.of(50, 500)),
                 scheduler.drawElement(List.of(1, 20)),
                 scheduler.drawElement(List.of(2, 16)),
-                scheduler.drawElement(List.of(0, 20, 2000)), scheduler.drawElement(List.of(0, 250)), scheduler.drawElement(List.of(1, 3)));
+                scheduler.drawElement(List.of(0, 20, 2000)),
+                scheduler.drawElement(List.of(0, 250)),
+                scheduler.drawElement(List.of(1, 3)));
     }
 
     private static HistorySettings drawHistorySettings(Scheduler scheduler) {

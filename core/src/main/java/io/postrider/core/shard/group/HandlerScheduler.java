@@ -13,6 +13,7 @@ import io.postrider.core.shard.outbox.OutboxDriver;
 import io.postrider.core.shard.replay.state.ReplayWindow;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
+import io.postrider.core.shard.timer.SiblingOrder;
 import io.postrider.core.shard.timer.TaskEffects;
 import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.shard.timer.state.TimerChange;
@@ -356,7 +357,7 @@ public final class HandlerScheduler {
         }
     }
 
-    /** Advances the group and its timers. Returns the other effects, or null if the task fails for lack of space for timers. */
+    /** Advances the group and its timers. Returns the other effects, or null if it has rolled the group back. */
     private @Nullable List<Effect> completeRuns(
             Lane lane, Group group, WorkBatch.Task task, int runCount, List<Effect> effects, long nowMs) {
         boolean isExpiration = task.handler == Handler.TIMER;
@@ -369,6 +370,10 @@ public final class HandlerScheduler {
             otherEffects = applier.applyEffects(runCount, effects, nowMs);
             hasCompletedTick = applier.hasCompletedTick();
             addedTimerCount = group.getLiveTimerCount() - previousTimerCount;
+        }
+        if (!SiblingOrder.admitSends(group, otherEffects)) {
+            rollBack(group);
+            return null;
         }
         if (addedTimerCount > 0 && !admitTimers(lane, group, task, addedTimerCount)) {
             return null;

@@ -1,7 +1,5 @@
 package io.postrider.core.shard.group;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
@@ -23,6 +21,8 @@ import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -113,7 +113,8 @@ final class TaskPlanner {
             }
             if (store.isMessage(inbox.getReference(group.executedOffset))) {
                 long eventTimeMs = inbox.readEventTimeMs(group.executedOffset);
-                long messageEndOffset = Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset));
+                long messageEndOffset =
+                        Math.min(endOffset, group.mailbox.readerOffsets.findNextJump(group.executedOffset));
                 return group.hasTimerBefore(eventTimeMs)
                         ? addTimerTask(group, eventTimeMs, Expirations.Kind.MESSAGE, messageEndOffset)
                         : addMessageTask(group, messageEndOffset);
@@ -202,10 +203,12 @@ final class TaskPlanner {
         long replayEndMs = ReplayedTasks.findReplayEndMs(group);
         boolean isReplayed = group.minTimerDueMs < replayEndMs;
         int recordPosition = lane.batch.records.getSize();
-        LongList messageTimesMs = offset < endOffset && mayJoinMessages(group) ? copyJoiningMessages(group, endOffset) : LongList.of();
+        LongList messageTimesMs =
+                offset < endOffset && mayJoinMessages(group) ? copyJoiningMessages(group, endOffset) : LongList.of();
         Expirations expirations = group.getLiveTimers()
                 .beginExpirations(
-                        new Expirations.Trigger(timeMs, kind, mark, EventRecord.getLagMs(header, 0), isReplayed, messageTimesMs),
+                        new Expirations.Trigger(
+                                timeMs, kind, mark, EventRecord.getLagMs(header, 0), isReplayed, messageTimesMs),
                         Math.min(
                                 limitMs == Long.MAX_VALUE ? limitMs : limitMs + 1,
                                 isReplayed ? replayEndMs : Long.MAX_VALUE),
@@ -244,8 +247,10 @@ final class TaskPlanner {
             if (timeMs == EventRecord.UNSTAMPED
                     || timeMs > limitMs
                     || EventRecord.countsFromRun(array, position)
-                    || EventRecord.getNowMs(array, position) - timeMs != EventRecord.getNowMs(array, start) - EventRecord.getEventTimeMs(array, start)
-                    || TimeFlags.getMark(EventRecord.getFlags(array, position)) != TimeFlags.getMark(EventRecord.getFlags(array, start))
+                    || EventRecord.getNowMs(array, position) - timeMs
+                            != EventRecord.getNowMs(array, start) - EventRecord.getEventTimeMs(array, start)
+                    || TimeFlags.getMark(EventRecord.getFlags(array, position))
+                            != TimeFlags.getMark(EventRecord.getFlags(array, start))
                     || EventRecord.getLagMs(array, position) != EventRecord.getLagMs(array, start)) {
                 break;
             }

@@ -230,9 +230,12 @@ final class ClientPromises {
         if (timeMs < frontier.targetMs
                 && !(isCovered && expectsBatch(stream, frontier.graceMs, nowMs))
                 && !defersQuery(frontier, mailbox, nowMs + mailbox.clockOffsetMs - timeMs, nowMs)) {
-            // The stream's promise always lags by its unacknowledged messages, which must not cost each idle channel a query.
+            // The stream's promise always lags by its unacknowledged messages, which must not cost each idle channel a
+            // query.
             boolean isRecent = timeMs > nowMs + mailbox.clockOffsetMs - maxStreamLagMs;
-            if (time != null && isCovered && (isRecent || convertTime(stream, mailbox, channel, time.nowMs()) < frontier.targetMs)) {
+            if (time != null
+                    && isCovered
+                    && (isRecent || convertTime(stream, mailbox, channel, time.nowMs()) < frontier.targetMs)) {
                 queryStream(client, stream, mailbox);
             } else if (convertTime(stream, mailbox, channel, answeredMs) < frontier.targetMs || blockedMs > 0) {
                 queryChannel(frontier, client, mailbox, channel, nowMs);
@@ -259,11 +262,7 @@ final class ClientPromises {
 
     /** Returns 0 unless {@code entry} covers the channel. One that contradicts the channel's offset leaves the alignment to a query. */
     private long findSharedPromiseMs(
-            SharedPromises.Entry entry,
-            Stream stream,
-            Mailbox mailbox,
-            Channel channel,
-            boolean mayHaveTimers) {
+            SharedPromises.Entry entry, Stream stream, Mailbox mailbox, Channel channel, boolean mayHaveTimers) {
         if (!channel.isBound()) {
             return 0;
         }
@@ -297,7 +296,8 @@ final class ClientPromises {
     private static boolean isCovered(Stream stream, ClientTime time, Mailbox mailbox, Channel channel) {
         return isKnownHere(mailbox, channel)
                 && time.promiseMs() != 0
-                && (time.delayedMailboxIds().isEmpty() || !time.delayedMailboxIds().contains(mailbox.id))
+                && (time.delayedMailboxIds().isEmpty()
+                        || !time.delayedMailboxIds().contains(mailbox.id))
                 && isOwner(stream.device, channel);
     }
 

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.timer;
 
-import java.util.concurrent.TimeUnit;
 import io.postrider.core.context.TimeSettings;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
@@ -8,6 +7,7 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.core.state.Command;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** What the queries to clients and to relays share: their pace, and the logging of what an answer shows about a sender's clock. */
@@ -75,7 +75,9 @@ final class InputQueries {
         int delayMs = mailbox.channels.asList().size() / settings.pressureChannelsPerMs();
         return delayMs == 0 || !mailbox.isMerging()
                 ? 0
-                : Math.min(Math.min(delayMs, MAX_PRESSURE_DELAY_MS), TimeUnit.NANOSECONDS.toMillis(leadership.context.loop().getPressureDelayNs()));
+                : Math.min(
+                        Math.min(delayMs, MAX_PRESSURE_DELAY_MS),
+                        TimeUnit.NANOSECONDS.toMillis(leadership.context.loop().getPressureDelayNs()));
     }
 
     void notifyListener(Mailbox mailbox) {
@@ -87,7 +89,11 @@ final class InputQueries {
     /** Returns whether {@code reading} contradicts the channel's offset by enough to delay messages or timers. */
     static boolean isMisaligned(Mailbox mailbox, Channel channel, Reading reading) {
         long errorMs = channel.isBound()
-                ? ClockAligner.measureErrorMs(mailbox, reading.senderNowMs() + channel.getOffsetMs(), reading.minShardClockMs(), reading.maxShardClockMs())
+                ? ClockAligner.measureErrorMs(
+                        mailbox,
+                        reading.senderNowMs() + channel.getOffsetMs(),
+                        reading.minShardClockMs(),
+                        reading.maxShardClockMs())
                 : 0;
         return errorMs != 0 && Math.abs(errorMs) > mailbox.getToleranceMs() / 4;
     }

@@ -54,7 +54,11 @@ final class InputTracker {
             }
             return recent.frontier();
         }
-        Frontier frontier = new Frontier(nowMs + mailbox.clockOffsetMs, recent == null ? targetMs : Math.max(targetMs, recent.targetMs()), graceMs, MAX_QUERIES_PER_SCAN);
+        Frontier frontier = new Frontier(
+                nowMs + mailbox.clockOffsetMs,
+                recent == null ? targetMs : Math.max(targetMs, recent.targetMs()),
+                graceMs,
+                MAX_QUERIES_PER_SCAN);
         frontier.hasWallLead = ClockAligner.hasWallLead(
                 mailbox, nowMs, leadership.context.loop().getWallClockMs());
         int maxLagMs = mailbox.getMaxLagMs(settings.maxLagMs());

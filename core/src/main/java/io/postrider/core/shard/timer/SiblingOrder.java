@@ -1,5 +1,7 @@
 package io.postrider.core.shard.timer;
 
+import io.postrider.core.handler.Effect;
+import io.postrider.core.handler.SendStamp;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
@@ -7,16 +9,20 @@ import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 
-/** Keeps the groups of a relay within its tolerance of each other, because their sends share channels that must stay sorted. */
+/**
+ * Keeps each sending group of a relay within its tolerance of the other groups, because their sends share channels that must stay sorted.
+ * A group that has never sent runs ahead freely. Otherwise a backlog would shrink by only one tolerance with each batch.
+ */
 public final class SiblingOrder {
     private SiblingOrder() {}
 
     /** Returns the greatest event time that {@code group} may run now. It must have an event to run. */
     public static long findLimitMs(Leadership leadership, Group group) {
         Mailbox relay = group.mailbox;
-        if (!relay.feedsTimers() || relay.groups.length == 1 || !group.sendsInOrder()) {
+        if (!group.hasRelayed || !sharesChannels(group)) {
             return Long.MAX_VALUE;
         }
         // A group whose outbox is full may wait for good.
@@ -39,6 +45,25 @@ public final class SiblingOrder {
         return group.siblingWaitStartMs != 0 && nowMs - group.siblingWaitStartMs >= timeoutMs
                 ? Long.MAX_VALUE
                 : limitMs;
+    }
+
+    /** Returns false if {@code effects} have the group's first send and are too far ahead, so that their runs must be repeated in order. */
+    public static boolean admitSends(Group group, List<Effect> effects) {
+        if (effects.isEmpty() || group.hasRelayed || !sharesChannels(group)) {
+            return true;
+        }
+        long lastMs = Long.MIN_VALUE;
+        for (Effect effect : effects) {
+            if (effect instanceof Effect.Send send && send.stamp() instanceof SendStamp stamp) {
+                group.hasRelayed = true;
+                lastMs = Math.max(lastMs, stamp.timeMs());
+            }
+        }
+        return !group.hasRelayed || lastMs - group.mailbox.getToleranceMs() <= findSiblingTimeMs(group, _ -> true);
+    }
+
+    private static boolean sharesChannels(Group group) {
+        return group.mailbox.feedsTimers() && group.mailbox.groups.length > 1 && group.sendsInOrder();
     }
 
     /** Returns the mark of a send with {@code timeMs}, which another group may follow with an earlier one. */

@@ -178,7 +178,8 @@ public final class TaskEffects {
         long dueMs;
         if (!isEventBased) {
             // An expiration that sets its own timer again must not be due before the same event forever.
-            dueMs = Math.max(presentMs, Math.max(eventTimeMs, expired == null ? 0 : expired.getLimitMs(expirationIndex)))
+            dueMs = Math.max(
+                            presentMs, Math.max(eventTimeMs, expired == null ? 0 : expired.getLimitMs(expirationIndex)))
                     + timer.delayMs();
         } else if (expired == null) {
             dueMs = eventTimeMs + timer.delayMs();

@@ -1,13 +1,13 @@
 package io.postrider.core.shard.timer.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** The expirations of one task, with every period of a repeating timer: those due before an event, or before each of several messages. */
 public final class Expirations {
@@ -56,7 +56,9 @@ public final class Expirations {
         }
 
         long findLastTimeMs() {
-            return messageTimesMs.isEmpty() ? timeMs : messageTimesMs.longStream().max().orElseThrow();
+            return messageTimesMs.isEmpty()
+                    ? timeMs
+                    : messageTimesMs.longStream().max().orElseThrow();
         }
     }
 
@@ -76,13 +78,18 @@ public final class Expirations {
         minStepMs = !isReplayed && nowMs - queue.element().dueMs() > MAX_LATENESS_MS
                 ? Math.max(MIN_LATE_STEP_MS, 2 * runMs)
                 : 1;
-        while (items.size() < Math.min(maxCount, MAX_COUNT) && (messageTimesMs.isEmpty() || messageCount < messageTimesMs.size())) {
+        while (items.size() < Math.min(maxCount, MAX_COUNT)
+                && (messageTimesMs.isEmpty() || messageCount < messageTimesMs.size())) {
             Expiration next = queue.peek();
             if (next != null && next.dueMs() < Math.min(endMs, getEventTimeMs(messageCount))) {
                 items.add(queue.remove());
                 messageIndexes.add(messageCount);
                 if (next.repeatMs() > 0) {
-                    queue.add(new Expiration(next.name(), computeDueMs(items.size() - 1, next.repeatMs()), next.repeatMs(), next.senderHash()));
+                    queue.add(new Expiration(
+                            next.name(),
+                            computeDueMs(items.size() - 1, next.repeatMs()),
+                            next.repeatMs(),
+                            next.senderHash()));
                 }
             } else if (messageTimesMs.isEmpty()) {
                 break;
@@ -111,7 +118,10 @@ public final class Expirations {
             return null;
         }
         int[] counts = new int[items.size()];
-        Arrays.setAll(counts, index -> (index + 1 < counts.length ? messageIndexes.getInt(index + 1) : messageCount) - messageIndexes.getInt(index));
+        Arrays.setAll(
+                counts,
+                index -> (index + 1 < counts.length ? messageIndexes.getInt(index + 1) : messageCount)
+                        - messageIndexes.getInt(index));
         return counts;
     }
 
