@@ -347,7 +347,7 @@ function readExpirations(position, runCount) {
     firstDueMs: input.readFloat(),
     items: [],
   };
-  for (let count = 0; count < runCount; ) {
+  for (let count = 0; count < runCount;) {
     const item = { name: input.readString(), offsetMs: input.readFloat(), messageCount: input.readVarInt() };
     expirations.items.push(item);
     count += 1 + item.messageCount;

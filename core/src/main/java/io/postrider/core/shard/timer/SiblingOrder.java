@@ -54,7 +54,8 @@ public final class SiblingOrder {
         }
         long lastMs = Long.MIN_VALUE;
         for (Effect effect : effects) {
-            if (effect instanceof Effect.Send send && send.stamp() instanceof SendStamp stamp) {
+            SendStamp stamp = effect instanceof Effect.Send send ? send.stamp() : null;
+            if (stamp != null) {
                 group.hasRelayed = true;
                 lastMs = Math.max(lastMs, stamp.timeMs());
             }
