@@ -59,12 +59,12 @@ public final class Run {
         return batchEndMs;
     }
 
-    /** Returns the simulated time of the run. */
     /** Returns the id of the first run in its batch. */
     public int getBatchId() {
         return batchId;
     }
 
+    /** Returns the simulated time of the run. */
     public long getStartMs() {
         return startMs;
     }
