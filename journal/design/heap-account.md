@@ -60,6 +60,17 @@ The same loads ran once each on 39144358, with three one-core nodes and 1.5 GiB 
 | 100,000 mailboxes with 12 groups, whose briefcases grow to 960 bytes | 81,700 mailboxes pause, and a full restart takes 9.6 s. **16 elections** in the 5 s in which the heaps filled; we suspect full collections, but did not log them. | 1,134 ms |
 | A timer of 40 s for each of 200,000 messages/s | **Sends get `BACKLOG_FULL` after 20 s, and did not resume in the next 150 s.** Those timers need 8,000,000 slots, and see "What remains". | |
 
+## At a quarter of that heap
+
+Single runs on 6576d6f8, with 384 MiB and the client on the nodes' cores. No node ran out of memory or had an election without a fault.
+
+| Load | Result | A probe's longest wait |
+|---|---|--:|
+| Creations to the limit, and a message to each mailbox | Refused after about 123,000; all messages handled | 246 ms |
+| 8,000 briefcases of 100 KB, a kill and a forced delete | Growth stops at 264 MiB. Healthy after the delete. | 246 ms |
+| 25,000 mailboxes with 12 groups of 960 bytes | Growth stops; a full restart takes 6.3 s | 270 ms before the restart |
+| A timer of 20 s for each of 60,000 messages/s | **Sends had not resumed after 70 s.** | |
+
 ## Workers
 
 The limits of a node's workers add up to several times its machine. A fixed share for them would be small, because secondary nodes already
