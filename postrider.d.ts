@@ -163,7 +163,7 @@ declare function openSubscription<Exclusive extends boolean = false>(
 
 /**
  * Posts each further message to `url` as JSON, in order and at least once, with a stable Idempotency-Key header.
- * For an existing sink, it changes `url` and `headers` and keeps the position.
+ * A glob also covers later mailboxes. For an existing sink, it changes `url` and `headers` and keeps the position.
  * @example createSink('alerts/*', 'pager', { url: 'https://pager.example/hook', headers: { Authorization: 'Bearer 123' } })
  */
 declare function createSink(
@@ -171,6 +171,11 @@ declare function createSink(
   name: string,
   options: { url: string; headers?: Record<string, string> } & CallOptions,
 ): void;
+
+/** Returns the sinks and exclusive subscriptions that new mailboxes get. */
+declare function listGlobSubscriptions(
+  options?: CallOptions,
+): { glob: string; name: string; owner: string; sinkOrigin: string | null }[];
 
 /** Ends a sink, and discards the messages that it has yet to post. */
 declare function deleteSink(selector: Selector, name: string, options?: CallOptions): void;

@@ -14,13 +14,12 @@ poll at every data shard, and the leader grants a lease when a matching mailbox 
 | What fences? | A random id for each grant | The reader's id or a counter. Both repeat after a restore or in a new mailbox of the same name. |
 | Moves and failovers | The lease travels with the mailbox. The new leader starts at the cursor, and the reader drops what it has returned under that lease. | Positions in each request, which would list thousands of mailboxes |
 | Lost responses | A request repeats the random receipt of the last response. After another, the leader starts at the cursors. | A sequence number. A retransmitted request can get two different responses. |
-| Later mailboxes | The leader names them, and the reader opens them, so tokens, controllers and limits apply as usual. | Listing names, which a device may not do. A replicated glob, which would also cover the time before a reader notices. |
+| Later mailboxes | The leader names them, and the reader opens them, so tokens, controllers and limits apply as usual. | Listing names, which a device may not do. Offers alone missed the first messages, so [the directory now has the globs](glob-subscriptions.md) too. |
 | Balance | A mailbox with nothing outstanding goes to the reader with the fewest unacknowledged mailboxes. | Revoking a busy lease, which repeats messages |
 | A plain subscription of that name | Refused | Converting it. A wide glob would lock out its reader. |
 
 ## Limits
 
-- A later mailbox with a group or another subscription does not deliver what it accepted before a reader opened it.
 - Each reader sends one request a second to every data shard, also to those without a match.
 - A reader learns of a new shard within 10 s. At first it relied on the client's own refresh, whose interval grows with the cluster; the random workload's final drain found that.
 - Each shard balances alone, and a mailbox that is never fully acknowledged stays with its holder.

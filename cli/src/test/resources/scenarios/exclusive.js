@@ -1,9 +1,9 @@
 import { assertEqual, assertThrows } from './support/assertions.js';
 
-// Two readers get each message of templated mailboxes once.
-setMailboxTemplate('exclusive/*');
+// Two readers get each message of templated mailboxes once, although a group has handled it before their first poll.
+setMailboxTemplate('exclusive/*', { groups: defineGroup('consumer', { onMessage() {} }) });
 const readers = [0, 1].map(() => openSubscription('exclusive/*', 'workers', { exclusive: true }));
-for (const reader of readers) reader.poll(0);
+assertEqual(listGlobSubscriptions(), [{ glob: 'exclusive/*', name: 'workers', owner: 'operator', sinkOrigin: null }]);
 const sender = openSender('probe');
 const expected = [];
 for (let index = 0; index < 100; index++) {
@@ -11,6 +11,7 @@ for (let index = 0; index < 100; index++) {
   expected.push(`exclusive/${index % 20} ${index}`);
 }
 sender.close();
+waitUntilHandled('exclusive/*');
 for (const site of ['site-0', 'site-1']) moveMailbox('exclusive/1', { site });
 const received = [];
 while (received.length < expected.length) {
@@ -23,7 +24,10 @@ while (received.length < expected.length) {
 assertEqual(received.sort(), expected.sort());
 assertEqual(readers.flatMap((reader) => reader.poll(100)), []);
 deleteMailbox('exclusive/*');
-for (const reader of readers) reader.close();
+for (const reader of readers) reader.delete();
+sendMessage('exclusive/0', 0);
+assertEqual(describeMailbox('exclusive/0').subscriptions, []);
+deleteMailbox('exclusive/0');
 removeMailboxTemplate('exclusive/*');
 
 // A former holder, an offset and a reader that is not exclusive are refused.

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,15 @@ import org.jspecify.annotations.Nullable;
 final class Authenticator implements AutoCloseable {
     private static final long RECHECK_INTERVAL_MS = 60_000;
     private static final long CONNECT_TIMEOUT_MS = 3000;
+
+    /** Below the time for which MQTT clients wait for CONNACK. The check continues, and can close the connection later. */
+    private static final long KNOWN_TOKEN_TIMEOUT_MS = 3000;
+
+    private static final Verdict NO_ANSWER = new Verdict(
+            null,
+            new Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "the cluster has not checked the token within " + KNOWN_TOKEN_TIMEOUT_MS + " ms"));
     private static final int THREAD_COUNT = 4;
     private static final int MAX_PENDING_COUNT = 1024;
 
@@ -51,17 +61,29 @@ final class Authenticator implements AutoCloseable {
         validTokens = spool.openTable(SpoolTable.Id.TOKENS, DeviceToken.class);
     }
 
-    /** The result completes on the loop, and at once for a known token. That is checked again in the background once a minute. */
+    /** Asks the cluster for each new connection. If that gives no answer in time, a known token is admitted. The result completes on the loop. */
     CompletableFuture<Verdict> checkToken(String secret) {
         String hash = computeHash(secret);
-        DeviceToken token = validTokens.get(hash);
-        if (token == null) {
-            return startCheck(secret, hash);
+        CompletableFuture<Verdict> check = startCheck(secret, hash);
+        if (validTokens.get(hash) == null) {
+            return check;
         }
+        return check.copy()
+                .completeOnTimeout(NO_ANSWER, KNOWN_TOKEN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .thenApplyAsync(
+                        verdict -> {
+                            DeviceToken token = validTokens.get(hash);
+                            return token == null ? verdict : new Verdict(token, null);
+                        },
+                        loop);
+    }
+
+    /** Checks the token of an open connection once a minute. */
+    void recheckToken(String secret) {
+        String hash = computeHash(secret);
         if (Math.abs(System.currentTimeMillis() - lastCheckTimes.getOrDefault(hash, 0L)) >= RECHECK_INTERVAL_MS) {
             var _ = startCheck(secret, hash);
         }
-        return CompletableFuture.completedFuture(new Verdict(token, null));
     }
 
     private CompletableFuture<Verdict> startCheck(String secret, String hash) {

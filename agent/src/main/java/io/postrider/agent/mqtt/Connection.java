@@ -148,7 +148,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             closeConnection(Packets.KEEP_ALIVE_TIMEOUT, "no packet arrived for 1.5 times its keep alive");
         } else if (request.password() != null && nowNs - lastTokenCheckNs > TOKEN_CHECK_INTERVAL_NS) {
             lastTokenCheckNs = nowNs;
-            var _ = server.authenticator.checkToken(request.password());
+            server.authenticator.recheckToken(request.password());
         }
     }
 

@@ -59,6 +59,12 @@ final class MailboxFunctions {
                 call -> call.runOperation(call.getOptions(0), ClusterClient::listMailboxTemplates).stream()
                         .map(Views::describeTemplate)
                         .toList());
+        globals.defineFunction(
+                "listGlobSubscriptions",
+                1,
+                call -> call.runOperation(call.getOptions(0), ClusterClient::listGlobSubscriptions).stream()
+                        .map(Views::describeGlobSubscription)
+                        .toList());
         globals.defineProcedure("deleteMailbox", 2, call -> {
             Options options = call.getOptions(1, "force");
             call.runOperation(options, client -> client.deleteMailbox(call.getSelector(), options.getFlag("force")));

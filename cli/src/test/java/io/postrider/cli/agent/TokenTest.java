@@ -9,7 +9,6 @@ import io.postrider.transport.ClusterFile;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenTest extends AgentFixture {
     private static final String PUBLISH = "mosquitto_pub --cafile agent.crt -V 5 -q 1 -u any ";
@@ -76,11 +75,16 @@ class TokenTest extends AgentFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N170", withExceptions = AssertionError.class)
     void firstConnectionAfterARevocationIsRefused() throws Exception {
         runMosquitto(PUBLISH + "-t lab/rig -m 0 -P " + secret);
         client.getTokens().revokeTokens(List.of("probe")).join();
-        // A restart makes the token's next check due.
+        assertThat(runMosquitto(PUBLISH + "-t lab/rig -m 1 -P " + secret)).contains("Bad User Name or Password");
+    }
+
+    @Test
+    void firstConnectionAfterARevocationAndARestartIsRefused() throws Exception {
+        runMosquitto(PUBLISH + "-t lab/rig -m 0 -P " + secret);
+        client.getTokens().revokeTokens(List.of("probe")).join();
         restartAgent();
         assertThat(runMosquitto(PUBLISH + "-t lab/rig -m 1 -P " + secret)).contains("Bad User Name or Password");
     }

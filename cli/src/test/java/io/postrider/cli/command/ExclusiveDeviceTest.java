@@ -47,6 +47,19 @@ class ExclusiveDeviceTest {
                     .anyMatch(outcome -> outcome.matches(".*'commands/1-vetoed'.*it is private"));
             assertThat(subscription.poll(1500).join()).isEmpty();
             subscription.close().join();
+
+            cluster.runScript("""
+                    createMailbox('commands/1-later');
+                    createMailbox('commands/1-later-vetoed', { controller: { allowSubscribe: () => 'it is private' } });
+                    createMailbox('commands/2-later');
+                    """).requireSuccess();
+            assertThat(cluster.getClient()
+                            .listMailboxes(Selector.of("commands/*-later*"))
+                            .join())
+                    .filteredOn(
+                            mailbox -> !mailbox.description().subscriptions().isEmpty())
+                    .extracting(mailbox -> mailbox.description().name())
+                    .containsExactly("commands/1-later");
         } finally {
             cluster.getClient()
                     .getTokens()

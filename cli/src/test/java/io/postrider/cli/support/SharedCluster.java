@@ -4,6 +4,7 @@ import io.postrider.cli.io.TextFiles;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.model.GlobSubscriptionInfo;
 import io.postrider.server.local.Directories;
 import io.postrider.server.local.LocalCluster;
 import io.postrider.server.local.LocalClusterOptions;
@@ -69,6 +70,19 @@ public final class SharedCluster implements BeforeEachCallback, AfterEachCallbac
                 .withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
                 .deleteMailbox(Selector.of("*"), true)
                 .join();
+        for (GlobSubscriptionInfo subscription :
+                getClient().listGlobSubscriptions().join()) {
+            Selector selector = Selector.of(subscription.glob());
+            if (subscription.sinkOrigin() == null) {
+                getClient()
+                        .openExclusiveSubscription(selector, subscription.name())
+                        .join()
+                        .delete()
+                        .join();
+            } else {
+                getClient().deleteSink(selector, subscription.name()).join();
+            }
+        }
     }
 
     private static Resource startCluster() {

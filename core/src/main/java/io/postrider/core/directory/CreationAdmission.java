@@ -13,6 +13,9 @@ import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.rpc.DirectoryRequest.Create;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.GlobSubscription;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.protocol.topology.TopologySource;
@@ -22,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks creations before they are logged, because a data shard cannot refuse an installation. */
@@ -96,6 +100,80 @@ final class CreationAdmission {
             }
             callback.onChecked(failures);
         });
+    }
+
+    /**
+     * Reports those of {@code subscriptions} that match a mailbox without a failure. A veto leaves the mailbox without that
+     * subscription, and a check that gives no answer adds to {@code failures}.
+     */
+    void admitSubscriptions(
+            Create request,
+            List<GlobSubscription> subscriptions,
+            @Nullable Failure[] failures,
+            Consumer<List<GlobSubscription.Admitted>> callback) {
+        record Match(int mailboxIndex, GlobSubscription.Admitted admitted) {}
+        List<GlobSubscription.Admitted> admittedItems = new ArrayList<>();
+        List<Match> matches = new ArrayList<>();
+        List<PolicyService.Check> checks = new ArrayList<>();
+        for (GlobSubscription subscription : subscriptions) {
+            Predicate<String> filter = subscription.createNameFilter();
+            var admitted = new GlobSubscription.Admitted(subscription, new ArrayList<>());
+            Map<String, Object> members =
+                    Map.of("subscription", subscription.opening().name());
+            int previousCount = matches.size();
+            for (int index = 0; index < failures.length; index++) {
+                NewMailbox mailbox = request.mailboxes().get(index);
+                if (failures[index] != null || !filter.test(mailbox.name())) {
+                    continue;
+                }
+                NodeInfo owner = findOwner(mailbox.shardId());
+                if (owner == null) {
+                    failures[index] = createUnknownShardFailure(mailbox.shardId());
+                } else {
+                    matches.add(new Match(index, admitted));
+                    checks.add(PolicyService.Check.createAtNode(
+                            "allowSubscribe", mailbox.name(), request.controller(), owner, members));
+                }
+            }
+            if (matches.size() > previousCount) {
+                admittedItems.add(admitted);
+            }
+        }
+        if (checks.isEmpty()) {
+            callback.accept(List.of());
+            return;
+        }
+        context.policy().check(checks, reasons -> {
+            for (int index = 0; index < reasons.size(); index++) {
+                Failure reason = reasons.get(index);
+                Match match = matches.get(index);
+                if (reason != null && reason.code() == ErrorCode.VETOED) {
+                    match.admitted()
+                            .vetoedNames()
+                            .add(request.mailboxes().get(match.mailboxIndex()).name());
+                } else if (reason != null) {
+                    failures[match.mailboxIndex()] = reason;
+                }
+            }
+            callback.accept(admittedItems);
+        });
+    }
+
+    /** Returns null if {@code subscription} is one that a mailbox would accept. */
+    @Nullable
+    Failure checkSubscription(GlobSubscription subscription) {
+        Operation.OpenSubscription opening = subscription.opening();
+        if (opening.isExclusive() == (opening.webhook() != null) || opening.temporary()) {
+            return new Failure(ErrorCode.INVALID_ARGUMENT, "only a sink or an exclusive subscription can have a glob");
+        }
+        if (!opening.reader().isEmpty() && subscription.token() != null) {
+            return new Failure(
+                    ErrorCode.UNAUTHORIZED,
+                    "only an operator may set the reader of subscription '" + opening.name() + "'");
+        }
+        Failure failure = opening.webhook() == null ? null : Refusals.checkWebhook(opening.webhook());
+        failure = failure != null ? failure : context.validator().validateName("subscription", opening.name());
+        return failure != null ? failure : context.validator().validateName("mailbox", subscription.glob());
     }
 
     private @Nullable Failure validateMailbox(NewMailbox mailbox, List<GroupSpec> groups) {

@@ -9,12 +9,16 @@ import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.rpc.DeviceAccess;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.GlobSubscription;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,7 +106,26 @@ final class CreationServer {
         }
     }
 
-    /** A reservation that was proposed before a fence has passed its check, so the deletion must see its names. */
+    void changeGlobSubscription(
+            DirectoryRequest.ChangeGlobSubscription request, Principal principal, Consumer<Response> responder) {
+        var opening = (Operation.OpenSubscription) DeviceAccess.bindOwner(request.opening(), principal);
+        var change = new DirectoryCommand.ChangeGlobSubscription(
+                new GlobSubscription(request.glob(), opening, principal.token()),
+                request.isRemoval(),
+                request.ticket());
+        Response refusal = request.isRemoval() ? null : admission.checkSubscription(change.subscription());
+        refusal = refusal != null ? refusal : state.getGlobSubscriptions().checkChange(change);
+        if (refusal != null) {
+            responder.accept(refusal);
+            return;
+        }
+        proposer.accept(change, () -> {
+            Response result = state.getLastSubscriptionResult();
+            awaitReservations(() -> responder.accept(result));
+        });
+    }
+
+    /** A reservation that was proposed before a fence or a change of subscriptions has passed its checks, so the caller must see its names. */
     private void awaitReservations(Runnable callback) {
         if (fencesByProposal.isEmpty()) {
             log.confirmLeadership(callback);
@@ -146,11 +169,11 @@ final class CreationServer {
             Arrays.fill(
                     failures,
                     new Failure(ErrorCode.DISK_FULL, "a disk of directory shard " + context.shardId() + " is full"));
-            reserveNames(request, failures);
+            reserveNames(request, failures, List.of());
         } else {
             admission.checkRequest(request, failures -> {
                 if (!isStopped) {
-                    checkOwnerHeaps(request, failures, () -> reserveNames(request, failures));
+                    checkOwnerHeaps(request, failures, () -> admitSubscriptions(request, failures));
                 }
             });
         }
@@ -184,7 +207,25 @@ final class CreationServer {
         });
     }
 
-    private void reserveNames(DirectoryRequest.Create request, @Nullable Failure[] failures) {
+    /** The reservation has the subscriptions that have applied when it is proposed. */
+    private void admitSubscriptions(DirectoryRequest.Create request, @Nullable Failure[] failures) {
+        List<GlobSubscription> subscriptions = state.getGlobSubscriptions().subscriptions();
+        admission.admitSubscriptions(request, subscriptions, failures, admitted -> {
+            if (isStopped) {
+                return;
+            }
+            if (subscriptions.equals(state.getGlobSubscriptions().subscriptions())) {
+                reserveNames(request, failures, admitted);
+            } else {
+                admitSubscriptions(request, failures);
+            }
+        });
+    }
+
+    private void reserveNames(
+            DirectoryRequest.Create request,
+            @Nullable Failure[] failures,
+            List<GlobSubscription.Admitted> subscriptions) {
         CreationLog.OutcomeBuilder refusals = new CreationLog.OutcomeBuilder();
         boolean hasFinalResult = false;
         for (int index = 0; index < failures.length; index++) {
@@ -219,7 +260,8 @@ final class CreationServer {
                         groups,
                         controller,
                         refusals.buildOutcome(),
-                        SpecHash.computeHash(groups, controller, context.getLimits())),
+                        SpecHash.computeHash(groups, controller, context.getLimits()),
+                        subscriptions),
                 () -> {
                     respondToCreate(request, Objects.requireNonNull(state.findOutcome(request.token())));
                     fencesByProposal.remove().forEach(Runnable::run);

@@ -3,6 +3,7 @@ package io.postrider.core.directory;
 import io.postrider.core.code.CodeTable;
 import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.protocol.codec.Codec;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxTemplate;
@@ -11,6 +12,7 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.GlobSubscription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +33,12 @@ public sealed interface DirectoryCommand {
             List<GroupSpec> groups,
             @Nullable String controller,
             List<Omission> refusals,
-            long specHash)
+            long specHash,
+            @Field(6) List<GlobSubscription.Admitted> subscriptions)
             implements DirectoryCommand {
         ReserveNames mapCode(CodeMapper mapper) {
-            return new ReserveNames(token, mailboxes, mapper.mapGroups(groups), controller, refusals, specHash);
+            return new ReserveNames(
+                    token, mailboxes, mapper.mapGroups(groups), controller, refusals, specHash, subscriptions);
         }
     }
 
@@ -80,6 +84,11 @@ public sealed interface DirectoryCommand {
     /** A null {@code template} removes that of {@code glob}. */
     @Tag(235)
     record PutTemplate(String glob, @Nullable MailboxTemplate template, long version) implements DirectoryCommand {}
+
+    /** A removal uses the glob, name, kind and owner of {@code subscription}. */
+    @Tag(238)
+    record ChangeGlobSubscription(GlobSubscription subscription, boolean isRemoval, long ticket)
+            implements DirectoryCommand {}
 
     @Tag(60)
     record ChangeCodes(CodeTable.Change change) implements DirectoryCommand {}

@@ -20,6 +20,7 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.GlobSubscription;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
@@ -116,6 +117,13 @@ public final class DirectoryShard implements ShardService {
             case DirectoryRequest.Create create -> createMailboxes(create, responder);
             case DirectoryRequest.CreateFromTemplate create -> createFromTemplate(create, principal, responder);
             case DirectoryRequest.PutTemplate put -> putTemplate(put, responder);
+            case DirectoryRequest.ChangeGlobSubscription change ->
+                Objects.requireNonNull(creations).changeGlobSubscription(change, principal, responder);
+            case DirectoryRequest.ListGlobSubscriptions _ ->
+                getLog().confirmLeadership(() -> responder.accept(
+                        new DirectoryResponse.GlobSubscriptions(state.getGlobSubscriptions().subscriptions().stream()
+                                .map(GlobSubscription::toInfo)
+                                .toList())));
             case DirectoryRequest.ListTemplates _ ->
                 getLog().confirmLeadership(() -> responder.accept(
                         new DirectoryResponse.Templates(state.getTemplates().listTemplates())));

@@ -18,6 +18,7 @@ import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.CounterFloors;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -57,6 +58,8 @@ final class DirectoryState {
     /** An entry applies while the name has that location. */
     private final Map<String, MailboxLocation> lostLocations = new TreeMap<>();
 
+    private GlobSubscriptionTable globSubscriptions = GlobSubscriptionTable.EMPTY;
+    private Response lastSubscriptionResult = Response.DONE;
     private long term;
     private long counter;
 
@@ -108,6 +111,9 @@ final class DirectoryState {
     @Tag(235)
     record Template(DirectoryCommand.PutTemplate change) implements Part {}
 
+    @Tag(238)
+    record GlobSubscriptions(GlobSubscriptionTable table) implements Part {}
+
     DirectoryState(int shardId) {
         this.shardId = shardId;
     }
@@ -126,6 +132,15 @@ final class DirectoryState {
 
     TemplateTable getTemplates() {
         return templates;
+    }
+
+    GlobSubscriptionTable getGlobSubscriptions() {
+        return globSubscriptions;
+    }
+
+    /** Returns the result of a {@code ChangeGlobSubscription} command that has just been applied. */
+    Response getLastSubscriptionResult() {
+        return lastSubscriptionResult;
     }
 
     NameTable getNames() {
@@ -192,6 +207,11 @@ final class DirectoryState {
             case DirectoryCommand.ChangeCodes change -> codes.applyChange(change.change());
             case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
             case DirectoryCommand.PutTemplate change -> templates.applyChange(change);
+            case DirectoryCommand.ChangeGlobSubscription change -> {
+                Response refusal = globSubscriptions.checkChange(change);
+                globSubscriptions = refusal == null ? globSubscriptions.applyChange(change) : globSubscriptions;
+                lastSubscriptionResult = refusal == null ? Response.DONE : refusal;
+            }
             case DirectoryCommand.IncrementGeneration _ -> counter++;
             case DirectoryCommand.CompareState _ -> {}
             case DirectoryCommand.FinishRecovery finish -> {
@@ -261,7 +281,12 @@ final class DirectoryState {
         }
         createdByShard.forEach((dataShardId, mailboxes) -> addUnconfirmed(
                 dataShardId,
-                new Installation(mailboxes, reservation.groups(), reservation.controller(), reservation.specHash())));
+                new Installation(
+                        mailboxes,
+                        reservation.groups(),
+                        reservation.controller(),
+                        reservation.specHash(),
+                        reservation.subscriptions())));
     }
 
     /** Returns null unless the effect is known to have applied. */
@@ -347,6 +372,9 @@ final class DirectoryState {
     /** Returns the name after which the next sample continues. */
     String sampleContent(String afterName, StateSampler sampler) {
         sampler.addNumber(counter);
+        if (globSubscriptions.getVersion() > 1) {
+            sampler.addNumber(globSubscriptions.getVersion());
+        }
         templates.listChanges().forEach(change -> sampler.addNumber(change.version()));
         sampler.addItems(unconfirmedByShard.values(), queue -> sampler.addNumber(queue.size()));
         sampler.addItems(tombstones.getAll(), tombstone -> sampler.addText(tombstone.name()));
@@ -372,6 +400,9 @@ final class DirectoryState {
         lostLocations.forEach((name, location) -> head.add(new LostName(new NamedLocation(name, location))));
         deletions.getLocations().forEach(location -> head.add(new Deletion(location)));
         templates.listChanges().forEach(change -> head.add(new Template(change)));
+        if (globSubscriptions.getVersion() > 1) {
+            head.add(new GlobSubscriptions(globSubscriptions));
+        }
         addEffectCreations(head);
         Iterator<NamedLocation> entries = names.openSnapshot();
         Iterator<Part> parts = new Iterator<>() {
@@ -416,7 +447,8 @@ final class DirectoryState {
                                     item.mailboxes(),
                                     interner.internSpecs(resolver.mapGroups(item.groups())),
                                     interner.internController(item.controller()),
-                                    item.specHash()));
+                                    item.specHash(),
+                                    item.subscriptions()));
                 case LostName(NamedLocation entry) -> lostLocations.put(entry.name(), entry.location());
                 case Deletion deletion -> deletions.addLocation(deletion.location());
                 case CreatedByEffects(List<Long> mailboxIds, List<Long> keys) -> {
@@ -426,6 +458,7 @@ final class DirectoryState {
                 }
                 case DeletedCreations deleted -> deleted.keys().forEach(effectCreations::addDeletedKey);
                 case Template template -> templates.applyChange(template.change());
+                case GlobSubscriptions saved -> globSubscriptions = saved.table();
                 case Code code -> codes.addCode(code.code());
                 case Header header -> {
                     term = header.term();

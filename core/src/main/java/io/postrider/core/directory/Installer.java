@@ -10,6 +10,7 @@ import io.postrider.protocol.rpc.DataRequest.Installation;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.GlobSubscription;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
 import java.util.ArrayList;
@@ -175,7 +176,10 @@ final class Installer {
     }
 
     private static long estimateBytes(Installation installation) {
-        long byteCount = CommitSizes.measureSpec(installation.groups(), installation.controller());
+        long byteCount = CommitSizes.measureSpec(installation.groups(), installation.controller())
+                + installation.subscriptions().stream()
+                        .mapToLong(GlobSubscription.Admitted::getByteCount)
+                        .sum();
         for (DataRequest.NamedId mailbox : installation.mailboxes()) {
             byteCount += mailbox.name().length()
                     + 64L

@@ -73,9 +73,13 @@ public final class MailboxSizes {
         long byteCount = 0;
         for (DataRequest.Installation installation : installations) {
             byteCount += measureSpecs(installation.groups());
+            long subscriptionBytes = installation.subscriptions().stream()
+                    .mapToLong(item ->
+                            measureSubscription(item.subscription().opening().webhook()))
+                    .sum();
             for (DataRequest.NamedId item : installation.mailboxes()) {
                 byteCount +=
-                        measureNewMailbox(item.name(), installation.groups().size());
+                        measureNewMailbox(item.name(), installation.groups().size()) + subscriptionBytes;
             }
         }
         return byteCount;

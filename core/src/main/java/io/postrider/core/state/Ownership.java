@@ -70,11 +70,13 @@ public final class Ownership {
         return isOperator(owner) ? 2 : owner.equals(DeviceToken.SHARED.name()) ? 0 : 1;
     }
 
-    /** What the shared token owns is open to all, so that a device can change to a token of its own. */
     public static @Nullable Failure checkAccess(String kind, String name, String owner, String caller) {
-        return isOperator(caller) || owner.isEmpty() || owner.equals(caller) || owner.equals(DeviceToken.SHARED.name())
-                ? null
-                : createRefusal(kind, name, owner, caller);
+        return mayAccess(owner, caller) ? null : createRefusal(kind, name, owner, caller);
+    }
+
+    /** What the shared token owns is open to all, so that a device can change to a token of its own. */
+    public static boolean mayAccess(String owner, String caller) {
+        return isOperator(caller) || owner.isEmpty() || owner.equals(caller) || owner.equals(DeviceToken.SHARED.name());
     }
 
     public static boolean isOperator(String caller) {

@@ -92,7 +92,8 @@ class DirectoryStateTest {
                         List.of(),
                         null,
                         refusals,
-                        1));
+                        1,
+                        List.of()));
         DirectoryState restored = restoreSnapshot(state.beginSnapshot(8));
         assertThat(reserveName(restored, 1, "rig", effectId)).isNull();
         assertThat(reserveName(restored, 2, "rig", effectId)).isNull();
@@ -174,7 +175,8 @@ class DirectoryStateTest {
                         List.of(),
                         null,
                         List.of(),
-                        1));
+                        1,
+                        List.of()));
         return shard.getNames().getLocation(name);
     }
 

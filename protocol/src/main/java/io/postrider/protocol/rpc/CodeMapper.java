@@ -64,7 +64,7 @@ public interface CodeMapper {
 
     default DataRequest.Installation mapInstallation(DataRequest.Installation item) {
         return new DataRequest.Installation(
-                item.mailboxes(), mapGroups(item.groups()), item.controller(), item.specHash());
+                item.mailboxes(), mapGroups(item.groups()), item.controller(), item.specHash(), item.subscriptions());
     }
 
     default DataRequest.CopyChunk mapChunk(DataRequest.CopyChunk chunk) {

@@ -289,9 +289,10 @@ public sealed interface DataRequest extends Request {
             List<NamedId> mailboxes,
             List<GroupSpec> groups,
             @Nullable String controller,
-            long specHash) {
+            long specHash,
+            @Field(4) List<GlobSubscription.Admitted> subscriptions) {
         public Installation(List<NamedId> mailboxes, List<GroupSpec> groups, @Nullable String controller) {
-            this(mailboxes, groups, controller, 0);
+            this(mailboxes, groups, controller, 0, List.of());
         }
     }
 

@@ -19,6 +19,7 @@ public sealed interface DirectoryRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case LookUp _, AllocateGeneration _, CreateFromTemplate _ -> Role.DEVICE;
+            case ChangeGlobSubscription change -> change.opening().isExclusive() ? Role.DEVICE : Role.OPERATOR;
             case ListNames _,
                     ListTombstones _,
                     Create _,
@@ -29,6 +30,7 @@ public sealed interface DirectoryRequest extends Request {
                     ResumeDirectory _,
                     PutTemplate _,
                     ListTemplates _,
+                    ListGlobSubscriptions _,
                     FenceNames _,
                     FenceGlob _ -> Role.OPERATOR;
             case UpdateLocations _, ReconcileLocations _, RestoreNames _, SkipMailboxIds _, CheckRepeat _ -> Role.NODE;
@@ -106,6 +108,20 @@ public sealed interface DirectoryRequest extends Request {
     /** Answered with {@code Templates}. */
     @Tag(237)
     record ListTemplates() implements DirectoryRequest {}
+
+    /**
+     * Makes the later mailboxes of {@code glob} apply {@code opening}. A removal ends that for all globs that {@code glob} covers.
+     * Answered with {@code Done} once a listing has all earlier creations, or with a {@code Generation} to use as the next {@code ticket}.
+     *
+     * @param ticket 0 in the first transmission
+     */
+    @Tag(238)
+    record ChangeGlobSubscription(String glob, Operation.OpenSubscription opening, boolean isRemoval, long ticket)
+            implements DirectoryRequest {}
+
+    /** Answered with {@code GlobSubscriptions}. */
+    @Tag(239)
+    record ListGlobSubscriptions() implements DirectoryRequest {}
 
     /** Answered with a {@code Generation} above all earlier ones. */
     @Tag(44)

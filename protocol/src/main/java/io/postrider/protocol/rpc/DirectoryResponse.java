@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.model.GlobSubscriptionInfo;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxTemplate;
 import java.util.Collections;
@@ -60,6 +61,9 @@ public sealed interface DirectoryResponse extends Response {
     /** In the order of their precedence. */
     @Tag(235)
     record Templates(List<MailboxTemplate> templates) implements DirectoryResponse {}
+
+    @Tag(239)
+    record GlobSubscriptions(List<GlobSubscriptionInfo> subscriptions) implements DirectoryResponse {}
 
     /**
      * Usually one component is non-null. Both are if the name is reserved and its shard has not responded. Neither is if an

@@ -22,6 +22,7 @@ import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.history.HistoryQuery;
 import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.history.Retention;
+import io.postrider.protocol.model.GlobSubscriptionInfo;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.LogLine;
@@ -512,19 +513,35 @@ public class ClusterClient {
                 Arguments.checkName("reader", reader, getCachedLimits());
             }
             ExclusiveCursors cursors = new ExclusiveCursors(router, runner, sessions, options, selector, opening);
-            cursors.openExisting(call, () -> call.complete(new ExclusiveReader(router, runner, options, cursors)));
+            new GlobSubscriptionCalls(router, runner, sessions, selector, opening)
+                    .openSubscription(call, () -> call.complete(new ExclusiveReader(router, runner, options, cursors)));
         });
     }
 
-    /** Posts each message to {@code webhook}, in order and at least once. An existing sink keeps its position. */
+    /** Posts each message to {@code webhook}, in order and at least once. A glob covers later mailboxes too. An existing sink keeps its position. */
     public final CompletableFuture<Void> createSink(Selector selector, String name, Webhook webhook) {
-        return applyOperation(
-                "createSink", selector, new Operation.OpenSubscription(name, false, "", "", false, webhook, false));
+        Operation.OpenSubscription opening = new Operation.OpenSubscription(name, false, "", "", false, webhook, false);
+        return runner.runCall(
+                "createSink",
+                options,
+                call -> new GlobSubscriptionCalls(router, runner, sessions, selector, opening)
+                        .openSubscription(call, () -> call.complete(null)));
     }
 
     /** Ends a sink, which discards the messages that it has yet to post. */
     public final CompletableFuture<Void> deleteSink(Selector selector, String name) {
-        return applyOperation("deleteSink", selector, new Operation.DeleteSubscription(name, "", true, false));
+        return runner.runCall(
+                "deleteSink",
+                options,
+                new GlobSubscriptionCalls(
+                                router, runner, sessions, selector, new Operation.OpenSubscription(name, false))
+                        ::deleteSubscription);
+    }
+
+    /** Returns the sinks and exclusive subscriptions that new mailboxes get. */
+    public final CompletableFuture<List<GlobSubscriptionInfo>> listGlobSubscriptions() {
+        return runner.runCall(
+                "listGlobSubscriptions", options, call -> GlobSubscriptionCalls.listSubscriptions(router, call));
     }
 
     /** Follows the messages that {@code mailbox} accepts from now on, without consuming them. */

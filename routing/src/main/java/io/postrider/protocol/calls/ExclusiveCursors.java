@@ -1,7 +1,6 @@
 package io.postrider.protocol.calls;
 
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -45,35 +44,6 @@ final class ExclusiveCursors {
         this.selector = selector;
         this.opening = opening;
         name = opening.name();
-    }
-
-    /** A device may not list names, so only the leaders' offers resolve its globs. */
-    void openExisting(Call<?> call, Runnable onOpened) {
-        if (selector.patterns().isEmpty()) {
-            throw new PostriderException(ErrorCode.NO_MATCH, "selector is an empty list");
-        }
-        CompletableFuture<List<SelectedMailbox>> listing = runner.runCall(
-                call.getName(),
-                options,
-                new CompletableFuture<>(),
-                listCall -> new NameLister(router).expandSelector(listCall, selector, true, listCall::complete));
-        call.setStep(() -> listing.cancel(false));
-        var _ = listing.whenComplete((matches, error) -> {
-            if (error != null
-                    && !(error instanceof PostriderException refusal && refusal.getCode() == ErrorCode.UNAUTHORIZED)) {
-                call.fail((RuntimeException) error);
-            } else if (!call.hasEnded()) {
-                List<SelectedMailbox> mailboxes = error == null
-                        ? matches
-                        : selector.patterns().stream()
-                                .filter(pattern -> !Selector.isGlob(pattern))
-                                .distinct()
-                                .map(pattern -> new SelectedMailbox(pattern, null, true))
-                                .toList();
-                new BulkRun<OperationResult>(router, sessions, call, mailboxes, _ -> onOpened.run())
-                        .startItems(item -> item.executeOperation(opening, item::succeed));
-            }
-        });
     }
 
     /** {@code onInterrupted} runs if some of {@code offers} need another attempt. */
@@ -128,12 +98,6 @@ final class ExclusiveCursors {
         return runner.runCall(
                 "deleteSubscription",
                 options.withAllowEmpty(true),
-                call -> new SelectionCalls(router, sessions, new NameLister(router))
-                        .executeOperation(
-                                call,
-                                selector,
-                                new Operation.DeleteSubscription(name, "", false, true),
-                                result -> result,
-                                _ -> call.complete(null)));
+                new GlobSubscriptionCalls(router, runner, sessions, selector, opening)::deleteSubscription);
     }
 }

@@ -13,6 +13,7 @@ import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.GlobSubscriptionInfo;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.MailboxDescription;
@@ -106,6 +107,11 @@ public final class Views {
 
     public static Object describeMove(MailboxMove move) {
         return createObject("name", move.name(), "site", move.target().site());
+    }
+
+    public static Map<String, @Nullable Object> describeGlobSubscription(GlobSubscriptionInfo info) {
+        return createObject(
+                "glob", info.glob(), "name", info.name(), "owner", info.owner(), "sinkOrigin", info.sinkOrigin());
     }
 
     public static Map<String, @Nullable Object> describeTemplate(MailboxTemplate template) {

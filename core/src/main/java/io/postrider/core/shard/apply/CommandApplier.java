@@ -190,6 +190,7 @@ public final class CommandApplier {
         long highestId = previousId;
         Format1Migration migration = new Format1Migration(state);
         for (DataRequest.Installation installation : request.installations()) {
+            Consumer<Mailbox> subscriber = SubscriptionApplier.createSubscriber(installation.subscriptions());
             for (DataRequest.NamedId item : installation.mailboxes()) {
                 if (item.mailboxId() > previousId) {
                     highestId = Math.max(highestId, item.mailboxId());
@@ -203,6 +204,7 @@ public final class CommandApplier {
                         RecoveryApplier.recordRepeatedCreation(mailbox, item.doubtMs());
                     }
                     state.history.setRetention(mailbox, item.retention(), true, 0);
+                    subscriber.accept(mailbox);
                     state.addMailbox(mailbox);
                     groups.attach(
                             mailbox,

@@ -14,11 +14,15 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.GlobSubscription;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Principal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +85,23 @@ public final class SubscriptionApplier {
             RestartGuard.verifyReader(mailbox, open.name());
         }
         return new OperationResult.Messages(mailbox.readerOffsets.toReaderOffset(subscription.cursor()), Slice.EMPTY);
+    }
+
+    /** Returns what opens the matching {@code subscriptions} in a new mailbox. Of two that conflict, the first applies. */
+    public static Consumer<Mailbox> createSubscriber(List<GlobSubscription.Admitted> subscriptions) {
+        List<Predicate<String>> filters = subscriptions.stream()
+                .map(item -> item.subscription()
+                        .createNameFilter()
+                        .and(Predicate.not(Set.copyOf(item.vetoedNames())::contains)))
+                .toList();
+        return mailbox -> {
+            for (int index = 0; index < filters.size(); index++) {
+                if (filters.get(index).test(mailbox.name)) {
+                    openSubscription(
+                            mailbox, subscriptions.get(index).subscription().opening());
+                }
+            }
+        };
     }
 
     public static OperationResult acknowledgeOffset(Mailbox mailbox, Operation.Acknowledge acknowledge) {

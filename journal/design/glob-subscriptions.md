@@ -1,0 +1,26 @@
+# The directory gives new mailboxes the sinks and exclusive subscriptions of their globs
+
+## Problem
+
+A sink on `rig/*` covered only the mailboxes that existed. An exclusive reader opened later ones when their leader offered them, by which time
+a group had consumed their first messages. With templates, every mailbox is a later one.
+
+## Decision
+
+Each directory shard stores the globs. A creation's log entry carries those that match, and the data shard opens them as it installs the mailbox.
+That holds for scripts, handlers and templates alike.
+
+| Question | Choice | Not built, and why |
+|---|---|---|
+| Where are the globs? | In the directory, which orders all creations | In templates, which would miss other creations. In the data shards, whose set changes. |
+| A concurrent creation | The change answers after the reservations that were proposed before it applied, and the caller then lists the names. | |
+| A present mailbox refuses | The caller opens the present mailboxes first, then changes the directory, then opens those that appeared meanwhile. | The directory first. A failed call would leave a glob without a reader, whose backlogs block senders. |
+| `allowSubscribe` | The directory's leader asks. After a veto the mailbox lacks that subscription. | Refusing the creation, with which a device's glob could block all creations |
+| Late copies | A change has a ticket from its shard, and does not apply after a later change that it could undo. | The versions of templates. A device could choose one that no removal exceeds. |
+| Devices | Their globs apply within their token's patterns, after all sinks, and have a limit of their own. | |
+
+## Limits
+
+- A name without `*` in a selector is not stored. A reader opens that mailbox when it is offered.
+- A revoked device's globs stay until an operator deletes them, like its other subscriptions.
+- `listGlobSubscriptions` reads the first shard. A forced recovery of a directory shard can lose its globs; opening them again restores them.

@@ -1,0 +1,47 @@
+package io.postrider.protocol.rpc;
+
+import io.postrider.protocol.model.Glob;
+import io.postrider.protocol.model.GlobSubscriptionInfo;
+import io.postrider.protocol.model.Webhook;
+import io.postrider.protocol.runtime.DeviceToken;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sink or an exclusive subscription that each new mailbox of {@code glob} has from its creation.
+ *
+ * @param opening has its owner resolved
+ * @param token that of the device that has opened it, whose patterns limit it
+ */
+public record GlobSubscription(
+        String glob,
+        Operation.OpenSubscription opening,
+        @Nullable DeviceToken token) {
+    /** A subscription in one creation. A controller has refused it for {@code vetoedNames}. */
+    public record Admitted(GlobSubscription subscription, List<String> vetoedNames) {
+        public long getByteCount() {
+            Webhook webhook = subscription.opening.webhook();
+            return subscription.glob.length()
+                    + subscription.opening.name().length()
+                    + (webhook == null ? 0 : webhook.getByteCount())
+                    + vetoedNames.stream().mapToLong(String::length).sum();
+        }
+    }
+
+    /** Omits the webhook's secrets. */
+    public GlobSubscriptionInfo toInfo() {
+        Webhook webhook = opening.webhook();
+        return new GlobSubscriptionInfo(
+                glob, opening.name(), opening.owner(), webhook == null ? null : webhook.getOrigin());
+    }
+
+    public Predicate<String> createNameFilter() {
+        Predicate<String> matchesGlob = new Glob(glob)::matchesName;
+        if (token == null) {
+            return matchesGlob;
+        }
+        List<Glob> scope = token.subscribe().stream().map(Glob::new).toList();
+        return matchesGlob.and(name -> scope.stream().anyMatch(pattern -> pattern.matchesName(name)));
+    }
+}
