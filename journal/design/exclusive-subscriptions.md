@@ -16,6 +16,7 @@ poll at every data shard, and the leader grants a lease when a matching mailbox 
 | Lost responses | A request repeats the random receipt of the last response. After another, the leader starts at the cursors. | A sequence number. A retransmitted request can get two different responses. |
 | Later mailboxes | The leader names them, and the reader opens them, so tokens, controllers and limits apply as usual. | Listing names, which a device may not do. Offers alone missed the first messages, so [the directory now has the globs](glob-subscriptions.md) too. |
 | Balance | A mailbox with nothing outstanding goes to the reader with the fewest unacknowledged mailboxes. | Revoking a busy lease, which repeats messages |
+| HTTP and Python | A node runs the reader for the token, with 1 MiB of buffer, and keeps a page until the next request starts after it. | A stateless request, which would poll every shard each time and could not renew leases while its client works |
 | A plain subscription of that name | Refused | Converting it. A wide glob would lock out its reader. |
 
 ## Limits

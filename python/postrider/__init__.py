@@ -2,6 +2,7 @@
 
 from .client import Client, connect
 from .errors import PostriderError
+from .exclusive import ExclusiveSubscription, LeasedMessage
 from .history import Gap, History
 from .sender import Sender
 from .subscription import Message, Subscription
@@ -9,12 +10,14 @@ from .values import JsDate, JsMap, JsSet, JsValue
 
 __all__ = [
     "Client",
+    "ExclusiveSubscription",
     "Gap",
     "History",
     "JsDate",
     "JsMap",
     "JsSet",
     "JsValue",
+    "LeasedMessage",
     "Message",
     "PostriderError",
     "Sender",

@@ -8,6 +8,7 @@ from typing import Any
 
 from .connection import ConnectionPool
 from .discovery import NodeDiscovery
+from .exclusive import ExclusiveSubscription
 from .history import History, read_history
 from .node_cache import NodeCache
 from .nodes import NodeRotation, format_url, is_loopback
@@ -50,6 +51,10 @@ class Client:
         subscription = Subscription(self._pool, mailbox, name)
         self._pool.on_mailbox_used(mailbox)
         return subscription
+
+    def open_exclusive_subscription(self, selector: str | Sequence[str], name: str) -> ExclusiveSubscription:
+        """Joins the readers that share the mailboxes of `selector`, which is a name, a glob or a list of them."""
+        return ExclusiveSubscription(self._pool, selector, name)
 
     def get_briefcase(self, mailbox: str, group: str) -> Any:
         """Returns the committed briefcase. Needs the operator role."""

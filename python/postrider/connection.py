@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 from .errors import PostriderError, parse_error
@@ -25,6 +25,8 @@ _MIN_CHUNK_BYTES = 256 << 10
 _INITIAL_UPLOAD_RATE = 4e6
 # The duration of a smaller request says little about the link.
 _MIN_SAMPLE_BYTES = 16 << 10
+
+_Result = TypeVar("_Result")
 
 
 def compute_retry_delay(failure_count: int) -> float:
@@ -141,16 +143,25 @@ class ConnectionPool:
     def call_with_retry(
         self, method: str, path: str, query: Mapping[str, Any], request_id: dict[str, Any] | None = None
     ) -> Any:
-        """Repeats the call after retryable errors for up to `timeout_seconds`."""
-        deadline = time.monotonic() + self.timeout_seconds
-        failure_count = 0
-        in_doubt = False
-        while True:
+        def attempt_call() -> Any:
             try:
                 return self.call_once(method, path, {**query, **(request_id or {})})
             except PostriderError as error:
                 if request_id and error.outcome == "notApplied":
                     request_id["requestSequence"] += 1  # The mailbox would repeat its refusal.
+                raise
+
+        return self.run_with_retry(attempt_call)
+
+    def run_with_retry(self, attempt: Callable[[], _Result]) -> _Result:
+        """Repeats `attempt` after retryable errors for up to `timeout_seconds`."""
+        deadline = time.monotonic() + self.timeout_seconds
+        failure_count = 0
+        in_doubt = False
+        while True:
+            try:
+                return attempt()
+            except PostriderError as error:
                 in_doubt = in_doubt or error.outcome == "unknown"
                 if not error.retryable or time.monotonic() > deadline:
                     error.outcome = "unknown" if in_doubt else error.outcome

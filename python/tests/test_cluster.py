@@ -58,6 +58,40 @@ class ClusterTest(ClientTestCase):
         self.assertEqual(self.client.open_subscription("python/values", "reader").poll(0)[0], messages[2])
         subscription.delete()
 
+    def test_exclusive_readers_are_fenced_and_survive_the_loss_of_their_state(self) -> None:
+        first = self.client.open_exclusive_subscription("python/exclusive/*", "workers")
+        with self.client.open_sender("exclusive") as sender:
+            sender.send("python/exclusive/0", "first")
+        stale = first.poll(60)
+        self.assertEqual([(message.mailbox, message.body) for message in stale], [("python/exclusive/0", "first")])
+        first.close()
+        second = self.client.open_exclusive_subscription(["python/exclusive/0", "python/exclusive/*"], "workers")
+        self.assertEqual([message.body for message in second.poll(60)], ["first"])
+        with self.assertRaises(postrider.PostriderError) as raised:
+            first.acknowledge(stale)
+        self.assertEqual(raised.exception.code, "LEASE_LOST")
+
+        # The node forgets the reader, as after a restart.
+        reader = vars(second)["_reader"]
+        reader.node.call_once("DELETE", "/v1/readers", {"readerId": reader.reader_id})
+        repeated = second.poll(60)
+        self.assertEqual([message.body for message in repeated], ["first"])
+        second.acknowledge(repeated)
+
+        with self.client.open_sender("exclusive") as sender:
+            for index in range(12):
+                sender.send(f"python/exclusive/{index % 6}", [index, bytes(2 << 20)])
+        indexes: dict[str, list[int]] = {}
+        while sum(map(len, indexes.values())) < 12:
+            messages = second.poll(60)
+            self.assertTrue(messages)
+            for message in messages:
+                indexes.setdefault(message.mailbox, []).append(message.body[0])
+            second.acknowledge(messages)
+        self.assertEqual(indexes, {f"python/exclusive/{index}": [index, index + 6] for index in range(6)})
+        second.delete()
+        self.client.open_subscription("python/exclusive/0", "workers").delete()
+
     def test_token_is_refused_only_if_no_seed_accepts_it(self) -> None:
         server = http.server.HTTPServer(("127.0.0.1", 0), ForeignNode)
         self.addCleanup(server.server_close)

@@ -230,6 +230,54 @@ paths:
       parameters:
         - { name: offset, in: query, required: true, schema: { type: integer, minimum: 0 } }
       responses: *empty
+  /v1/readers:
+    post:
+      operationId: openReader
+      summary: Open a reader of an exclusive subscription on this node
+      description: The selector is a name or a glob, or in a body an array of them.
+      parameters:
+        - { name: selector, in: query, required: true, schema: { type: string } }
+        - &readerName { name: name, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/timeoutMs"
+      responses:
+        "200": { description: "readerId, which is valid on this node until 70 s pass without a poll." }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: closeReader
+      summary: Pass the reader's leases to the other readers
+      parameters:
+        - &readerId { name: readerId, in: query, required: true, schema: { type: string } }
+      responses: *empty
+  /v1/readers/subscription:
+    delete:
+      operationId: deleteExclusiveSubscription
+      summary: Close the reader and remove the cursors of its selector
+      parameters: [*readerId]
+      responses: *empty
+  /v1/readers/messages:
+    get:
+      operationId: pollReader
+      summary: Read the messages of the mailboxes that are leased to the reader
+      description: fromIndex is 0, and then the last nextIndex.
+      parameters:
+        - *readerId
+        - { name: fromIndex, in: query, required: true, schema: { type: integer } }
+        - { name: waitMs, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+        - $ref: "#/components/parameters/timeoutMs"
+      responses:
+        "200": { description: "nextIndex, and messages like those of pollMessages with mailbox and leaseId." }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/readers/acknowledgements:
+    post:
+      operationId: acknowledgeLease
+      summary: Move the cursor of a leased mailbox past offset, on any node
+      description: The body may be an array of these parameters, which gets an array of results.
+      parameters:
+        - $ref: "#/components/parameters/mailbox"
+        - *readerName
+        - { name: leaseId, in: query, required: true, schema: { type: integer } }
+        - { name: offset, in: query, required: true, schema: { type: integer, minimum: 0 } }
+      responses: *empty
   /v1/nodes:
     get:
       operationId: listNodes

@@ -118,7 +118,8 @@ public final class DirectoryShard implements ShardService {
             case DirectoryRequest.CreateFromTemplate create -> createFromTemplate(create, principal, responder);
             case DirectoryRequest.PutTemplate put -> putTemplate(put, responder);
             case DirectoryRequest.ChangeGlobSubscription change ->
-                Objects.requireNonNull(creations).changeGlobSubscription(change, principal, responder);
+                Objects.requireNonNull(creations)
+                        .changeGlobSubscription(change, principal.resolveDelegate(change.token()), responder);
             case DirectoryRequest.ListGlobSubscriptions _ ->
                 getLog().confirmLeadership(() -> responder.accept(
                         new DirectoryResponse.GlobSubscriptions(state.getGlobSubscriptions().subscriptions().stream()

@@ -172,7 +172,7 @@ final class ShardLeader implements ShardListener {
             case DataRequest.Execute execute -> runAsOwner(() -> operations.onExecute(execute, principal, responder));
             case DataRequest.Fetch fetch -> runAsOwner(() -> subscriptions.onFetch(fetch, principal, responder));
             case DataRequest.PollLeases poll ->
-                runAsOwner(() -> subscriptions.leases.onPoll(poll, principal, responder));
+                runAsOwner(() -> subscriptions.leases.onPoll(poll, principal.resolveDelegate(poll.token()), responder));
             case DataRequest.PollQueries _, DataRequest.CloseClient _, DataRequest.QueryClient _ ->
                 timers.onClientRequest(request, responder);
             case DataRequest.FindNames find ->

@@ -15,6 +15,7 @@ import io.postrider.protocol.model.LimitsRevision;
 import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.runtime.DeviceToken;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -102,9 +103,18 @@ public sealed interface DataRequest extends Request {
      * Reads an exclusive subscription in all mailboxes of the shard that match {@code patterns}. Answered with {@code Leased}.
      *
      * @param receipt that of the last response which the reader has kept, or 0. After any other, the leader starts again at the cursors.
+     * @param maxBytes one message may exceed it
+     * @param token that of the device for which a node reads, or null
      */
     @Tag(172)
-    record PollLeases(String subscription, long readerId, List<String> patterns, long receipt, Kind kind)
+    record PollLeases(
+            String subscription,
+            long readerId,
+            List<String> patterns,
+            long receipt,
+            Kind kind,
+            int maxBytes,
+            @Nullable DeviceToken token)
             implements DataRequest {
         public static final int HOLD_MS = 1000;
 

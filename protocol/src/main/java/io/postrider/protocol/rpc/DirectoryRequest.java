@@ -9,6 +9,7 @@ import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.RequestId;
+import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -114,9 +115,15 @@ public sealed interface DirectoryRequest extends Request {
      * Answered with {@code Done} once a listing has all earlier creations, or with a {@code Generation} to use as the next {@code ticket}.
      *
      * @param ticket 0 in the first transmission
+     * @param token that of the device for which a node acts, or null
      */
     @Tag(238)
-    record ChangeGlobSubscription(String glob, Operation.OpenSubscription opening, boolean isRemoval, long ticket)
+    record ChangeGlobSubscription(
+            String glob,
+            Operation.OpenSubscription opening,
+            boolean isRemoval,
+            long ticket,
+            @Nullable DeviceToken token)
             implements DirectoryRequest {}
 
     /** Answered with {@code GlobSubscriptions}. */

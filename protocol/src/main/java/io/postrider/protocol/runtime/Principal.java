@@ -20,6 +20,11 @@ public record Principal(Role role, @Nullable DeviceToken token) {
         };
     }
 
+    /** Returns the principal for which this one acts. Only an operator or a node may act for the holder of {@code delegate}. */
+    public Principal resolveDelegate(@Nullable DeviceToken delegate) {
+        return delegate == null || role == Role.DEVICE ? this : new Principal(Role.DEVICE, delegate);
+    }
+
     public String getName() {
         return token == null ? OPERATOR_NAME : token.name();
     }

@@ -505,16 +505,22 @@ public class ClusterClient {
     /** {@code reader} is as in {@code openSubscription}. */
     public final CompletableFuture<ExclusiveSubscription> openExclusiveSubscription(
             Selector selector, String name, @Nullable String reader) {
+        return openExclusiveReader(selector, name, reader, ReaderSettings.DEFAULT, options);
+    }
+
+    protected final CompletableFuture<ExclusiveSubscription> openExclusiveReader(
+            Selector selector, String name, @Nullable String reader, ReaderSettings settings, CallOptions callOptions) {
+        String owner = settings.token() == null ? "" : settings.token().name();
         Operation.OpenSubscription opening = new Operation.OpenSubscription(
-                name, false, "", Objects.requireNonNullElse(reader, ""), false, null, true);
-        return runner.runCall("openSubscription", options, call -> {
+                name, false, owner, Objects.requireNonNullElse(reader, ""), false, null, true);
+        return runner.runCall("openSubscription", callOptions, call -> {
             Arguments.checkName("subscription", name, getCachedLimits());
             if (reader != null) {
                 Arguments.checkName("reader", reader, getCachedLimits());
             }
-            ExclusiveCursors cursors = new ExclusiveCursors(router, runner, sessions, options, selector, opening);
-            new GlobSubscriptionCalls(router, runner, sessions, selector, opening)
-                    .openSubscription(call, () -> call.complete(new ExclusiveReader(router, runner, options, cursors)));
+            ExclusiveCursors cursors =
+                    new ExclusiveCursors(router, runner, sessions, callOptions, selector, opening, settings);
+            cursors.openExisting(call, () -> call.complete(new ExclusiveReader(router, runner, callOptions, cursors)));
         });
     }
 
@@ -524,7 +530,7 @@ public class ClusterClient {
         return runner.runCall(
                 "createSink",
                 options,
-                call -> new GlobSubscriptionCalls(router, runner, sessions, selector, opening)
+                call -> new GlobSubscriptionCalls(router, runner, sessions, selector, opening, null)
                         .openSubscription(call, () -> call.complete(null)));
     }
 
@@ -534,7 +540,7 @@ public class ClusterClient {
                 "deleteSink",
                 options,
                 new GlobSubscriptionCalls(
-                                router, runner, sessions, selector, new Operation.OpenSubscription(name, false))
+                                router, runner, sessions, selector, new Operation.OpenSubscription(name, false), null)
                         ::deleteSubscription);
     }
 

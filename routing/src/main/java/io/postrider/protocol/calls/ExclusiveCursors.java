@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 final class ExclusiveCursors {
     final Selector selector;
     final String name;
+    final ReaderSettings settings;
 
     private final Router router;
     private final CallRunner runner;
@@ -36,7 +37,9 @@ final class ExclusiveCursors {
             SessionPool sessions,
             CallOptions options,
             Selector selector,
-            Operation.OpenSubscription opening) {
+            Operation.OpenSubscription opening,
+            ReaderSettings settings) {
+        this.settings = settings;
         this.router = router;
         this.runner = runner;
         this.sessions = sessions;
@@ -44,6 +47,10 @@ final class ExclusiveCursors {
         this.selector = selector;
         this.opening = opening;
         name = opening.name();
+    }
+
+    void openExisting(Call<?> call, Runnable onOpened) {
+        createGlobCalls().openSubscription(call, onOpened);
     }
 
     /** {@code onInterrupted} runs if some of {@code offers} need another attempt. */
@@ -96,8 +103,10 @@ final class ExclusiveCursors {
 
     CompletableFuture<Void> deleteCursors() {
         return runner.runCall(
-                "deleteSubscription",
-                options.withAllowEmpty(true),
-                new GlobSubscriptionCalls(router, runner, sessions, selector, opening)::deleteSubscription);
+                "deleteSubscription", options.withAllowEmpty(true), createGlobCalls()::deleteSubscription);
+    }
+
+    private GlobSubscriptionCalls createGlobCalls() {
+        return new GlobSubscriptionCalls(router, runner, sessions, selector, opening, settings.token());
     }
 }

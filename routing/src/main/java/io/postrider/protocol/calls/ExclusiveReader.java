@@ -18,6 +18,7 @@ import io.postrider.routing.access.Router;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,9 +39,6 @@ final class ExclusiveReader extends ExclusiveSubscription {
 
     private static final long MAX_POLL_TIMEOUT_MS = TimeUnit.DAYS.toMillis(365);
 
-    /** Forgetting a position can only repeat unacknowledged messages. */
-    private static final int MAX_POSITION_COUNT = 200_000;
-
     private static final int MAX_FAILURE_COUNT = 16;
 
     private final Router router;
@@ -53,7 +51,12 @@ final class ExclusiveReader extends ExclusiveSubscription {
     private final ArrayDeque<Failure> failures = new ArrayDeque<>();
     private final LinkedHashMap<String, Position> positions = new LinkedHashMap<>();
     private final List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
+
+    /** Those whose pages found the buffer full of large messages. The first may exceed it, so that none starves. */
+    private final LinkedHashSet<ShardPoll> deferredShards = new LinkedHashSet<>();
+
     private Cancellable timer = Cancellable.NONE;
+    private long bufferedBytes;
     private long lastCallMs;
     private long lastResponseMs;
     private long nextRefreshMs = Long.MIN_VALUE;
@@ -197,8 +200,9 @@ final class ExclusiveReader extends ExclusiveSubscription {
         topology.getShards().stream()
                 .map(shard -> shard.membership().shardId())
                 .filter(shardId -> ShardIds.isDataShard(shardId) && !shardPolls.containsKey(shardId))
-                .forEach(shardId ->
-                        shardPolls.computeIfAbsent(shardId, ShardPoll::new).fetchPages());
+                .map(shardId -> shardPolls.computeIfAbsent(shardId, ShardPoll::new))
+                .toList()
+                .forEach(ShardPoll::fetchPages);
     }
 
     private void stopPolling() {
@@ -238,10 +242,14 @@ final class ExclusiveReader extends ExclusiveSubscription {
         // A cancelled poll leaves the pages for the next one.
         if (messages.isEmpty() || polls.removeFirst().complete(messages)) {
             newPositions.forEach(positions::putLast);
-            while (positions.size() > MAX_POSITION_COUNT) {
+            while (positions.size() > cursors.settings.maxPositionCount()) {
                 positions.pollFirstEntry();
             }
             ready.forEach(ShardPoll::fetchPages);
+            deferredShards.stream()
+                    .filter(shard -> !shard.isRequestOpen)
+                    .findFirst()
+                    .ifPresent(ShardPoll::fetchPages);
         }
         return !ready.isEmpty();
     }
@@ -278,13 +286,20 @@ final class ExclusiveReader extends ExclusiveSubscription {
         Cancellable sendRequest(PollLeases.Kind kind, Consumer<Response> callback) {
             return router.callUntilAvailable(
                     shardId,
-                    new PollLeases(cursors.name, readerId, cursors.selector.patterns(), receipt, kind),
+                    new PollLeases(
+                            cursors.name,
+                            readerId,
+                            cursors.selector.patterns(),
+                            receipt,
+                            kind,
+                            cursors.settings.maxBufferBytes() / Math.max(1, shardPolls.size()),
+                            cursors.settings.token()),
                     callback);
         }
 
         void fetchPages() {
             request.cancel();
-            pages = List.of();
+            setPages(List.of());
             isRequestOpen = true;
             request = sendRequest(PollLeases.Kind.FETCH, this::onFetched);
         }
@@ -307,10 +322,20 @@ final class ExclusiveReader extends ExclusiveSubscription {
         }
 
         void stop() {
+            deferredShards.remove(this);
             request.cancel();
             isRequestOpen = false;
-            pages = List.of();
+            setPages(List.of());
             receipt = 0;
+        }
+
+        private void setPages(List<DataResponse.LeasedPage> newPages) {
+            bufferedBytes += countBytes(newPages) - countBytes(pages);
+            pages = newPages;
+        }
+
+        private static long countBytes(List<DataResponse.LeasedPage> pages) {
+            return pages.stream().mapToLong(page -> page.records().length()).sum();
         }
 
         private void onFetched(Response response) {
@@ -320,8 +345,15 @@ final class ExclusiveReader extends ExclusiveSubscription {
                 reportFailure((Failure) response);
                 return;
             }
+            boolean hasPriority = !deferredShards.isEmpty() && deferredShards.getFirst() == this;
+            if (!leased.pages().isEmpty() && !hasPriority && bufferedBytes > cursors.settings.maxBufferBytes()) {
+                // The next request has the old receipt, so the leader repeats these pages.
+                deferredShards.add(this);
+                return;
+            }
+            deferredShards.remove(this);
             receipt = leased.receipt();
-            pages = leased.pages();
+            setPages(leased.pages());
             cursors.openOffered(leased.unopened(), ExclusiveReader.this::reportFailure, () -> needsOffers = true);
             if (pages.isEmpty()) {
                 fetchPages();

@@ -6,6 +6,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GlobSubscriptionInfo;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.rpc.DeviceAccess;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.ChangeGlobSubscription;
 import io.postrider.protocol.rpc.DirectoryResponse;
@@ -13,6 +14,8 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.DeviceToken;
+import io.postrider.protocol.runtime.Principal;
 import io.postrider.routing.access.Router;
 import java.util.HashSet;
 import java.util.List;
@@ -21,10 +24,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Opens or deletes a sink or an exclusive subscription in the present and the later mailboxes of {@code selector}. */
+/**
+ * Opens or deletes a sink or an exclusive subscription in the present and the later mailboxes of {@code selector}.
+ *
+ * @param token that of the device for which a node acts, or null
+ */
 record GlobSubscriptionCalls(
-        Router router, CallRunner runner, SessionPool sessions, Selector selector, Operation.OpenSubscription opening) {
+        Router router,
+        CallRunner runner,
+        SessionPool sessions,
+        Selector selector,
+        Operation.OpenSubscription opening,
+        @Nullable DeviceToken token) {
 
     /** A refusal by a present mailbox leaves the directory unchanged. The second listing has those that were created meanwhile. */
     void openSubscription(Call<?> call, Runnable onOpened) {
@@ -46,8 +59,8 @@ record GlobSubscriptionCalls(
     }
 
     void deleteSubscription(Call<Void> call) {
-        Operation deletion =
-                new Operation.DeleteSubscription(opening.name(), "", !opening.isExclusive(), opening.isExclusive());
+        Operation deletion = new Operation.DeleteSubscription(
+                opening.name(), opening.owner(), !opening.isExclusive(), opening.isExclusive());
         if (selector.patterns().isEmpty() && !call.getOptions().allowEmpty()) {
             throw new PostriderException(ErrorCode.NO_MATCH, "selector is an empty list");
         }
@@ -121,7 +134,9 @@ record GlobSubscriptionCalls(
 
     private void executeOperation(Call<?> call, List<SelectedMailbox> mailboxes, Operation operation, Runnable onDone) {
         boolean allowsMissingNames = opening.isExclusive() || call.getOptions().allowEmpty();
+        Principal principal = Principal.NODE.resolveDelegate(token);
         List<SelectedMailbox> selected = mailboxes.stream()
+                .filter(mailbox -> DeviceAccess.checkSubscribe(principal, mailbox.name()) == null)
                 .map(mailbox -> mailbox.location() == null
                         ? new SelectedMailbox(mailbox.name(), null, allowsMissingNames)
                         : mailbox)
@@ -141,7 +156,7 @@ record GlobSubscriptionCalls(
             sendChange(
                     call,
                     shardId,
-                    new ChangeGlobSubscription(globs.getFirst(), opening, isRemoval, 0),
+                    new ChangeGlobSubscription(globs.getFirst(), opening, isRemoval, 0, token),
                     requests,
                     () -> changeDirectory(call, globs.subList(1, globs.size()), isRemoval, onChanged));
         }
@@ -161,7 +176,7 @@ record GlobSubscriptionCalls(
                     sendChange(
                             call,
                             shardId,
-                            new ChangeGlobSubscription(change.glob(), opening, change.isRemoval(), ticket),
+                            new ChangeGlobSubscription(change.glob(), opening, change.isRemoval(), ticket, token),
                             requests,
                             onChanged);
                 default -> {

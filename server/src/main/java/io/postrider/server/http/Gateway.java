@@ -5,7 +5,10 @@ import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.calls.ReaderSettings;
 import io.postrider.protocol.client.CallOptions;
+import io.postrider.protocol.client.ExclusiveSubscription;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
@@ -54,6 +57,11 @@ final class Gateway extends ClusterClient {
         String name = getName(parameters, "mailbox");
         Arguments.checkMailboxName(name, validator.getLimits());
         return name;
+    }
+
+    CompletableFuture<ExclusiveSubscription> openReader(
+            Selector selector, String name, ReaderSettings settings, CallOptions options) {
+        return openExclusiveReader(selector, name, null, settings, options);
     }
 
     <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {

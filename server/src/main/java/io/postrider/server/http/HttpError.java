@@ -68,7 +68,7 @@ final class HttpError extends RuntimeException {
             case INVALID_ARGUMENT -> 400;
             case UNAUTHORIZED, VETOED -> 403;
             case MAILBOX_NOT_FOUND, GROUP_NOT_FOUND, SUBSCRIPTION_NOT_FOUND, NO_MATCH -> 404;
-            case GROUP_CONFLICT, GROUP_SUSPENDED, SENDER_FENCED -> 409;
+            case GROUP_CONFLICT, GROUP_SUSPENDED, SENDER_FENCED, LEASE_LOST -> 409;
             case SENDER_EXPIRED -> 410;
             case LIMIT_EXCEEDED -> 413;
             case BACKLOG_FULL -> 429;

@@ -58,6 +58,21 @@ record Parameters(
         return contains(name) ? getText(name) : defaultValue;
     }
 
+    /** Takes a string or an array of strings. */
+    List<String> getTexts(String name) {
+        if (!body.path(name).isArray()) {
+            return List.of(getText(name));
+        }
+        List<String> texts = new ArrayList<>();
+        for (JsonNode item : body.get(name)) {
+            if (!item.isTextual()) {
+                throw createInvalidArgument(name + " must be a string or an array of strings");
+            }
+            texts.add(item.asText());
+        }
+        return texts;
+    }
+
     long getInteger(String name, long minimum, long maximum) {
         String text = getScalar(name);
         try {

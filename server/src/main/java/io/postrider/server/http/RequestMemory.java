@@ -155,7 +155,7 @@ final class RequestMemory {
     }
 
     /** Waits up to {@code timeoutMs} for the memory of a listing of names. */
-    Reply runListing(long timeoutMs, Supplier<Reply> listing) {
+    <T> T runListing(long timeoutMs, Supplier<T> listing) {
         try {
             if (listingBudget.tryAcquire(timeoutMs, TimeUnit.MILLISECONDS)) {
                 try {

@@ -103,6 +103,22 @@ final class Routes {
         addSubscriptionCall(
                 "POST", "/acknowledgements", parameters -> reading.acknowledgeOffset(parameters)::join, "offset");
 
+        ReaderEndpoints readers = new ReaderEndpoints(gateway);
+        addCall("POST", "/v1/readers", Access.DEVICE, List.of("selector", "name"), readers::openReader);
+        addCall("DELETE", "/v1/readers", Access.DEVICE, List.of("readerId"), readers::closeReader);
+        addCall("DELETE", "/v1/readers/subscription", Access.DEVICE, List.of("readerId"), readers::deleteSubscription);
+        addCall(
+                "GET",
+                "/v1/readers/messages",
+                Access.DEVICE,
+                List.of("readerId", "fromIndex", "waitMs"),
+                readers::pollMessages);
+        addBulkCall(
+                "POST",
+                "/v1/readers/acknowledgements",
+                List.of("mailbox", "name", "leaseId", "offset"),
+                items -> startEach(items, readers::acknowledgeOffset));
+
         QueryEndpoints queries = new QueryEndpoints(gateway);
         StatusEndpoint status = new StatusEndpoint(gateway);
         addCall("GET", "/v1/briefcase", Access.OPERATOR, List.of("mailbox", "group"), queries::getBriefcase);

@@ -130,23 +130,35 @@ final class SubscriptionEndpoints {
 
     private static Page convertPage(Polled polled, RequestMemory memory) {
         DataResponse.Page page = polled.page();
-        List<JsonMessage> messages = new ArrayList<>();
-        long jsonBytes = 0;
+        List<Message> messages = new ArrayList<>();
         for (ByteReader reader = new ByteReader(page.records()); reader.hasRemaining(); ) {
-            Message message = Message.readRecord(reader.readLong(), reader);
-            byte[] body = jsonBytes < PAGE_JSON_BYTES ? convertBody(message, memory, messages.isEmpty()) : null;
+            messages.add(Message.readRecord(reader.readLong(), reader));
+        }
+        List<JsonMessage> converted = convertMessages(messages, memory);
+        long nextOffset = converted.size() < messages.size()
+                ? messages.get(converted.size()).offset()
+                : page.nextOffset();
+        return new Page(converted, nextOffset, polled.locationUpdate());
+    }
+
+    /** Returns the prefix of {@code messages} that fits a response. */
+    static List<JsonMessage> convertMessages(List<Message> messages, RequestMemory memory) {
+        List<JsonMessage> converted = new ArrayList<>();
+        long jsonBytes = 0;
+        for (Message message : messages) {
+            byte[] body = jsonBytes < PAGE_JSON_BYTES ? convertBody(message, memory, converted.isEmpty()) : null;
             if (body == null) {
-                return new Page(messages, message.offset(), polled.locationUpdate());
+                break;
             }
             jsonBytes += body.length;
-            messages.add(new JsonMessage(
+            converted.add(new JsonMessage(
                     message.offset(),
                     message.sender(),
                     message.sequence(),
                     message.acceptedAtMs(),
                     new String(body, StandardCharsets.UTF_8)));
         }
-        return new Page(messages, page.nextOffset(), polled.locationUpdate());
+        return converted;
     }
 
     /** One body must not keep a reader from the others. Returns null if the page must end before a body for which the heap has no space. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.postrider.client.PostriderClient;
+import io.postrider.client.TokenSpec;
 import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
@@ -61,6 +62,57 @@ class HttpApiTest {
                 .isEmpty();
         callAsDevice("DELETE /v1/subscriptions" + key, "");
         assertError(callAsDevice("GET /v1/subscriptions/messages" + key, ""), 404, "SUBSCRIPTION_NOT_FOUND");
+    }
+
+    @Test
+    void exclusiveReaderRepeatsALostPageAndStaysWithinItsToken() throws Exception {
+        String token = cluster.client
+                .getTokens()
+                .issueTokens(List.of(new TokenSpec("http-reader", List.of(), List.of("http/leased/a*"))))
+                .join()
+                .getFirst()
+                .secret();
+        List.of("a0", "b0")
+                .forEach(name ->
+                        cluster.client.createMailbox("http/leased/" + name).join());
+        assertError(
+                cluster.sendRequest(0, token, "POST /v1/readers?selector=http/leased/b0&name=w", ""),
+                403,
+                "UNAUTHORIZED");
+        String readerId = cluster.sendRequest(0, token, "POST /v1/readers?selector=http/leased/*&name=w", "")
+                .readField("/readerId")
+                .asText();
+        List.of("a1", "b1")
+                .forEach(name ->
+                        cluster.client.createMailbox("http/leased/" + name).join());
+        assertThat(cluster.client.listMailboxes(Selector.of("http/leased/*")).join())
+                .extracting(mailbox -> mailbox.description().subscriptions().size())
+                .containsExactly(1, 1, 0, 0);
+        sendBodies(0, openChannel("http/leased/a1").readField("/channel").asText(), 1, "7");
+
+        String poll = "GET /v1/readers/messages?readerId=" + readerId + "&fromIndex=";
+        Result page = cluster.sendRequest(0, token, poll + "0&waitMs=20000", "");
+        assertThat(page.readField("/messages").findValuesAsText("body")).containsExactly("7");
+        assertThat(cluster.sendRequest(0, token, poll + "0", "").text()).isEqualTo(page.text());
+        assertThat(cluster.sendRequest(0, token, poll + "1", "").text()).isEqualTo("{\"messages\":[],\"nextIndex\":1}");
+        assertError(cluster.sendRequest(0, token, poll + "5", ""), 400, "fromIndex is 5");
+        assertError(cluster.sendRequest(1, token, poll + "1", ""), 404, "SUBSCRIPTION_NOT_FOUND");
+        assertError(cluster.sendRequest(0, cluster.file.token(), poll + "1", ""), 404, "SUBSCRIPTION_NOT_FOUND");
+
+        String acknowledgement = "POST /v1/readers/acknowledgements?mailbox=http/leased/a1&name=w&offset="
+                + page.readField("/messages/0/offset") + "&leaseId=";
+        String leaseId = page.readField("/messages/0/leaseId").asText();
+        assertError(cluster.sendRequest(1, token, acknowledgement + "1", ""), 409, "LEASE_LOST");
+        assertError(callAsDevice(acknowledgement + leaseId, ""), 403, "belongs to 'http-reader'");
+        assertThat(cluster.sendRequest(1, token, acknowledgement + leaseId, "").status())
+                .isEqualTo(200);
+        assertThat(cluster.sendRequest(0, token, "DELETE /v1/readers/subscription?readerId=" + readerId, "")
+                        .status())
+                .isEqualTo(200);
+        assertThat(cluster.client.listGlobSubscriptions().join())
+                .noneMatch(info -> info.owner().equals("http-reader"));
+        assertThat(cluster.client.listMailboxes(Selector.of("http/leased/*")).join())
+                .allMatch(mailbox -> mailbox.description().subscriptions().isEmpty());
     }
 
     @Test
@@ -267,6 +319,11 @@ class HttpApiTest {
         "GET /v1/mailbox, MONITOR",
         "GET /v1/mailboxes, MONITOR",
         "GET /v1/status, MONITOR",
+        "POST /v1/readers, DEVICE",
+        "DELETE /v1/readers, DEVICE",
+        "DELETE /v1/readers/subscription, DEVICE",
+        "GET /v1/readers/messages, DEVICE",
+        "POST /v1/readers/acknowledgements, DEVICE",
         "GET /metrics, MONITOR"
     })
     void endpointIsDocumentedAndNeedsItsToken(String requestLine, String role) throws Exception {

@@ -8,6 +8,7 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.Target;
 import io.postrider.server.local.LocalNode;
 import java.io.BufferedReader;
@@ -32,6 +33,10 @@ class PythonClientTest {
     @Test
     void packageTestsPass() throws Exception {
         createMailboxes("python/values", "python/reboot", "python/mixed");
+        cluster.client
+                .setMailboxTemplate(
+                        new MailboxTemplate(new MailboxSpec("python/exclusive/*", Target.ANY, List.of(), null), false))
+                .join();
         String watchdog = """
                 { onMessage(message, ctx) { ctx.setTimer('silence', 1000); ctx.briefcase.body = message.body; },
                   onTimer(name, ctx) { ctx.send('python/alarms', ctx.briefcase.body); } }""";

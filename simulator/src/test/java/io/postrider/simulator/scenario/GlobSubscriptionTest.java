@@ -132,13 +132,13 @@ class GlobSubscriptionTest {
         scenario.assertFailure(device.createSink(RIGS, "pager", SPARE), ErrorCode.UNAUTHORIZED, "");
         var disguised = new Operation.OpenSubscription("pager", false, "operator", "", false, SPARE, true);
         assertThat(callDirectory(
-                        Role.DEVICE, "rig/1", new ChangeGlobSubscription("*", disguised, false, Long.MAX_VALUE)))
+                        Role.DEVICE, "rig/1", new ChangeGlobSubscription("*", disguised, false, Long.MAX_VALUE, null)))
                 .isInstanceOf(Failure.class);
         cluster.await(device.openExclusiveSubscription(RIGS, "pager"));
         cluster.await(scenario.operator.createSink(RIGS, "pager", PAGER));
         cluster.await(scenario.operator.openExclusiveSubscription(RIGS, "workers"));
         var removal = new Operation.OpenSubscription("workers", false, "operator", "", false, null, true);
-        callDirectory(Role.DEVICE, "rig/1", new ChangeGlobSubscription("*", removal, true, Long.MAX_VALUE));
+        callDirectory(Role.DEVICE, "rig/1", new ChangeGlobSubscription("*", removal, true, Long.MAX_VALUE, null));
 
         assertThat(createAndListSubscriptions("rig/1"))
                 .extracting(Subscription::webhook)

@@ -30,6 +30,7 @@ final class LeaseReader {
     static final Comparator<LeaseReader> LOAD_ORDER =
             Comparator.comparingInt(LeaseReader::getCursorCount).thenComparingLong(reader -> reader.lastGrantNumber);
 
+    private static final int MIN_RESPONSE_BYTES = 1024;
     private static final int MAX_RESPONSE_BYTES = 256 << 10;
     private static final int MAX_OFFER_COUNT = 1024;
     private static final int READER_BYTES = 1024;
@@ -51,6 +52,7 @@ final class LeaseReader {
     private final LongLinkedOpenHashSet unopenedIds = new LongLinkedOpenHashSet();
     private final DeferredTask advancement;
     private long receipt;
+    private int maxResponseBytes;
     private long lastRenewalMs;
     private @Nullable Poll poll;
 
@@ -111,6 +113,7 @@ final class LeaseReader {
         }
         endPoll();
         poll = new Poll(responder);
+        maxResponseBytes = Math.clamp(request.maxBytes(), MIN_RESPONSE_BYTES, MAX_RESPONSE_BYTES);
         advancement.request();
         if (request.receipt() == receipt) {
             return false;
@@ -193,8 +196,7 @@ final class LeaseReader {
     private List<DataResponse.LeasedPage> takePages() {
         List<DataResponse.LeasedPage> pages = new ArrayList<>();
         int remainingBytes = leadership.growth.budget.limitPageBytes(Math.min(
-                MAX_RESPONSE_BYTES,
-                leadership.context.settings().subscriptions().maxCreditBytes()));
+                maxResponseBytes, leadership.context.settings().subscriptions().maxCreditBytes()));
         for (int count = queue.size(); count > 0 && remainingBytes > 0; count--) {
             LeasedCursor cursor = queue.removeFirst();
             if (cursor.isGranting) {

@@ -1,0 +1,15 @@
+package io.postrider.protocol.calls;
+
+import io.postrider.protocol.runtime.DeviceToken;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For whom an exclusive reader acts, and how much heap it may take.
+ *
+ * @param token that of the device for which a node reads, or null
+ * @param maxBufferBytes for the pages of all shards. One message may exceed it.
+ * @param maxPositionCount the mailboxes whose last returned offset it remembers. Forgetting one can only repeat unacknowledged messages.
+ */
+public record ReaderSettings(@Nullable DeviceToken token, int maxBufferBytes, int maxPositionCount) {
+    static final ReaderSettings DEFAULT = new ReaderSettings(null, 64 << 20, 200_000);
+}
