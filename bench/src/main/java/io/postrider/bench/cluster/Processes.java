@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 
 /** Measurements and settings of Linux processes. */
 public final class Processes {
+    private static final int MAX_AFFINITY_ATTEMPTS = 5;
+
     private Processes() {}
 
     /** Returns user plus system time, or 0 for a process that has exited. */
@@ -49,13 +51,18 @@ public final class Processes {
 
     /** Restricts all present and future threads of this process to {@code cpus}. */
     public static void setOwnCpus(String cpus) {
-        runCommand(
-                "taskset",
-                "-a",
-                "-c",
-                "-p",
-                cpus,
-                String.valueOf(ProcessHandle.current().pid()));
+        String pid = String.valueOf(ProcessHandle.current().pid());
+        for (int attempt = 1; ; attempt++) {
+            try {
+                runCommand("taskset", "-a", "-c", "-p", cpus, pid);
+                return;
+            } catch (RuntimeException exception) {
+                // The command fails if a thread ends after it has listed them.
+                if (attempt == MAX_AFFINITY_ATTEMPTS) {
+                    throw exception;
+                }
+            }
+        }
     }
 
     /** Returns the CPUs in a list such as {@code 0-3,8}. */
