@@ -518,7 +518,7 @@ interface Message {
   /** The position in the mailbox's order. Offsets increase, with gaps. */
   offset: number;
   acceptedAtMs: number;
-  /** In a handler, the time that the sender has supplied, if any. */
+  /** In a handler, the time that the sender has supplied, or the send time of a message that its mailbox has not awaited. */
   sentAtMs?: number;
 }
 
@@ -603,6 +603,8 @@ interface Sender {
   trySend(mailbox: string, body: unknown, options?: SendOptions): boolean;
   /** Declares that no further message to the mailbox has an earlier `sentAtMs`, so that its timers can expire up to then. */
   promiseTime(mailbox: string, untilMs: number): void;
+  /** Declares that the device continues with the named sender `successor`, which the mailbox's timers then await. */
+  handOver(mailbox: string, successor: string): void;
   /** Waits until all messages are acknowledged. */
   flush(options?: CallOptions): void;
   /** Returns the last sequence number that the mailbox has saved, or 0. */

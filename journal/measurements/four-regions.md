@@ -48,6 +48,6 @@ Every listed rig had a device that relocated during a partition, and could not o
 
 - **Directory shards lay inside one region**, two of them in D. In the first run, 8 of the 20 relocations were between regions that stayed connected. Each directory shard now spans three regions, and in the last run all 20 crossed the cut.
 - **A mailbox cannot know of a channel that is not open.** Its old channel is idle and promises so. Waiting for every unreachable site would let one lost site stop all timers. The manual lists this alarm, which has no mark, and tells a
-  device to flush on its new client first. The campaign's devices do not. `--open-all-channels` avoids the case, and is therefore an easier load.
+  device to flush on its new client first. The campaign's devices do not. `--open-all-channels` avoids the case, and is therefore an easier load. [A hand-over](../design/hand-over.md) has since replaced both.
 
 A script that should have counted these alarms and read their marks timed out.

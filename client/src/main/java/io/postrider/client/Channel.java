@@ -118,6 +118,10 @@ public final class Channel {
         call.setStep(openChannel().promiseTime(untilMs, kind, call::finish));
     }
 
+    void handOver(Call<Void> call, String successor) {
+        openChannel().handOver(successor, call::finish);
+    }
+
     long getReleasedBytes() {
         return releasedBytes;
     }
@@ -170,7 +174,11 @@ public final class Channel {
      */
     boolean releaseIfIdle() {
         boolean wasIdle = idle;
-        idle = !tracked && waiters == null && failure == null && listener == null;
+        idle = !tracked
+                && waiters == null
+                && failure == null
+                && listener == null
+                && (channel == null || !channel.hasUnsavedHandOver());
         if (!wasIdle || !idle) {
             return false;
         }

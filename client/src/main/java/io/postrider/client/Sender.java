@@ -131,6 +131,25 @@ public final class Sender {
         });
     }
 
+    /**
+     * Declares that a device continues with the named sender {@code successor}, which may be at another site or a later instance of this
+     * one. The timers of {@code mailbox} await that sender from now on, for up to their {@code maxLagMs}, also if a partition keeps it from
+     * opening its channel. After a timeout the declaration is still retried, until this sender is closed.
+     */
+    public CompletableFuture<Void> handOver(String mailbox, String successor) {
+        Objects.requireNonNull(successor, "successor");
+        return runReportingCall("handOver", options, (call, result) -> {
+            checkOpen();
+            Channel channel = getChannel(mailbox);
+            queue.drainSegments();
+            if (channel.getFailure() == null) {
+                channel.handOver(call, successor);
+            } else {
+                reportFailures(call, result, List.of(channel));
+            }
+        });
+    }
+
     /** Opens channels in bulk, so that their first messages do not wait for it. */
     public CompletableFuture<Void> openChannels(Collection<String> mailboxes) {
         List<String> names = List.copyOf(mailboxes);

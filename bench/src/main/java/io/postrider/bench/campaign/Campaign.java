@@ -29,6 +29,7 @@ public final class Campaign implements AutoCloseable {
     private final RandomMoves randomMoves;
     private final MailboxLoad<DeviceChannel> load;
     private final MoveDriver moveDriver;
+    private final HandOverDriver handOvers;
     private final LiveAttacher attacher;
     private long lastSendMicros;
     private long maxLatencyMicros;
@@ -43,6 +44,7 @@ public final class Campaign implements AutoCloseable {
         reader = new BriefcaseReader(context.client(), plan.layout()::getMailbox, context.gate());
         SplittableRandom random = new SplittableRandom(~plan.seed() + sites.first());
         moveDriver = new MoveDriver(load);
+        handOvers = new HandOverDriver(load, workload);
         randomMoves = new RandomMoves(load, plan.movesPerMinute(), random.split());
         attacher = new LiveAttacher(load, plan.attachment(), random.split());
     }
@@ -67,6 +69,7 @@ public final class Campaign implements AutoCloseable {
         RunningPhase running = load.getGenerator().startPhase(phase, observer);
         LoadResult result;
         try (BackgroundTask _ = BackgroundTask.start("moves", gate, task -> runMoves(running, observer, task));
+                BackgroundTask _ = BackgroundTask.start("hand-overs", gate, task -> handOvers.runCalls(running, task));
                 BackgroundTask attachments =
                         BackgroundTask.start("attachments", gate, task -> attacher.runAttachments(running, task))) {
             activity.accept(running);

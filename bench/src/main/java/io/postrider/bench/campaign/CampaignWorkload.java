@@ -45,8 +45,10 @@ final class CampaignWorkload implements Workload<DeviceChannel> {
     }
 
     @Override
-    public boolean opensAllChannels() {
-        return plan.lab().opensAllChannels();
+    public boolean isSuccessor(DeviceSpec device) {
+        return plan.lab().hasHandOvers()
+                && device.activity().sendsHeartbeats()
+                && device.activity().startOffset() > 0;
     }
 
     @Override

@@ -11,7 +11,7 @@ import io.postrider.bench.load.RunClock;
  * @param runSeconds the length of the only phase, over which relocations and silences are planned
  * @param hotCount the number of mailboxes, from index 0, that each get {@code hotShare} of the traffic from {@code hotSenderCount} devices
  * @param retentionSeconds the time for which the rigs keep their history, or 0 for no retention
- * @param opensAllChannels whether the channel at a device's later site opens during the set-up, instead of with its first message
+ * @param hasHandOvers whether a device with heartbeats declares each of its relocations when it leaves
  */
 public record LabSettings(
         boolean fullDigest,
@@ -22,7 +22,7 @@ public record LabSettings(
         double hotShare,
         int hotSenderCount,
         int retentionSeconds,
-        boolean opensAllChannels) {
+        boolean hasHandOvers) {
     public static final LabSettings NONE = new LabSettings(false, 0, false, 0, 0, 0, 0, 0, false);
     public static final LabSettings FULL_DIGEST_ONLY = new LabSettings(true, 0, false, 0, 0, 0, 0, 0, false);
 

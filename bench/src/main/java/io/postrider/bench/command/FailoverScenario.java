@@ -134,9 +134,10 @@ final class FailoverScenario extends Scenario {
         }
     }
 
-    /** Devices fall silent before and during the fault. An attachment to a site without a quorum would time out. */
+    /** Devices fall silent before and during the fault, and relocate across a cut. An attachment to a site without a quorum would time out. */
     private CampaignPlan createPlan(BenchCluster cluster, LoadPhase phase, MachineFaults.Kind kind) {
         int runSeconds = phase.getWarmUpSeconds() + (int) (BASELINE_MICROS / RunClock.SECOND) + getFaultSeconds(kind);
+        boolean relocates = kind == MachineFaults.Kind.REGION_CUT;
         return new CampaignPlan(
                 createCampaignLayout(cluster, getMailboxCount()),
                 seed,
@@ -145,7 +146,7 @@ final class FailoverScenario extends Scenario {
                 getMovesPerMinute(),
                 kind.affectsSite() ? CampaignPlan.Attachment.NONE : CampaignPlan.Attachment.SAME_CODE,
                 ZipfTraffic.MAX_SHARE,
-                new LabSettings(true, watchdogSeconds * 1000, false, runSeconds, 0, 0, 0, 0, false));
+                new LabSettings(true, watchdogSeconds * 1000, relocates, runSeconds, 0, 0, 0, 0, true));
     }
 
     private void measureFault(

@@ -68,10 +68,9 @@ final class LabOptions {
     Integer retentionSeconds;
 
     @Option(
-            names = "--open-all-channels",
-            description =
-                    "Open the channels of relocated devices during the set-up. Otherwise one that relocates across a partition raises an alarm.")
-    boolean opensAllChannels;
+            names = "--no-hand-over",
+            description = "Devices relocate without a hand-over, so one that crosses a partition raises an alarm.")
+    boolean skipsHandOvers;
 
     @Option(
             names = "--replay-at",
@@ -120,6 +119,6 @@ final class LabOptions {
                 (double) rate / phase.rate(),
                 hotSenderCount,
                 hasRetention ? Objects.requireNonNullElse(retentionSeconds, DEFAULT_RETENTION_SECONDS) : 0,
-                opensAllChannels);
+                !skipsHandOvers);
     }
 }

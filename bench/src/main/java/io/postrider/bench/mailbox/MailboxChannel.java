@@ -4,6 +4,7 @@ import io.postrider.bench.load.LoadChannel;
 import io.postrider.bench.load.OutputRequest;
 import io.postrider.client.AcknowledgementListener;
 import io.postrider.client.Channel;
+import io.postrider.client.Sender;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.value.ValueWriter;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A load channel that sends through a Postrider client. Subclasses encode the bodies. */
 public abstract class MailboxChannel extends LoadChannel implements AcknowledgementListener {
+    private final Sender sender;
     private final Channel handle;
     private final ValueWriter writer;
     private long sentBytes;
@@ -25,6 +27,7 @@ public abstract class MailboxChannel extends LoadChannel implements Acknowledgem
             int device,
             int mailboxIndex,
             DeviceSpec spec,
+            Sender sender,
             Channel handle,
             ValueWriter writer,
             SplittableRandom random) {}
@@ -33,12 +36,21 @@ public abstract class MailboxChannel extends LoadChannel implements Acknowledgem
 
     protected MailboxChannel(Context context) {
         super(context.device(), context.mailboxIndex(), context.spec().activity());
+        sender = context.sender();
         handle = context.handle();
         writer = context.writer();
     }
 
     /** Writes the body of the message numbered {@link #getSequence}. */
     protected abstract void writeBody(ValueWriter body, long intendedMicros, OutputRequest output);
+
+    public final Sender getSender() {
+        return sender;
+    }
+
+    public final String getMailbox() {
+        return handle.getMailbox();
+    }
 
     /** Returns the size of all bodies so far. Other threads may call this only between phases. */
     public final long getSentBytes() {

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The client of one sender thread. It has one sender per site and slot, so that each device has its own channel. */
 final class SenderPool implements AutoCloseable {
@@ -23,7 +24,7 @@ final class SenderPool implements AutoCloseable {
     private final ValueWriter writer = new ValueWriter();
     private final Map<Key, Entry> entries = new HashMap<>();
 
-    private record Key(int siteIndex, int slot) {}
+    private record Key(int siteIndex, int slot, @Nullable String name) {}
 
     private record Entry(Sender sender, List<String> initialMailboxes) {}
 
@@ -34,12 +35,19 @@ final class SenderPool implements AutoCloseable {
     }
 
     <C extends MailboxChannel> C createChannel(int mailboxIndex, DeviceSpec device, Workload<C> workload) {
-        Entry entry = entries.computeIfAbsent(new Key(device.siteIndex(), device.slot()), this::openSender);
+        String name = workload.isSuccessor(device) ? device.getSenderName() : null;
+        Entry entry = entries.computeIfAbsent(new Key(device.siteIndex(), device.slot(), name), this::openSender);
         Channel handle = entry.sender().getChannel(layout.getStagePrefix(0) + mailboxIndex);
         C channel = workload.createChannel(new MailboxChannel.Context(
-                layout.getDevice(mailboxIndex, device.slot()), mailboxIndex, device, handle, writer, random));
+                layout.getDevice(mailboxIndex, device.slot()),
+                mailboxIndex,
+                device,
+                entry.sender(),
+                handle,
+                writer,
+                random));
         handle.setListener(channel);
-        if (device.activity().startOffset() == 0 || workload.opensAllChannels()) {
+        if (device.activity().startOffset() == 0) {
             entry.initialMailboxes().add(handle.getMailbox());
         }
         return channel;
@@ -61,6 +69,10 @@ final class SenderPool implements AutoCloseable {
     private Entry openSender(Key key) {
         String site = Objects.requireNonNullElse(
                 layout.getLocation(key.siteIndex(), 0).site(), "");
-        return new Entry(client.openSender(SenderOptions.DEFAULT.withSite(site)).join(), new ArrayList<>());
+        SenderOptions options = SenderOptions.DEFAULT.withSite(site);
+        return new Entry(
+                client.openSender(key.name() == null ? options : options.withName(key.name()))
+                        .join(),
+                new ArrayList<>());
     }
 }

@@ -25,8 +25,8 @@ public interface Workload<C extends MailboxChannel> {
         return 0;
     }
 
-    /** Returns false if the channel of a device that starts later opens under load, with its first message. */
-    default boolean opensAllChannels() {
+    /** Returns whether an earlier device hands over to {@code device}, whose sender therefore has a name. */
+    default boolean isSuccessor(DeviceSpec device) {
         return false;
     }
 

@@ -68,6 +68,10 @@ final class SenderFunctions {
                 2,
                 call -> call.awaitResult(
                         sender.promiseTime(call.getName(0, "mailbox"), readTimeMs(call.getValue(1), "untilMs"))));
+        methods.defineProcedure(
+                "handOver",
+                2,
+                call -> call.awaitResult(sender.handOver(call.getName(0, "mailbox"), call.getName(1, "successor"))));
         methods.defineFunction(
                 "getLastSequence", 1, call -> call.awaitResult(sender.getLastSequence(call.getName(0, "mailbox"))));
         methods.defineProcedure("flush", 1, call -> awaitFlush(call, sender::flush, sender::flush));

@@ -36,6 +36,7 @@ class ScenarioTest {
                 "large-briefcases",
                 "senders",
                 "supplied-times",
+                "hand-over",
                 "subscriptions",
                 "exclusive"
             })

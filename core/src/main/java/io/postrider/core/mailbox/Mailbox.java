@@ -10,6 +10,7 @@ import io.postrider.core.shard.operation.state.RequestLog;
 import io.postrider.core.shard.outbox.state.Route;
 import io.postrider.core.shard.subscription.state.ReaderOffsets;
 import io.postrider.core.shard.subscription.state.Subscription;
+import io.postrider.core.shard.timer.state.HandOver;
 import io.postrider.core.shard.timer.state.Stage;
 import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.core.shard.timer.state.TimerHold;
@@ -22,6 +23,7 @@ import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.Operation;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +121,8 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
 
     public @Nullable Outbox outbox;
 
+    private List<HandOver> handOvers = List.of();
+
     public Mailbox(long id, String name, MessageStore store) {
         super(id, store);
         this.name = name;
@@ -167,6 +171,21 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     /** Returns the mark of a timer that is due at {@code dueMs}, and that a blocked sender might have reset. */
     public int getBlockMark(long dueMs) {
         return dueMs < blockedUntilMs ? TimeFlags.createMark(Uncertainty.BLOCKED_CLIENT) : TimeFlags.NO_MARK;
+    }
+
+    public List<HandOver> getHandOvers() {
+        return handOvers;
+    }
+
+    public void setHandOvers(List<HandOver> value) {
+        inputCount += value.size() - handOvers.size();
+        handOvers = List.copyOf(value);
+    }
+
+    public void removeHandOvers(Predicate<HandOver> condition) {
+        if (!handOvers.isEmpty()) {
+            setHandOvers(handOvers.stream().filter(condition.negate()).toList());
+        }
     }
 
     public void stageEvent(StagedEvent event) {
@@ -492,6 +511,7 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
             }
         }
         requests.sweep(maxIdleMinutes);
+        removeHandOvers(handOver -> lastEventTimeMs - handOver.savedAtMs() > TimeUnit.MINUTES.toMillis(maxIdleMinutes));
         removeEffectDetaches(detach -> detach.isFinished(this));
         if (diagnostics != null) {
             diagnostics.expireLogLines(timeMs);

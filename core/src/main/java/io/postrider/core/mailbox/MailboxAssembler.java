@@ -135,6 +135,7 @@ public final class MailboxAssembler {
         mailbox.blockedUntilMs = times.blockedUntilMs();
         mailbox.hasHadSuppliedTimes = times.hasHadSuppliedTimes();
         mailbox.provisionalSinceMs = times.provisionalSinceMs();
+        mailbox.setHandOvers(times.handOvers());
     }
 
     private Group restoreGroup(Mailbox mailbox, MailboxPart.GroupImage image) {

@@ -36,7 +36,9 @@ public abstract class MailboxClock extends MailboxExecution {
     public @Nullable RetainedHistory history;
 
     boolean hasTimerHandler;
-    int openChannelCount;
+
+    /** Its open channels and its hand-overs. */
+    int inputCount;
 
     MailboxClock(MessageStore store) {
         super(store);
@@ -58,7 +60,7 @@ public abstract class MailboxClock extends MailboxExecution {
     }
 
     public final boolean hasOneInput() {
-        return openChannelCount == 1 && stage == null;
+        return inputCount == 1 && stage == null;
     }
 
     public final boolean feedsTimers() {
@@ -67,6 +69,6 @@ public abstract class MailboxClock extends MailboxExecution {
 
     /** Returns whether it sorts the messages of several inputs by their event times. */
     public final boolean isMerging() {
-        return stage != null || (openChannelCount > 1 && affectsTimers());
+        return stage != null || (inputCount > 1 && affectsTimers());
     }
 }

@@ -10,6 +10,7 @@ import io.postrider.core.shard.outbox.state.OutboxEntry;
 import io.postrider.core.shard.outbox.state.Route;
 import io.postrider.core.shard.replay.state.Replay;
 import io.postrider.core.shard.subscription.state.Subscription;
+import io.postrider.core.shard.timer.state.HandOver;
 import io.postrider.core.shard.timer.state.RunTime;
 import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.core.shard.timer.state.Timer;
@@ -135,8 +136,9 @@ public sealed interface MailboxPart {
             int releaseMark,
             long blockedUntilMs,
             boolean hasHadSuppliedTimes,
-            long provisionalSinceMs) {
-        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false, 0);
+            long provisionalSinceMs,
+            List<HandOver> handOvers) {
+        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false, 0, List.of());
     }
 
     @Tag(190)

@@ -292,7 +292,8 @@ public final class MailboxWriter {
                 mailbox.releaseMark,
                 mailbox.blockedUntilMs,
                 mailbox.hasHadSuppliedTimes,
-                mailbox.provisionalSinceMs);
+                mailbox.provisionalSinceMs,
+                mailbox.getHandOvers());
         return times.equals(MailboxPart.Times.NONE) ? null : times;
     }
 

@@ -6,6 +6,7 @@ import io.postrider.core.shard.history.state.ShardHistory;
 import io.postrider.core.shard.move.state.Departure;
 import io.postrider.core.shard.outbox.state.ChannelClosure;
 import io.postrider.core.shard.outbox.state.Silence;
+import io.postrider.core.shard.timer.state.HandOver;
 import io.postrider.core.shard.timer.state.RunTime;
 import io.postrider.core.shard.timer.state.SenderClock;
 import io.postrider.core.shard.timer.state.TimerChange;
@@ -225,6 +226,10 @@ public sealed interface Command {
     /** Records that no input's clock leads the mailbox's, so a lead of the wall clock is no time for which that clock has stood still. */
     @Tag(192)
     record ConfirmClock(long mailboxId) implements Command {}
+
+    /** Records that the successor of {@code handOver} is an ordinary input now. */
+    @Tag(193)
+    record EndHandOver(long mailboxId, HandOver handOver) implements Command {}
 
     /** Has no effect beyond the clock of its entry. */
     @Tag(41)

@@ -24,6 +24,7 @@ public interface HandlerMessage {
 
     long getAcceptedAtMs();
 
-    /** Returns the time that the sender has supplied, in milliseconds since the Unix epoch, or 0. */
+    /** Returns the time that the sender has supplied, or the send time of a message that its mailbox has not awaited. It is in milliseconds
+     * since the Unix epoch, and 0 for all other messages. */
     long getSentAtMs();
 }

@@ -36,6 +36,8 @@ public final class DeviceAccess {
                 new Operation.CloseChannel(channelId, resolve.apply(owner));
             case Operation.PromiseTime(int channelId, String owner, long untilMs, Operation.PromiseTime.Kind kind) ->
                 new Operation.PromiseTime(channelId, resolve.apply(owner), untilMs, kind);
+            case Operation.HandOver(int channelId, String owner, String successor, long stampMs) ->
+                new Operation.HandOver(channelId, resolve.apply(owner), successor, stampMs);
             case Operation.OpenSubscription open ->
                 new Operation.OpenSubscription(
                         open.name(),
@@ -61,6 +63,7 @@ public final class DeviceAccess {
                     Operation.GetChannel _,
                     Operation.CloseChannel _,
                     Operation.PromiseTime _,
+                    Operation.HandOver _,
                     Operation.AwaitOutputs _ -> checkSend(principal, mailbox);
             default -> checkSubscribe(principal, mailbox);
         };

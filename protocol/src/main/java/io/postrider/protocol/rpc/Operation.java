@@ -92,6 +92,10 @@ public sealed interface Operation {
         }
     }
 
+    /** Makes timers await the named sender {@code successor}, with which a device of the channel continues from the stamp {@code stampMs}. */
+    @Tag(242)
+    record HandOver(int channelId, String owner, String successor, long stampMs) implements Operation {}
+
     @Tag(2)
     record CloseChannel(int channelId, String owner) implements Operation {
         public CloseChannel(int channelId) {

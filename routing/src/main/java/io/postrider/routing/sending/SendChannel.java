@@ -20,9 +20,12 @@ import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.MailboxTracker;
 import io.postrider.routing.OperationCall;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +95,9 @@ public final class SendChannel extends MailboxTracker
 
     /** {@code sequence} counts from 1 until the channel is open. */
     private record PendingBlock(long sequence, long blockedMs) {}
+
+    /** The hand-overs that the mailbox has not saved yet, oldest first. */
+    private @Nullable List<HandOverCall> handOvers;
 
     /** Whether the current attempt has had an acknowledgement, which shows that the mailbox was on its shard. */
     private boolean isSettled;
@@ -236,6 +242,44 @@ public final class SendChannel extends MailboxTracker
                 (_, result) -> callback.accept(result instanceof Failure failure ? failure : null));
     }
 
+    /** Makes the mailbox's timers await the named sender {@code successor} from now on. It is retried like a message. */
+    public void handOver(String successor, Consumer<@Nullable Failure> callback) {
+        HandOverCall call = new HandOverCall(
+                context.loop, this, successor, context.clock.issueTime(context.loop.getMonotonicMs()), callback);
+        if (closed) {
+            call.failCall(createHandOverFailure());
+            return;
+        }
+        handOvers = handOvers == null ? new ArrayList<>(1) : handOvers;
+        handOvers.add(call);
+        updateDelay();
+        if (opened) {
+            call.sendRequest();
+        }
+    }
+
+    public boolean hasUnsavedHandOver() {
+        return handOvers != null;
+    }
+
+    void removeHandOver(HandOverCall call) {
+        if (handOvers != null && handOvers.remove(call) && handOvers.isEmpty()) {
+            handOvers = null;
+            updateDelay();
+        }
+    }
+
+    private void failHandOvers(Supplier<Failure> failure) {
+        if (handOvers != null) {
+            handOvers.forEach(call -> call.failCall(failure.get()));
+            handOvers = null;
+        }
+    }
+
+    private Failure createHandOverFailure() {
+        return createFailure(ErrorCode.SENDER_EXPIRED, "has not confirmed the hand-over, and the channel has ended");
+    }
+
     private void onMessageAdded(int previousBytes) {
         if (queuedShardId == NOT_QUEUED) {
             enqueueIfReady();
@@ -276,20 +320,20 @@ public final class SendChannel extends MailboxTracker
     /** Must follow each change of the buffer, the queue or the attempt. */
     private void updateDelay() {
         boolean wasDelayed = isDelayed;
-        isDelayed = isStamping
-                && remoteClock == null
-                && !buffer.isEmpty()
+        boolean hasDelayedMessage = !buffer.isEmpty()
                 && (!isSettled || (queuedShardId == NOT_QUEUED && buffer.getSentCount() < buffer.getMessageCount()));
+        isDelayed = isStamping && remoteClock == null && (hasDelayedMessage || handOvers != null);
         if (isDelayed != wasDelayed) {
             context.delayedChannels.updateChannel(this, isDelayed);
         }
     }
 
-    /** Returns the lower of {@code promiseMs} and the stamp of the first unacknowledged message. */
+    /** Returns the lower of {@code promiseMs} and the stamp of the first unacknowledged message or hand-over. */
     long limitPromise(long promiseMs) {
+        long limitMs = handOvers == null ? promiseMs : Math.min(promiseMs, handOvers.getFirst().stampMs);
         return buffer.isEmpty()
-                ? promiseMs
-                : Math.min(promiseMs, isStamping ? context.clock.expandStamp(buffer.getFirstStamp()) : arrivalMs);
+                ? limitMs
+                : Math.min(limitMs, isStamping ? context.clock.expandStamp(buffer.getFirstStamp()) : arrivalMs);
     }
 
     /** Answers the shard {@code askingShardId}, whose stream's promises cover this channel from now on. {@code presentMs} is the client's time. */
@@ -299,7 +343,7 @@ public final class SendChannel extends MailboxTracker
             unsettledSequence = acknowledgedSequence + buffer.getSentCount();
             updateDelay();
         }
-        if (buffer.isEmpty()) {
+        if (buffer.isEmpty() && handOvers == null) {
             return new ChannelPromise(presentMs, clock.measureBlockedMs(context.loop.getMonotonicMs()), true, true);
         }
         PendingBlock block = blocks == null ? null : blocks.getFirst();
@@ -369,6 +413,7 @@ public final class SendChannel extends MailboxTracker
         closed = true;
         clock.endAcknowledgementWait();
         blocks = null;
+        failHandOvers(this::createHandOverFailure);
         buffer.clear();
         updateDelay();
         if (needsRegistration || client != null || session != null) {
@@ -578,6 +623,7 @@ public final class SendChannel extends MailboxTracker
 
     private void failChannel(Failure failure, boolean inDoubt) {
         if (!closed) {
+            failHandOvers(() -> failure);
             cancel();
             if (session != null && failure.code() == ErrorCode.SENDER_FENCED) {
                 session.fenceChannels();
@@ -632,6 +678,9 @@ public final class SendChannel extends MailboxTracker
                 retryCount = 0;
                 stallReason = null;
                 onLocated();
+                if (handOvers != null) {
+                    List.copyOf(handOvers).forEach(HandOverCall::sendRequest);
+                }
                 listener.onOpened(acknowledgedSequence);
             } else {
                 retryOrFail((Failure) result, () -> requestChannelId(operation));
@@ -719,7 +768,7 @@ public final class SendChannel extends MailboxTracker
         return sender;
     }
 
-    private Cancellable executeOperation(Operation operation, ClusterAccess.OperationCallback callback) {
+    Cancellable executeOperation(Operation operation, ClusterAccess.OperationCallback callback) {
         return context.operations.executeAt(getName(), getLocation(), RequestId.NONE, operation, callback);
     }
 

@@ -95,7 +95,7 @@ final class EventTimeModel {
         }
         Object sender = source == null ? Objects.requireNonNull(message.stream) : source.mailbox;
         long sentMs = source == null
-                ? cause.minMs()
+                ? Math.max(cause.minMs(), Objects.requireNonNull(message.stream).confirmedAtMs)
                 : Objects.requireNonNull(message.origin).getStartMs();
         Opening opening = openings.computeIfAbsent(new Input(sender, mailbox), _ -> new Opening(nowMs, nowMs - sentMs));
         Mailbox state = mailbox.state;
@@ -112,7 +112,16 @@ final class EventTimeModel {
                                 ? Math.max(cause.maxMs() + errorMs, nowMs + CLOCK_ERROR_MS)
                                 : cause.maxMs() + errorMs,
                         sortedMs + errorMs + siblingMs + (state.feedsTimers() ? mailbox.maxToleranceMs : 0),
-                        Math.max(cause.awaitedSinceMs(), opening.savedMs())));
+                        Math.max(
+                                cause.awaitedSinceMs(),
+                                Math.min(opening.savedMs(), findHandOverMs(message, mailbox)))));
+    }
+
+    /** Returns from when {@code mailbox} has awaited the sender of {@code message} as a successor. */
+    private long findHandOverMs(SentMessage message, MailboxHistory mailbox) {
+        return message.stream == null || message.stream.sender.name == null
+                ? UNKNOWN
+                : mailbox.handOverTimesMs.getOrDefault(message.stream.sender.name, UNKNOWN);
     }
 
     private Times findCause(SentMessage message, @Nullable GroupHistory source) {

@@ -18,6 +18,7 @@ public record ReceivedMessage(
         long eventTimeMs,
         long nowMs,
         int timeFlags,
+        long sentAtMs,
         byte[] body) {
     public boolean countsFromRun() {
         return (timeFlags & TimeFlags.FROM_RUN) != 0;
@@ -47,6 +48,7 @@ public record ReceivedMessage(
                 EventRecord.getEventTimeMs(bytes, start),
                 EventRecord.getNowMs(bytes, start),
                 EventRecord.getFlags(bytes, start),
+                EventRecord.getSentAtMs(bytes, start),
                 Arrays.copyOfRange(bytes, senderStart + senderLength, end));
     }
 

@@ -23,6 +23,9 @@ public final class MailboxHistory {
 
     public int maxToleranceMs;
 
+    /** By the name of each successor of a hand-over, a time from which the mailbox has awaited it. */
+    public final Map<String, Long> handOverTimesMs = new HashMap<>();
+
     /** The offset of the last event that has postponed timers, or -1. */
     public long lastPostponementOffset = -1;
 

@@ -10,6 +10,7 @@ import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SenderSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one client sender to one mailbox, sent through the production sender. */
@@ -22,6 +23,9 @@ public final class SendStream implements ClusterAccess.ChannelListener {
     public final @Nullable MailboxHistory expectedMailbox;
 
     public final long openedAtMs;
+
+    /** When the client learned that its channel is open, or 0. No batch is older. */
+    public long confirmedAtMs;
 
     /** The number of messages that the mailbox has accepted. */
     public int acceptedCount;
@@ -80,6 +84,21 @@ public final class SendStream implements ClusterAccess.ChannelListener {
         channel.promiseTime(getWallClockMs() - ageMs, kind, _ -> {});
     }
 
+    /** Returns the failure, or null once the mailbox has saved that the device continues with {@code successor}. */
+    public CompletableFuture<@Nullable Failure> handOver(String successor) {
+        CompletableFuture<@Nullable Failure> result = new CompletableFuture<>();
+        channel.handOver(successor, failure -> {
+            MailboxHistory target = history.mailboxes.get(getKey().mailboxId());
+            if (target != null
+                    && target.state.getHandOvers().stream()
+                            .anyMatch(handOver -> handOver.successor().equals(successor))) {
+                target.handOverTimesMs.putIfAbsent(successor, history.getNowMs());
+            }
+            result.complete(failure);
+        });
+        return result;
+    }
+
     public ChannelKey getKey() {
         return channel.getKey();
     }
@@ -123,6 +142,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
     @Override
     public void onOpened(long lastSequence) {
         baseSequence = lastSequence;
+        confirmedAtMs = history.getNowMs();
     }
 
     @Override

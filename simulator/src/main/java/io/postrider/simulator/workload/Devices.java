@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Clients that send bursts of messages, reopen their senders and reboot. */
+/** Clients that send bursts of messages, reopen their senders, relocate and reboot. */
 final class Devices {
     private static final List<String> SENDER_NAMES = List.of("rig-a", "rig-b", "rig-c");
 
@@ -23,6 +23,7 @@ final class Devices {
     private final Profile profile;
     private final boolean hasOneSenderPerMailbox;
     private final double flushProbability;
+    private final boolean hasRelocations;
     private final List<SenderHistory> senders = new ArrayList<>();
 
     Devices(CheckedCluster checked, Profile profile) {
@@ -32,6 +33,7 @@ final class Devices {
         scheduler = cluster.getScheduler();
         hasOneSenderPerMailbox = scheduler.drawChance(0.4);
         flushProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.1, 0.5));
+        hasRelocations = scheduler.drawChance(0.3);
         for (int remaining = scheduler.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
             senders.add(openSender(addClient(), scheduler.drawChance(0.5) ? null : SENDER_NAMES.get(remaining - 1)));
             if (scheduler.drawChance(0.3)) {
@@ -63,6 +65,40 @@ final class Devices {
         actions.addAction("send", 40, this::sendBurst);
         actions.addOptionalAction("reboot device", 1, this::rebootDevice);
         actions.addOptionalAction("reopen sender", 2, this::reopenSender);
+        if (hasRelocations) {
+            actions.addAction("relocate device", 1, this::relocateDevice);
+        }
+    }
+
+    /** A vetoed successor would be awaited for longer than a seed runs. */
+    boolean permitsSenderVetoes() {
+        return !hasRelocations;
+    }
+
+    /** The successor sends while its channel opens, and may be cut off by the faults that follow. */
+    private void relocateDevice() {
+        List<SendStream> streams = scheduler.drawElement(senders).streams.stream()
+                .filter(stream -> stream.acceptedCount > 0 && stream.getFailure() == null)
+                .toList();
+        if (streams.isEmpty()) {
+            return;
+        }
+        SendStream stream = scheduler.drawElement(streams);
+        String name = "successor-" + history.senders.size();
+        SenderHistory successor = openSender(addClient(), name);
+        var _ = stream.handOver(name);
+        scheduler.scheduleMs(scheduler.drawLogUniform(1, 500), () -> sendAsSuccessor(successor, stream.mailbox));
+    }
+
+    private void sendAsSuccessor(SenderHistory successor, String mailbox) {
+        if (!successor.isOpen()) {
+            scheduler.scheduleMs(10, () -> sendAsSuccessor(successor, mailbox));
+            return;
+        }
+        SendStream stream = successor.getStream(mailbox);
+        for (int remaining = scheduler.getRandom().nextInt(1, 4); remaining > 0; remaining--) {
+            stream.sendMessage(profile.drawSize(scheduler));
+        }
     }
 
     private void sendBurst() {

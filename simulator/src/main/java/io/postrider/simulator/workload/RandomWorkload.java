@@ -134,7 +134,12 @@ public final class RandomWorkload {
                                         ControllerScope.CLUSTER,
                                         ControllerScope.ofSite("site-0"),
                                         ControllerScope.ofMailbox(drawMailbox()))),
-                                scheduler.drawChance(0.3) ? null : scheduler.drawElement(HOOKS)));
+                                scheduler.drawChance(0.3) ? null : drawHook()));
+    }
+
+    private String drawHook() {
+        String hook = scheduler.drawElement(HOOKS);
+        return hook.equals("allowSender") && !devices.permitsSenderVetoes() ? "none" : hook;
     }
 
     private void setRebalancing(boolean isEnabled) {

@@ -116,6 +116,7 @@ final class Subscriber {
                         EventRecord.UNSTAMPED,
                         received.acceptedAtMs(),
                         0,
+                        0,
                         body)),
                 () -> name + " received " + received + ", which is not the record of " + message);
         MailboxHistory accepting = Objects.requireNonNull(message.acceptance).mailbox();

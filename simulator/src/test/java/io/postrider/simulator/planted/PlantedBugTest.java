@@ -204,6 +204,14 @@ class PlantedBugTest {
     }
 
     @Test
+    void ignoredHandOverIsAFalseAlarm() throws Exception {
+        Patch patch = new Patch(
+                "core.shard.timer.InputTracker", "Math.min(frontier.timeMs, handOver.timeMs())", "frontier.timeMs");
+        assertThat(Probe.findViolation("relocated device", "P3")).isEmpty();
+        assertThat(findViolation("relocated device", "P3", List.of(patch))).contains("false alarm");
+    }
+
+    @Test
     void sharedPromiseWithoutItsLaggingStreamsIsAFalseAlarm() throws Exception {
         Patch patch = new Patch("routing.sending.SendContext", "laggingShardIds.add(sender.shardId);", "");
         assertThat(findViolation("idle client resumes", "P3", List.of(patch))).contains("false alarm");

@@ -65,6 +65,7 @@ public final class Probe {
                     new IdleClients(scenario, 8).resumeBehindLostLink(() -> {});
                     scenario.finishAndCheck();
                 }
+                case "relocated device" -> relocateDevice(new Scenario(1, ClusterSpec.ofMachines(3), properties));
                 case "blocked device" -> blockDevice(new Scenario(1, ClusterSpec.ofMachines(3), properties));
                 case "history" -> readHistoryAfterMoveAndReboot(new Scenario(1, Scenario.createSpec(3), properties));
                 case "old disk" -> restoreOldDisk(new Scenario(1, Scenario.createSpec(3), properties));
@@ -250,6 +251,25 @@ public final class Probe {
             scenario.scheduler.runFor(index == 15 ? 1000 : 100);
         }
         scenario.scheduler.runFor(5000);
+        scenario.finishAndCheck();
+    }
+
+    private static void relocateDevice(Scenario scenario) {
+        scenario.createMailbox(MAILBOX, scenario.getMachine(0), "check");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.SetTimer("silence", 500, false));
+            }
+        });
+        SenderHistory successor = scenario.openSender("successor");
+        scenario.cluster.await(scenario.openStream(MAILBOX).handOver("successor"));
+        long healMs = scenario.scheduler.getNowMs() + 3000;
+        scenario.cluster
+                .getNetwork()
+                .addFilter((source, _, _, _, _) ->
+                        source != successor.client.endpoint() || scenario.scheduler.getNowMs() > healMs);
+        successor.getStream(MAILBOX).sendMessage(20);
+        scenario.scheduler.runFor(10_000);
         scenario.finishAndCheck();
     }
 

@@ -124,6 +124,7 @@ public final class CommandApplier {
             case Command.RaiseLimit raise -> StageApplier.raiseLimit(state, raise);
             case Command.AlignClock align -> ClockAligner.applyReading(state, align);
             case Command.ConfirmClock confirm -> ClockAligner.confirmClock(state, confirm);
+            case Command.EndHandOver end -> ChannelApplier.endHandOver(state, end);
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());
             case Command.RegisterClient register -> ChannelApplier.registerClient(state, register);

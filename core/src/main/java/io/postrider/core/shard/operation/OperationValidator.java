@@ -37,6 +37,7 @@ final class OperationValidator {
         }
         return switch (operation) {
             case Operation.OpenChannel open -> validateSender(open.sender(), validator);
+            case Operation.HandOver handOver -> validator.validateName("successor", handOver.successor());
             case Operation.AttachGroups attach -> validateGroups(attach.groups(), attach.replay(), false, validator);
             case Operation.ReplaceGroup replace ->
                 validateGroups(List.of(replace.group()), replace.replay(), true, validator);
@@ -124,6 +125,7 @@ final class OperationValidator {
                     Operation.Locate _,
                     Operation.AwaitOutputs _,
                     Operation.PromiseTime _,
+                    Operation.HandOver _,
                     Operation.Acknowledge _,
                     Operation.DeleteSubscription _ -> Role.DEVICE;
             case Operation.Refuse _,

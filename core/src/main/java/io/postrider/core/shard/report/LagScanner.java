@@ -65,6 +65,9 @@ final class LagScanner {
     }
 
     private static String describeAwaitedInput(Mailbox mailbox) {
+        if (!mailbox.getHandOvers().isEmpty()) {
+            return "sender '" + mailbox.getHandOvers().getFirst().successor() + "', the successor of a hand-over";
+        }
         Channel channel = mailbox.findSuppliedChannel();
         return channel == null
                 ? "the messages of a client or of a mailbox upstream"

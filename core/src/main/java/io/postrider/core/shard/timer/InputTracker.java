@@ -5,13 +5,16 @@ import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.apply.ClockAligner;
+import io.postrider.core.shard.timer.state.HandOver;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.core.state.Command;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Computes the frontier of a mailbox from the promises of its inputs, and asks those that are behind. */
@@ -28,7 +31,7 @@ final class InputTracker {
     private final InputQueries queries;
     private final LinkPromises links;
     private final Long2ObjectOpenHashMap<Scan> recentScans = new Long2ObjectOpenHashMap<>();
-    private final LongOpenHashSet confirmingMailboxIds = new LongOpenHashSet();
+    private final Set<Command> proposedCommands = new HashSet<>();
 
     /** {@code targetMs} is the highest of the calls that have reused it, which the next scan must serve too. */
     private record Scan(Frontier frontier, long expiryMs, long targetMs) {}
@@ -68,8 +71,11 @@ final class InputTracker {
                 addInput(frontier, mailbox, channel, maxLagMs, nowMs);
             }
         }
+        for (int index = 0; index < mailbox.getHandOvers().size(); index++) {
+            addHandOver(frontier, mailbox, mailbox.getHandOvers().get(index), maxLagMs, nowMs);
+        }
         if (frontier.hasWallLead && !frontier.awaitsAlignment && !frontier.awaitsRelayClock) {
-            confirmClock(mailbox);
+            proposeOnce(new Command.ConfirmClock(mailbox.id));
         }
         if (mailbox.isMerging()) {
             // An earlier message would get this time anyway.
@@ -85,10 +91,35 @@ final class InputTracker {
         recentScans.remove(mailbox.id);
     }
 
-    private void confirmClock(Mailbox mailbox) {
-        if (confirmingMailboxIds.add(mailbox.id)) {
-            leadership.propose(new Command.ConfirmClock(mailbox.id), 0, _ -> confirmingMailboxIds.remove(mailbox.id));
+    private void proposeOnce(Command command) {
+        if (proposedCommands.add(command)) {
+            leadership.propose(command, 0, _ -> proposedCommands.remove(command));
         }
+    }
+
+    private void addHandOver(Frontier frontier, Mailbox mailbox, HandOver handOver, int maxLagMs, long nowMs) {
+        if (hasSuccessor(frontier, mailbox, handOver, nowMs)) {
+            proposeOnce(new Command.EndHandOver(mailbox.id, handOver));
+        } else if (nowMs + mailbox.clockOffsetMs - handOver.savedAtMs() > maxLagMs) {
+            frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
+        } else {
+            frontier.timeMs = Math.min(frontier.timeMs, handOver.timeMs());
+            frontier.tentativeMs = Math.min(frontier.tentativeMs, handOver.timeMs());
+        }
+    }
+
+    /** An open channel is not enough, because it can be that of an earlier instance, whose client has ended. */
+    private boolean hasSuccessor(Frontier frontier, Mailbox mailbox, HandOver handOver, long nowMs) {
+        Channel channel = mailbox.channels.findBySender(
+                new SenderIdentity(SenderIdentity.Kind.NAMED, handOver.successor(), 0, ""));
+        if (channel == null || channel.id == handOver.channelId()) {
+            return false;
+        }
+        if (channel.isBound() && channel.getLastStampMs() + channel.getOffsetMs() > handOver.timeMs()) {
+            return true;
+        }
+        long timeMs = channel.closed ? Frontier.EXCLUDED : clients.findTimeMs(frontier, mailbox, channel, nowMs);
+        return timeMs != Frontier.EXCLUDED && timeMs > handOver.timeMs();
     }
 
     private void addInput(Frontier frontier, Mailbox mailbox, Channel channel, int maxLagMs, long nowMs) {

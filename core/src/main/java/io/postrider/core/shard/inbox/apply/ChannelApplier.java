@@ -1,5 +1,6 @@
 package io.postrider.core.shard.inbox.apply;
 
+import io.postrider.core.collection.ImmutableLists;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.mailbox.Mailbox;
@@ -7,6 +8,7 @@ import io.postrider.core.shard.inbox.state.SequenceClaims;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.apply.RunStamper;
 import io.postrider.core.shard.timer.apply.TimerApplier;
+import io.postrider.core.shard.timer.state.HandOver;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Ownership;
 import io.postrider.core.state.ShardState;
@@ -126,12 +128,9 @@ public final class ChannelApplier {
     }
 
     public static OperationResult promiseTime(ShardState state, Mailbox mailbox, Operation.PromiseTime promise) {
-        if (!mailbox.selectChannel(promise.channelId())
-                || mailbox.isSelectedChannelLink()
-                || !mailbox.mayUseSelectedChannel(Ownership.isOperator(promise.owner()) ? "" : promise.owner())) {
-            return new Failure(
-                    ErrorCode.SENDER_EXPIRED,
-                    "mailbox '" + mailbox.name + "' no longer has the channel of this sender");
+        Failure refusal = selectClientChannel(mailbox, promise.channelId(), promise.owner());
+        if (refusal != null) {
+            return refusal;
         }
         mailbox.setSelectedTimeSource(true);
         ClockAligner.alignWallClock(state, mailbox);
@@ -153,6 +152,46 @@ public final class ChannelApplier {
         return OperationResult.COMPLETED;
     }
 
+    public static OperationResult addHandOver(ShardState state, Mailbox mailbox, Operation.HandOver operation) {
+        Failure refusal = selectClientChannel(mailbox, operation.channelId(), operation.owner());
+        if (refusal != null || !mailbox.affectsTimers()) {
+            return refusal == null ? OperationResult.COMPLETED : refusal;
+        }
+        if (mailbox.getHandOvers().size() >= HandOver.MAX_COUNT) {
+            return new Failure(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "mailbox '" + mailbox.name + "' already awaits the successors of " + HandOver.MAX_COUNT
+                            + " hand-overs");
+        }
+        Channel channel = mailbox.getSelectedChannel();
+        long presentMs = state.clockMs + mailbox.clockOffsetMs;
+        long timeMs = channel.isBound() && !channel.hasSuppliedTimes()
+                ? Math.min(presentMs, operation.stampMs() + channel.getOffsetMs())
+                : mailbox.lastEventTimeMs;
+        // A repeated request adds a copy, which ends together with the original.
+        mailbox.setHandOvers(ImmutableLists.append(
+                mailbox.getHandOvers(), new HandOver(channel.id, operation.successor(), timeMs, presentMs)));
+        return OperationResult.COMPLETED;
+    }
+
+    public static void endHandOver(ShardState state, Command.EndHandOver command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null) {
+            mailbox.removeHandOvers(command.handOver()::equals);
+            state.finishUpdate(mailbox);
+        }
+    }
+
+    private static @Nullable Failure selectClientChannel(Mailbox mailbox, int channelId, String owner) {
+        return mailbox.selectChannel(channelId)
+                        && !mailbox.isSelectedChannelLink()
+                        && mailbox.mayUseSelectedChannel(Ownership.isOperator(owner) ? "" : owner)
+                ? null
+                : new Failure(
+                        ErrorCode.SENDER_EXPIRED,
+                        "mailbox '" + mailbox.name + "' no longer has the channel of this sender");
+    }
+
     /** If no input has to be asked, the due timers are in the inbox when the promise returns, so that a wait covers them. */
     private static void addPromisedTick(ShardState state, Mailbox mailbox) {
         long timeMs = state.clockMs + mailbox.clockOffsetMs;
@@ -163,7 +202,9 @@ public final class ChannelApplier {
                         : 0;
             }
         }
-        if (timeMs > mailbox.lastEventTimeMs && mailbox.affectsTimers()) {
+        if (timeMs > mailbox.lastEventTimeMs
+                && mailbox.affectsTimers()
+                && mailbox.getHandOvers().isEmpty()) {
             TimerApplier.applyTick(state, new Command.Tick(mailbox.id, timeMs, TimeFlags.NO_MARK, 0));
         }
     }

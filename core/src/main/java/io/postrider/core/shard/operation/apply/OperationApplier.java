@@ -97,6 +97,7 @@ public final class OperationApplier {
             case Operation.OpenChannel open -> ChannelApplier.openChannel(mailbox, open, state.interner);
             case Operation.ClaimSequences claim -> ChannelApplier.claimSequences(state, mailbox, claim);
             case Operation.PromiseTime promise -> ChannelApplier.promiseTime(state, mailbox, promise);
+            case Operation.HandOver handOver -> ChannelApplier.addHandOver(state, mailbox, handOver);
             case Operation.CloseChannel close -> ChannelApplier.closeChannel(mailbox, close);
             case Operation.AttachGroups attach -> groups.attach(mailbox, attach);
             case Operation.ReplaceGroup replace ->

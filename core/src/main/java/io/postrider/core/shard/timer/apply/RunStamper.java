@@ -188,6 +188,10 @@ public final class RunStamper {
         } else if (senderClock != null) {
             stampMs = ClientTime.expandStamp(LittleEndian.getInt(array, position), senderClock.nowMs());
             times.eventTimeMs = stampMs + mailbox.getSelectedOffsetMs();
+            // A handler can take back an alarm that this message would have prevented.
+            boolean isLate = times.eventTimeMs < lastEventTimeMs
+                    && times.eventTimeMs < lastEventTimeMs - mailbox.getToleranceMs();
+            times.sentAtMs = isLate ? times.eventTimeMs + mailbox.wallOffsetMs : SuppliedTimes.NONE;
         } else {
             times.flags = watermarkMs == 0 ? 0 : TimeFlags.FROM_RUN;
             times.eventTimeMs = watermarkMs == 0 ? presentMs : watermarkMs + mailbox.clockOffsetMs;

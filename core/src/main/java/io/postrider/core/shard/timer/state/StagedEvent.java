@@ -5,7 +5,7 @@ package io.postrider.core.shard.timer.state;
  *
  * @param timeMs its event time
  * @param flags its {@code TimeFlags}
- * @param sentAtMs the time that its sender has supplied, or 0
+ * @param sentAtMs the time that its sender has supplied, the send time of a late message, or 0
  */
 public record StagedEvent(
         long timeMs,

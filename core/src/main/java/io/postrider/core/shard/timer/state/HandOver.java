@@ -1,0 +1,13 @@
+package io.postrider.core.shard.timer.state;
+
+/**
+ * A device has left the channel {@code channelId}, and continues with the named sender {@code successor}, whose channel may not exist yet.
+ * It counts as an input of the mailbox. See journal/design/hand-over.md.
+ *
+ * @param timeMs no message of the successor has an earlier event time
+ * @param savedAtMs when the wait began, on the mailbox's clock
+ */
+public record HandOver(int channelId, String successor, long timeMs, long savedAtMs) {
+    /** Bounds the heap and the scan of one mailbox. */
+    public static final int MAX_COUNT = 1024;
+}
