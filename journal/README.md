@@ -35,6 +35,8 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Cluster formation](design/formation.md)
 - [The path of a frame](design/frame-path.md)
 - [Garbage collection](design/garbage-collection.md)
+- [The directory gives new mailboxes the sinks and exclusive subscriptions of their globs](design/glob-subscriptions.md)
+- [A device hands over when it changes its client](design/hand-over.md)
 - [Isolating faulty handlers](design/handler-isolation.md)
 - [Modules and packages in handlers](design/handler-modules.md)
 - [Handler speed](design/handler-speed.md)
@@ -232,7 +234,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The availability check blamed the cluster for its own clients' start-up](bugs/k77-availability-check.md)
 - [A suspended relay raised a false alarm](bugs/k8-suspended-relay.md)
 - [Timers did not wait for an idle relay](bugs/k9-idle-relay.md)
-- [A large result can halt a node](bugs/large-result-halts-a-node.md)
+- [Large results halted a node](bugs/large-result-halts-a-node.md)
 - [A dead instance fenced its successor](bugs/late-provisional-open.md)
 - [`safeParse` of zod 4 failed in handlers](bugs/lazy-prototypes.md)
 - [Open limits of deletes, retention and reruns](bugs/lifecycle-limits.md)
@@ -365,8 +367,10 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [`recover` skipped a shard whose leader had outlived its followers](bugs/recover-skipped-a-shard.md)
 - [The outcome of a refused call](bugs/refusal-outcome.md)
 - [New messages hid repeated sends at a recovered relay](bugs/relay-hides-repeats.md)
+- [Three repairs in a row lost the history](bugs/replaced-replica-history.md)
 - [A replay behind a relay did not end, and recorded a live alarm](bugs/replay-behind-a-relay.md)
 - [A forced detach passed a partial replay for a whole one](bugs/replay-forced-detach.md)
+- [A replay saw the present location, and no arrivals](bugs/replayed-location.md)
 - [A replayed watchdog expired after a message without a send time](bugs/replayed-timer-base.md)
 - [Sends stalled for 10 s where a mailbox with timers replies](bugs/reply-cycle-stall.md)
 - [A restore went unnoticed if the clock was behind the backup](bugs/restore-with-a-slow-clock.md)

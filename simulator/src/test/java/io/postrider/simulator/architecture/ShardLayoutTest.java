@@ -84,7 +84,7 @@ class ShardLayoutTest {
     @Test
     void onlyLeaderServicesUseTheLeadership() {
         noClasses()
-                .that(not(LEADER_SERVICES))
+                .that(not(LEADER_SERVICES.or(resideInAPackage("io.postrider.simulator.architecture"))))
                 .should()
                 .dependOnClassesThat(belongToAnyOf(Leadership.class))
                 .check(CLASSES);
