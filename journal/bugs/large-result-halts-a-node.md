@@ -16,7 +16,7 @@ That method allocates pages of 4 KiB. The collector's log showed instead that th
 | A snapshot refers to briefcases until it has written them | Only in the code | What a command deletes or replaces meanwhile stays charged, up to the size of the unwritten items. |
 
 The third was found with a second load, after the other fixes: each of three nodes leads two groups that rewrite 20 MiB with every message. Two nodes halted within a minute.
-With the fix it ran for 49 s, and the fullest heap had 233 of 254 MiB after a full collection. Both are single runs.
+With the fix it ran for 49 s, and the fullest heap had 233 of 254 MiB after a full collection. Both are single runs. A shorter form of it and the first scenario then passed 18 of 18 runs each, on three cores.
 
 **Rejected.** Charging all that a snapshot has captured would count every busy mailbox twice, and refuse creations at half the level.
 

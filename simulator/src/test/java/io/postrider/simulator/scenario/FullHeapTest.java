@@ -11,6 +11,9 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataResponse.Reason;
+import io.postrider.protocol.rpc.DirectoryRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.ClusterSpec;
@@ -20,6 +23,7 @@ import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,12 +92,21 @@ class FullHeapTest {
         long freeBytes = HEAP_BYTES / 100 * 35 - getMaxUsedBytes();
         cluster.getNodes().forEach(node -> node.setLiveHeapBytes(freeBytes));
 
+        // The source keeps its copy until the directory has the move, so the followers' next reports include both.
+        AtomicBoolean dropsLocations = new AtomicBoolean();
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> !(dropsLocations.get()
+                        && type == FrameType.REQUEST
+                        && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.UpdateLocations));
+
         for (int index = 1; index <= 6; index++) {
             scenario.scheduler.runFor(3000);
+            dropsLocations.set(true);
             cluster.await(scenario.startMove("rig", scenario.getMachine(index % 3)));
             scenario.scheduler.runFor(50L * index);
             cluster.await(scenario.operator.attachGroup(
                     Selector.of("rig"), HandlerRuntime.defineGroup("group-" + index, "version 1")));
+            dropsLocations.set(false);
         }
 
         assertThat(getMaxUsedBytes()).isLessThan(HEAP_BYTES / 100 * 68);
