@@ -22,16 +22,16 @@ The leader's side is in `core.shard.timer`, with `TimeSettings`. The replicated 
 | Offset | Each channel has a replicated one. Event time is stamp plus offset, so the gaps of a channel are exact. It changes only if a reading of the sender's clock contradicts it. |
 | Steps of a mailbox's clock | They make up for a move or an outage, and postpone the timers that count from a run. Unless an only client has the lead, the wall clock must confirm a step, or a cycle would chase itself. |
 | Pushed promise | Each batch has one for its client's stream to the shard. It covers only **acknowledged** messages, so it needs no sequence numbers. One query to an idle client refreshes it for all mailboxes of the shard. |
-| Queried promise | Per channel. It is always valid, and is the fallback for a moved mailbox and for a channel that is delayed or blocked. |
+| Queried promise | Per channel. It is always valid, and is the fallback for a moved mailbox and for a channel that is delayed, blocked or 250 ms behind. |
 | Limit | The frontier plus the tolerance W, replicated. The leader raises it just ahead of the batch that needs it, so a message is staged only while an input is really behind. |
 | Stage | A message beyond the limit is saved and acknowledged, and gets its offset later, in the order of event times. A late one takes the last event time, so neither that nor `ctx.nowMs` decreases. |
 | Full backlog | The stage takes half of `maxBacklogBytes`. The awaited input has nothing staged, so it passes, and a cycle keeps room to drain. |
 | Relay | It learns the shortest timeout downstream, and then stamps each send with the event time of its run. It promises the least of its frontier, its pending events and its outbox. Marks travel with both. |
 | Lookahead | A relay adds the delay of a message from another mailbox, up to W, so that time advances along a cycle. After 16 late hops a message takes the present. |
 | Idle cycle | An answer has a tentative time for each depth, and a Bloom filter of the mailboxes upstream. A time holds at twice their number (`LinkPromises`). An answer never waits, so no cycle deadlocks. |
-| Siblings | A relay's group runs at most W ahead of another (`SiblingOrder`), because both share the channels. |
+| Siblings | A relay's group that has sent runs at most W ahead of another (`SiblingOrder`), because both share the channels. |
 | Plain HTTP | It has no stamps and no promises, so the shard's watermark and holds remain for it (`TimerHolds`). |
-| Task | The planner ends it before a message that follows a known due time, and the worker before one that follows a timer which the task has set. A watchdog's resets are equal objects. |
+| Task | One that starts with an expiration also has the later messages and expirations. The planner ends any other before a known due time, and the worker before a run that a timer change of the task affects. A watchdog's resets are equal objects. |
 
 `TimerChecker` and `EventTimeModel` judge every expiration and period of the random workload by the true send times, also through relays.
 `PlantedBugTest` shows that they find a missed and a false alarm, a limit that is too high, and a relay's wrong promise. Behind a relay, they allow about four tolerances.

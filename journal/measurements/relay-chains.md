@@ -53,3 +53,4 @@ All later runs still had the slower backoff.
 ## Next
 
 One promise for all idle relays of a shard, as a client gives for its stream, would make the cost grow with the shards instead of the mailboxes.
+It was not built, because [other causes](shapes-under-logical-time.md) were larger.
