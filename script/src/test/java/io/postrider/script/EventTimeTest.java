@@ -63,6 +63,25 @@ class EventTimeTest {
 
     @ParameterizedTest
     @MethodSource("listDefinitions")
+    void postponementCountsAsARunWithoutAHandler(GroupDefinition definition) {
+        WorkBatch batch = new WorkBatch();
+        Fixtures.addTask(batch, 0, Handler.MESSAGE, 3);
+        writeMessages(batch, 0, FROM_RUN);
+        byte[] postponement = new byte[EventRecord.HEADER_BYTES + Integer.BYTES + Long.BYTES];
+        postponement[EventRecord.LENGTH] = (byte) postponement.length;
+        postponement[EventRecord.KIND] = (byte) Handler.TIMER.ordinal();
+        batch.records.writeRaw(postponement, 0, postponement.length);
+        writeMessages(batch, 0, RESET);
+
+        TaskResult.Committed result = (TaskResult.Committed) runTask(definition, batch);
+
+        assertThat(result.completedCount()).isEqualTo(3);
+        assertThat(result.effects())
+                .containsExactly(createTimer(TimerOrigin.RUN, 2), createTimer(TimerOrigin.EVENT, 0));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDefinitions")
     void taskEndsBeforeAMessageThatFollowsADueTime(GroupDefinition definition) {
         TaskResult.Committed result = (TaskResult.Committed) runMessages(definition, 101, RESET, RESET, RESET);
         assertThat(result.completedCount()).isOne();

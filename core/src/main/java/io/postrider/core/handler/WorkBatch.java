@@ -112,6 +112,10 @@ public final class WorkBatch {
 
         /** For the scheduler: the position of the last message, or -1. */
         public int lastRecordPosition;
+
+        /** For the scheduler: whether postponements of timers lie between the messages. They count toward {@link #runCount}. */
+        public boolean hasPostponements;
+
         /** That of the expirations. */
         public Uncertainty uncertainty = Uncertainty.NONE;
         /** Whether to commit even without an effect. Always set unless the handler is {@code MESSAGE} or {@code TIMER}. */

@@ -91,6 +91,11 @@ public final class EventRecord {
                 : LittleEndian.getLong(array, position + EVENT_TIME_MS);
     }
 
+    /** Applies to the records of a task, which include no tick. A worker counts a postponement of timers as a run without a handler. */
+    public static boolean isPostponement(byte[] array, int position) {
+        return array[position + KIND] == Handler.TIMER.ordinal();
+    }
+
     public static int getFlags(byte[] array, int position) {
         return array[position + EXTENSION_LENGTH] < LONG_STAMP_BYTES ? 0 : LittleEndian.getInt(array, position + FLAGS);
     }

@@ -33,9 +33,18 @@ public record ClientTime(
 
     /** The cluster has blocked the application for {@code blockedMs} between the message {@code sequence}, which starts a run, and the one before. */
     public record Block(long mailboxId, int channelId, long sequence, long blockedMs) {
-        public static final Comparator<Block> ORDER = Comparator.comparingLong(Block::mailboxId)
-                .thenComparingInt(Block::channelId)
-                .thenComparingLong(Block::sequence);
+        public static final Comparator<Block> ORDER =
+                (first, second) -> first.compareToRun(second.mailboxId, second.channelId, second.sequence);
+
+        /** In overload most runs have a block, and composed comparators would cost more than their messages. */
+        public int compareToRun(long runMailboxId, int runChannelId, long firstSequence) {
+            if (mailboxId != runMailboxId) {
+                return Long.compare(mailboxId, runMailboxId);
+            }
+            return channelId == runChannelId
+                    ? Long.compare(sequence, firstSequence)
+                    : Integer.compare(channelId, runChannelId);
+        }
     }
 
     /** Returns the time with the low bits of {@code stamp} that is at most {@code nowMs}. */

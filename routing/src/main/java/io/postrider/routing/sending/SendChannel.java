@@ -474,17 +474,27 @@ public final class SendChannel extends MailboxTracker
     }
 
     /** Takes this channel's turn in a batch, and returns the number of messages written. */
-    int writeRun(ByteWriter writer, AppendBatch batch, int targetBytes) {
+    int writeRuns(ByteWriter writer, AppendBatch batch, int targetBytes) {
         queuedShardId = NOT_QUEUED;
-        int readyBytes = getReadyBytes();
-        if (readyBytes <= 0) {
-            updateDelay();
-            return 0;
+        int endBytes = writer.getSize() + targetBytes;
+        int messageCount = 0;
+        // A block ends a run. If it ended the turn too, a busy channel would fall further behind with each.
+        for (int readyBytes = getReadyBytes(); readyBytes > 0; readyBytes = getReadyBytes()) {
+            if (messageCount > 0 && (blocks == null || writer.getSize() >= endBytes)) {
+                joinQueue();
+                break;
+            }
+            messageCount += writeRun(writer, batch, Math.min(endBytes - writer.getSize(), readyBytes));
         }
+        updateDelay();
+        return messageCount;
+    }
+
+    private int writeRun(ByteWriter writer, AppendBatch batch, int targetBytes) {
         long firstSequence = acknowledgedSequence + buffer.getSentCount() + 1;
         int position = writer.reserve(MessageRun.HEADER_BYTES);
         long maxCount = blocks == null ? Long.MAX_VALUE : addBlock(blocks, batch, firstSequence);
-        int messageCount = buffer.writeUnsent(writer, Math.min(targetBytes, readyBytes), maxCount);
+        int messageCount = buffer.writeUnsent(writer, targetBytes, maxCount);
         MessageRun.putHeader(writer.getArray(), position, getMailboxId(), firstSequence, channelId, messageCount);
         int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
@@ -495,10 +505,6 @@ public final class SendChannel extends MailboxTracker
             }
             batch.addRegistration(client, getKey());
         }
-        if (getReadyBytes() > 0) {
-            joinQueue();
-        }
-        updateDelay();
         return messageCount;
     }
 

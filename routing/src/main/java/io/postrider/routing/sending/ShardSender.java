@@ -189,7 +189,7 @@ final class ShardSender {
             SendChannel channel = readyChannels.removeFirst();
             if (channel.isQueuedAt(shardId)) {
                 messageCount +=
-                        channel.writeRun(writer, batch, Math.min(MAX_RUN_BYTES, targetBytes - writer.getSize()));
+                        channel.writeRuns(writer, batch, Math.min(MAX_RUN_BYTES, targetBytes - writer.getSize()));
             }
         }
         boolean isUrgent = urgent;

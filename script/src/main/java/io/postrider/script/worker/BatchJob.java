@@ -8,7 +8,9 @@ import io.postrider.core.handler.TaskTimers;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Uncertainty;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -308,6 +310,10 @@ public final class BatchJob implements Job {
                 group.runEvent(Handler.TIMER, name);
                 context.setUncertainty(Uncertainty.NONE);
                 nextExpirationRun += 1 + task.getMessageCount(expirationCount++);
+            } else if (EventRecord.isPostponement(records, position)) {
+                position += LittleEndian.getInt(records, position + EventRecord.LENGTH);
+                completedCount++;
+                continue;
             } else {
                 MessageRecord message =
                         new MessageRecord(records, position, task.firstOffset + completedCount - expirationCount);

@@ -19,6 +19,7 @@ import { decodeUtf8 } from './text-encoding.js';
 /** @import { Slot } from './slot.js' */
 
 // The layout of EventRecord.java.
+const KIND = 4;
 const EXTENSION_LENGTH = 5;
 const SENDER_LENGTH = 6;
 const ACCEPTED_AT_MS = 8;
@@ -104,6 +105,12 @@ export function runMessages(slot, nextSlot, input, position, runCount, firstOffs
   sharedBodies.taskIndex = words[TASK_INDEX] + 1;
   for (let index = 0; index < runCount; index++) {
     const extensionLength = view.getUint8(position + EXTENSION_LENGTH);
+    if (extensionLength === 0 && view.getUint8(position + KIND) === Handler.TIMER) {
+      // The scheduler applies this postponement of timers.
+      words[COMPLETED_COUNT]++;
+      position += view.getInt32(position, true);
+      continue;
+    }
     const eventTimeMs = extensionLength === 0 ? 0 : readLong(view, position + EVENT_TIME_MS);
     if (eventTimeMs > task.firstDueMs) return -1;
     task.eventTimeMs = eventTimeMs;

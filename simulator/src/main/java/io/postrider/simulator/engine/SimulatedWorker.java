@@ -145,6 +145,11 @@ final class SimulatedWorker implements HandlerWorker {
         long effectBytes = 0;
         int completedCount = 0;
         while (completedCount < task.runCount) {
+            if (task.hasPostponements && EventRecord.isPostponement(batch.records.getArray(), records.getPosition())) {
+                records.skip(records.readInt() - Integer.BYTES);
+                completedCount++;
+                continue;
+            }
             Invocation invocation = createInvocation(slot, task, records, completedCount);
             ReceivedMessage message = invocation.message();
             boolean mayRun = invocation.handler() == Handler.TIMER

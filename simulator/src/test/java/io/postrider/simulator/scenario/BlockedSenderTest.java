@@ -219,6 +219,42 @@ class BlockedSenderTest {
         assertThat(alarms).containsExactly("first", "first");
     }
 
+    /** In overload most messages follow a block. A task for each would keep a busy mailbox behind. */
+    @Test
+    void messagesBetweenBlocksShareATask() {
+        sendToBoth();
+        scheduler.runFor(2000);
+        alarms.clear();
+        List<Run> runs = new ArrayList<>();
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null && run.getInvocation().mailbox().equals("second")) {
+                runs.add(run);
+                if (message.sequence() == 7) {
+                    run.emitEffect(new Effect.SetTimer("deadline", 30_000, false));
+                }
+            }
+        });
+        blockShard("second", 15_000);
+        long deadlineMs = 0;
+        for (int sequence = 2; sequence <= 11; sequence++) {
+            blockShard("first", 1000);
+            long startMs = scheduler.getNowMs();
+            first.sendMessage(20);
+            first.startFlush();
+            scenario.waitUntilAnswered(first);
+            second.sendMessage(20);
+            long nowMs = scheduler.getNowMs();
+            deadlineMs = sequence == 7 ? nowMs + 30_000 : deadlineMs + nowMs - startMs;
+        }
+        scenario.cluster.waitUntil("the deadline has expired", () -> !alarms.isEmpty());
+
+        assertThat(runs).hasSize(10);
+        assertThat(runs.stream().map(Run::getBatchId).distinct()).hasSizeLessThanOrEqualTo(3);
+        // Only the four blocks after its message postpone the timer, each without the threshold of a wait.
+        assertThat(scheduler.getNowMs()).isBetween(deadlineMs - 800, deadlineMs + 200);
+    }
+
     private Subscription openReplies() {
         return scenario.cluster.await(client.client.operations().openSubscription("replies", "reader"));
     }

@@ -9,13 +9,19 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Request;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +128,44 @@ class FairnessTest {
 
         assertThat(busy.getUnansweredCount()).isOne();
         fixture.scenario.finishAndCheck();
+    }
+
+    @Test
+    void aSlowLogLimitsTheQueriesForOverdueTimers() {
+        Fixture fixture = new Fixture(WATCHDOG_COUNT, Integer.MAX_VALUE, 1);
+        Scenario scenario = fixture.scenario;
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (isBusy(run) && run.getInvocation().handler() == Handler.MESSAGE) {
+                run.emitEffect(new Effect.SetTimer("watchdog", 2000, false));
+            }
+        });
+        fixture.sendToBusyMailboxes(1);
+        scenario.scheduler.runFor(500);
+        // The messages that reset the watchdogs are delayed, so no attempt can propose a tick.
+        Object device = fixture.busyStreams.getFirst().sender.client.endpoint();
+        AtomicInteger queryCount = new AtomicInteger();
+        SimulatedNetwork.FrameFilter filter = (from, _, type, frame, _) -> {
+            Request request =
+                    type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame).request() : null;
+            if (request instanceof DataRequest.PollQueries poll) {
+                poll.answers()
+                        .forEach(
+                                answer -> queryCount.addAndGet(answer.promises().size()));
+            }
+            return from != device || !(request instanceof DataRequest.Append);
+        };
+        scenario.cluster.getNetwork().addFilter(filter);
+        fixture.sendToBusyMailboxes(1);
+        scenario.cluster.getMachines().forEach(machine -> machine.getHost().setAddedDiskLatencyMs(100));
+        scenario.startTraffic(fixture.quiet, 10_000);
+        scenario.scheduler.runFor(4000);
+
+        assertThat(queryCount.get()).isLessThan(WATCHDOG_COUNT);
+        scenario.stopTraffic();
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.cluster.waitUntil(
+                "all timers have run", () -> fixture.countRuns("busy/", Handler.TIMER) == WATCHDOG_COUNT);
+        scenario.finishAndCheck();
     }
 
     @Test

@@ -79,10 +79,11 @@ public final class FairQueue {
 
     /** {@code isOverfull} tells whether the worker had no time for some tasks. */
     void recordBatch(WorkBatch batch, List<Group> taskGroups, boolean isOverfull, long runCount) {
+        long runTimeNs = TimeUnit.MILLISECONDS.toNanos(batch.runTimeMs);
         if (isEmpty() && !isOverfull) {
             costs.clear();
-        } else if (!costs.isEmpty()
-                || TimeUnit.MILLISECONDS.toNanos(batch.runTimeMs) >= runCount * settings.minRunNs()) {
+        } else if (!costs.isEmpty() || (batch.loads.isEmpty() && runTimeNs >= runCount * settings.minRunNs())) {
+            // After a failover, decoding briefcases makes the first runs of any code slow.
             costs.recordBatch(batch, taskGroups);
         }
     }

@@ -364,11 +364,15 @@ public final class HandlerScheduler {
         List<Effect> otherEffects = List.of();
         int addedTimerCount = 0;
         boolean hasCompletedTick = false;
-        if (isExpiration || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, lane.batch, task))) {
+        int handlerRunCount = runCount;
+        if (isExpiration
+                || task.hasPostponements
+                || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, lane.batch, task))) {
             int previousTimerCount = group.getLiveTimerCount();
             TaskEffects applier = new TaskEffects(leadership, timers, group, lane.batch, task);
             otherEffects = applier.applyEffects(runCount, effects, nowMs);
             hasCompletedTick = applier.hasCompletedTick();
+            handlerRunCount -= applier.getPostponementCount();
             addedTimerCount = group.getLiveTimerCount() - previousTimerCount;
         }
         if (!SiblingOrder.admitSends(group, otherEffects)) {
@@ -387,8 +391,8 @@ public final class HandlerScheduler {
         } else if (task.handler.consumesEvent()) {
             group.executedOffset += runCount;
         }
-        leadership.counters.handlerRuns += runCount;
-        group.completedRunCount += runCount;
+        leadership.counters.handlerRuns += handlerRunCount;
+        group.completedRunCount += handlerRunCount;
         LanePolicy.adjustRunLimit(group, task, runCount);
         return otherEffects;
     }

@@ -51,6 +51,7 @@ final class TaskPlanner {
     private long copiedLastTimeMs;
     private int copiedLastPosition;
     private boolean copiedCountsFromRun;
+    private boolean copiedHasPostponements;
 
     /** The greatest event time that the group of the current task may run. */
     private long limitMs;
@@ -171,7 +172,7 @@ final class TaskPlanner {
             return null;
         }
         if (tick.isPostponement()) {
-            getEvents(group).postponeTimers(group.executedOffset, group.getLiveTimers());
+            Inbox.postponeTimers(getEvents(group).readRecord(group.executedOffset), 0, group.getLiveTimers());
             // A timer that a proposed tick covered has no check, and may now be due after that tick.
             timers.scheduleTimers(group);
             return null;
@@ -293,13 +294,15 @@ final class TaskPlanner {
         if (copiedMailbox != group.mailbox
                 || copiedFirstOffset != offset
                 || copiedMaxTimeMs > limitMs
+                || (copiedHasPostponements && (limit < copiedCount || group.replay != null))
                 || group.hasTimerBefore(copiedMaxTimeMs)) {
-            copyMessages(group, offset, (int) limit);
+            copyMessages(group, offset, (int) limit, group.replay == null);
         }
         int runCount = (int) Math.min(limit, copiedCount);
         WorkBatch.Task task = addTask(group, Handler.MESSAGE, runCount, isCommitDue(group, offset + runCount));
         task.recordPosition = copiedPosition;
         task.countsFromRun = copiedCountsFromRun;
+        task.hasPostponements = copiedHasPostponements;
         task.lastRecordPosition = runCount == copiedCount ? copiedLastPosition : -1;
         task.lastEventTimeMs =
                 runCount == copiedCount ? copiedLastTimeMs : getEvents(group).readEventTimeMs(offset + runCount - 1);
@@ -324,7 +327,7 @@ final class TaskPlanner {
         }
         long nextOffset = group.executedOffset + 1;
         int limit = Math.min(LanePolicy.getRunLimit(group), LanePolicy.RUN_LIMIT_AFTER_SKIP);
-        copyMessages(group, nextOffset, (int) Math.min(endOffset - nextOffset, limit));
+        copyMessages(group, nextOffset, (int) Math.min(endOffset - nextOffset, limit), false);
         if (copiedCount > 0) {
             addSpeculativeTask(
                     group, attempt.firstOffset + 1, copiedPosition, copiedCount, nextOffset + copiedCount - 1);
@@ -352,19 +355,34 @@ final class TaskPlanner {
         return task;
     }
 
-    /** Copies messages that precede all timers of the group, and whose timers all count from their events or all from their runs. */
-    private void copyMessages(Group group, long firstOffset, int maxCount) {
+    /**
+     * Copies messages that precede all timers of the group, and whose timers all count from their events or all from their runs. In
+     * overload each sender adds postponements between them, and a busy mailbox that needed a batch for each would never catch up.
+     */
+    private void copyMessages(Group group, long firstOffset, int maxCount, boolean includesPostponements) {
+        copiedHasPostponements = false;
         copiedMaxTimeMs = EventRecord.UNSTAMPED;
         ByteWriter records = lane.batch.records;
         copiedMailbox = group.mailbox;
         copiedFirstOffset = firstOffset;
         copiedPosition = records.getSize();
         int maxCopiedCount = getEvents(group)
-                .copyConsecutiveMessages(
-                        firstOffset, boundCountByTimers(group, firstOffset, maxCount), MAX_TASK_BYTES, records);
+                .copyEvents(
+                        firstOffset,
+                        boundCountByTimers(group, firstOffset, maxCount),
+                        MAX_TASK_BYTES,
+                        includesPostponements,
+                        records);
         byte[] array = records.getArray();
         int position = copiedPosition;
-        for (copiedCount = 0; copiedCount < maxCopiedCount; copiedCount++) {
+        int endPosition = position;
+        copiedCount = 0;
+        for (int index = 0;
+                index < maxCopiedCount;
+                index++, position += LittleEndian.getInt(array, position + EventRecord.LENGTH)) {
+            if (EventRecord.isPostponement(array, position)) {
+                continue;
+            }
             long eventTimeMs = EventRecord.getEventTimeMs(array, position);
             boolean countsFromRun = EventRecord.countsFromRun(array, position);
             if (group.hasTimerBefore(eventTimeMs)
@@ -379,9 +397,11 @@ final class TaskPlanner {
             copiedLastPosition = position;
             copiedMaxTimeMs = Math.max(copiedMaxTimeMs, eventTimeMs);
             copiedLastTimeMs = eventTimeMs;
-            position += LittleEndian.getInt(array, position + EventRecord.LENGTH);
+            copiedHasPostponements |= index > copiedCount;
+            copiedCount = index + 1;
+            endPosition = position + LittleEndian.getInt(array, position + EventRecord.LENGTH);
         }
-        records.truncate(position);
+        records.truncate(endPosition);
     }
 
     /** Returns a count that covers the events before the next timer. A backlog with many expirations would otherwise be copied for each. */

@@ -5,6 +5,7 @@ import io.postrider.core.handler.SendStamp;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.state.Expirations;
 import io.postrider.core.shard.timer.state.SenderHash;
@@ -41,6 +42,8 @@ public final class TaskEffects {
     private int expirationIndex;
 
     private int messageCount;
+
+    private int postponementCount;
 
     /** The timers that the run of {@link #deadlineRunIndex} has started, which are not pending for that same run. */
     private Set<String> deadlineNames = Set.of();
@@ -85,6 +88,9 @@ public final class TaskEffects {
                 otherEffects.add(effect instanceof Effect.Send send ? stampSend(send) : effect);
             }
         }
+        if (task.hasPostponements) {
+            selectRun(task.runCount - 1 - runCount);
+        }
         if (timeoutMs != Long.MAX_VALUE && group.mailbox.isShorterTimeout(timeoutMs)) {
             leadership.proposeLazily(new Command.RecordTimeout(group.mailbox.id, timeoutMs, TimerUsage.UNKNOWN));
         }
@@ -119,6 +125,9 @@ public final class TaskEffects {
     private void selectRun(int laterRunCount) {
         int index = Math.clamp(task.runCount - 1L - laterRunCount, 0, Math.max(0, task.runCount - 1));
         for (; runIndex < index; runIndex++) {
+            if (task.hasPostponements && EventRecord.isPostponement(batch.records.getArray(), recordPosition)) {
+                applyPostponement();
+            }
             if (isMessageRun()) {
                 recordPosition += LittleEndian.getInt(batch.records.getArray(), recordPosition + EventRecord.LENGTH);
             }
@@ -127,6 +136,20 @@ public final class TaskEffects {
                 messageCount = 0;
             }
         }
+    }
+
+    private void applyPostponement() {
+        postponementCount++;
+        if (group.hasLiveTimers()) {
+            Inbox.postponeTimers(batch.records.getArray(), recordPosition, group.getLiveTimers());
+            // A timer that a proposed tick covered has no check, and may now be due after that tick.
+            driver.scheduleTimers(group);
+        }
+    }
+
+    /** Returns how many of the completed runs were postponements. */
+    public int getPostponementCount() {
+        return postponementCount;
     }
 
     private boolean isMessageRun() {

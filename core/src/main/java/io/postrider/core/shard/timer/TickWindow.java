@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Limits the unapplied ticks, so that a mass expiration is background work. Its runs, commits and sends then enter the queues that
- * they share with messages at the pace of the log. The groups of different code take turns. See journal/design/fair-queue.md.
+ * they share with messages at the pace of the log. Failed attempts count too: in overload every timer is overdue, and the queries for
+ * them would take the time that the delayed messages need. The groups of different code take turns. See journal/design/fair-queue.md.
  */
 final class TickWindow {
     /** The least limit of a {@link BackgroundWindow} is this part of its request size. */
@@ -48,7 +49,18 @@ final class TickWindow {
 
     /** Records the command that was proposed last. */
     void recordTick() {
-        pendingTicks.add(new PendingTick(leadership.entries.getStartedEntryCount(), window.acquirePermit(1)));
+        acquirePermit(leadership.entries.getStartedEntryCount());
+    }
+
+    /** Records that an overdue group could not get its tick. A buffered entry may have only deferred commands, and so never apply. */
+    void recordFailedAttempt() {
+        if (leadership.entries.getProposedEntryCount() > leadership.entries.getAppliedEntryCount()) {
+            acquirePermit(leadership.entries.getProposedEntryCount());
+        }
+    }
+
+    private void acquirePermit(long entryCount) {
+        pendingTicks.add(new PendingTick(entryCount, window.acquirePermit(1)));
     }
 
     void onEntryApplied() {

@@ -147,12 +147,11 @@ public class Inbox {
         addReference(storeEvent(new Event(Handler.TIMER, acceptedAtMs, 0, ""), body));
     }
 
-    /** Applies such an event. */
-    public void postponeTimers(long offset, LiveTimers timers) {
-        byte[] record = readRecord(offset);
+    /** Applies the record of such an event. */
+    public static void postponeTimers(byte[] array, int position, LiveTimers timers) {
         timers.postponeTimers(
-                LittleEndian.getInt(record, EventRecord.HEADER_BYTES),
-                LittleEndian.getLong(record, EventRecord.HEADER_BYTES + Integer.BYTES));
+                LittleEndian.getInt(array, position + EventRecord.HEADER_BYTES),
+                LittleEndian.getLong(array, position + EventRecord.HEADER_BYTES + Integer.BYTES));
     }
 
     /** Returns the event time, or {@link EventRecord#UNSTAMPED}. */
@@ -258,10 +257,17 @@ public class Inbox {
      * their number.
      */
     public int copyConsecutiveMessages(long fromOffset, int maxCount, int maxBytes, ByteWriter records) {
+        return copyEvents(fromOffset, maxCount, maxBytes, false, records);
+    }
+
+    /** Like {@link #copyConsecutiveMessages}. With {@code includesPostponements}, those do not end the series. */
+    public int copyEvents(
+            long fromOffset, int maxCount, int maxBytes, boolean includesPostponements, ByteWriter records) {
         int count = 0;
         for (int length = 0; count < maxCount && length < maxBytes; count++) {
             long reference = getReference(fromOffset + count);
-            if (!store.isMessage(reference)) {
+            if (!store.isMessage(reference)
+                    && !(includesPostponements && readEvent(fromOffset + count).isPostponement())) {
                 break;
             }
             length += store.getLength(reference);

@@ -230,9 +230,12 @@ public final class LiveTimers {
 
     /** Postpones the timers that the messages of one sender have set, or with {@link SenderHash#NONE} all timers. */
     public void postponeTimers(int senderHash, long delayMs) {
-        Collection<Entry> sorted = senderHash == SenderHash.NONE ? setEntries : findSenderEntries(senderHash);
-        for (Entry entry :
-                Stream.concat(unsortedEntries.stream(), sorted.stream()).toList()) {
+        List<Entry> entries = unsortedEntries;
+        if (hasFurtherTimers) {
+            entries = new ArrayList<>(unsortedEntries);
+            entries.addAll(senderHash == SenderHash.NONE ? setEntries : findSenderEntries(senderHash));
+        }
+        for (Entry entry : entries) {
             if (entry.isSet && (senderHash == SenderHash.NONE || entry.senderHash == senderHash)) {
                 updateEntry(beginChange(entry.name), true, entry.dueMs + delayMs, entry.repeatMs, entry.senderHash);
             }

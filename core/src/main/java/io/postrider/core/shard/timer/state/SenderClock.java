@@ -3,7 +3,6 @@ package io.postrider.core.shard.timer.state;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.MessageRun;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -31,13 +30,19 @@ public record SenderClock(
         if (blocks.isEmpty()) {
             return 0;
         }
-        ClientTime.Block key = new ClientTime.Block(
-                LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID),
-                LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID),
-                LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE),
-                0);
-        int index = Collections.binarySearch(blocks, key, ClientTime.Block.ORDER);
-        return index < 0 ? 0 : blocks.get(index).blockedMs();
+        long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
+        int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
+        long sequence = LittleEndian.getLong(array, position + MessageRun.FIRST_SEQUENCE);
+        for (int low = 0, high = blocks.size() - 1; low <= high; ) {
+            int middle = (low + high) >>> 1;
+            int order = blocks.get(middle).compareToRun(mailboxId, channelId, sequence);
+            if (order == 0) {
+                return blocks.get(middle).blockedMs();
+            }
+            low = order < 0 ? middle + 1 : low;
+            high = order < 0 ? high : middle - 1;
+        }
+        return 0;
     }
 
     public boolean isForEarlierLeader() {

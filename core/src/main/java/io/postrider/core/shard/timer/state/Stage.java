@@ -1,6 +1,5 @@
 package io.postrider.core.shard.timer.state;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,10 +8,7 @@ import java.util.Set;
 
 /** The events of a mailbox that wait until no input can deliver a much earlier one. Equal times keep their order of acceptance. */
 public final class Stage {
-    private static final Comparator<Item> ORDER =
-            Comparator.comparingLong((Item item) -> item.event.timeMs()).thenComparingLong(Item::index);
-
-    private final PriorityQueue<Item> items = new PriorityQueue<>(2, ORDER);
+    private final PriorityQueue<Item> items = new PriorityQueue<>(2);
 
     /** All channels of one sender name keep one order. */
     private final Map<String, Item> lastItemsBySender = new HashMap<>(2);
@@ -21,11 +17,16 @@ public final class Stage {
     private long byteCount;
     private long maxTimeMs;
 
-    private record Item(StagedEvent event, long index) {}
+    private record Item(StagedEvent event, long timeMs, long index) implements Comparable<Item> {
+        @Override
+        public int compareTo(Item other) {
+            return timeMs == other.timeMs ? Long.compare(index, other.index) : Long.compare(timeMs, other.timeMs);
+        }
+    }
 
     /** The time of {@code event} must be at least {@link #getLastTimeMs} of its sender. */
     public void addEvent(StagedEvent event) {
-        Item item = new Item(event, addedCount++);
+        Item item = new Item(event, event.timeMs(), addedCount++);
         items.add(item);
         lastItemsBySender.put(event.sender(), item);
         byteCount += event.getByteCount();
@@ -75,6 +76,6 @@ public final class Stage {
 
     /** Returns the events in their order. */
     public List<StagedEvent> listEvents() {
-        return items.stream().sorted(ORDER).map(Item::event).toList();
+        return items.stream().sorted().map(Item::event).toList();
     }
 }
