@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The cost per message of a mailbox with timers must not grow while it is behind, or it never catches up. */
+/** Timers must not add a cost per message that grows with a backlog, or stop the messages of a hub. */
 class BacklogBatchingTest {
     private static final int TIMER_MS = 200;
     private static final int BACKLOG_MS = 2000;
@@ -117,6 +117,35 @@ class BacklogBatchingTest {
         scenario.scheduler.runFor(2000);
 
         assertThat(queryCount[0]).isZero();
+    }
+
+    @Test
+    void periodOfARelayDoesNotDelayTheOtherSendersOfItsDestination() {
+        createRelay();
+        List<Long> startsMs = new ArrayList<>();
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            runRelay(run);
+            Invocation invocation = run.getInvocation();
+            if (invocation.message() != null && invocation.mailbox().equals("watchdog")) {
+                startsMs.add(run.getStartMs());
+            } else if (invocation.message() != null && invocation.message().sequence() == 1) {
+                run.emitEffect(new Effect.SetTimer("report", 8000, true));
+            }
+        });
+        scenario.startTraffic(scenario.openStream("watchdog"), 10_000);
+        SendStream stream = scenario.openStream("rig");
+        scenario.scheduler.runFor(7900);
+        stream.sendMessage(20);
+        startsMs.clear();
+
+        scenario.scheduler.runFor(1000);
+
+        assertThat(startsMs).hasSizeGreaterThan(90);
+        assertThat(IntStream.range(1, startsMs.size())
+                        .mapToLong(index -> startsMs.get(index) - startsMs.get(index - 1))
+                        .max()
+                        .orElseThrow())
+                .isLessThan(100);
     }
 
     private void createRelay() {
