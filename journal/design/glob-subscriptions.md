@@ -19,8 +19,11 @@ That holds for scripts, handlers and templates alike.
 | Late copies | A change has a ticket from its shard, and does not apply after a later change that it could undo. | The versions of templates. A device could choose one that no removal exceeds. |
 | Devices | Their globs apply within their token's patterns, after all sinks, and have a limit of their own. | |
 
+At first the second listing compared locations, so one call opened a moved mailbox twice and undid a deletion in between. Two random seeds showed that.
+
 ## Limits
 
+- A deletion during the opening call can still be undone in a mailbox that was created during that call.
 - A name without `*` in a selector is not stored. A reader opens that mailbox when it is offered.
 - A revoked device's globs stay until an operator deletes them, like its other subscriptions.
 - `listGlobSubscriptions` reads the first shard. A forced recovery of a directory shard can lose its globs; opening them again restores them.

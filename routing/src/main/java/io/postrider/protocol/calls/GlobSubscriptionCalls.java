@@ -17,13 +17,14 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.routing.access.Router;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,15 +94,19 @@ record GlobSubscriptionCalls(
     }
 
     private void openRemaining(Call<?> call, List<SelectedMailbox> opened, Runnable onOpened) {
-        Set<MailboxLocation> locations = new HashSet<>();
-        opened.stream().map(SelectedMailbox::location).forEach(locations::add);
+        Set<Long> openedIds = opened.stream()
+                .map(SelectedMailbox::location)
+                .filter(Objects::nonNull)
+                .map(MailboxLocation::mailboxId)
+                .collect(Collectors.toSet());
         listReadable(
                 call,
                 mailboxes -> executeOperation(
                         call,
                         mailboxes.stream()
-                                .filter(mailbox ->
-                                        mailbox.location() != null && !locations.contains(mailbox.location()))
+                                .filter(mailbox -> mailbox.location() != null
+                                        && !openedIds.contains(
+                                                mailbox.location().mailboxId()))
                                 .toList(),
                         opening,
                         onOpened));

@@ -10,10 +10,12 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.SimulatedWebhooks;
 import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.MailboxHistory;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Creates and deletes sinks, whose servers fail at random until the workload ends. A new mailbox must have the sinks of its globs. */
 final class SinkActions implements HistoryListener {
@@ -22,6 +24,7 @@ final class SinkActions implements HistoryListener {
     private final CallTracker calls;
     private final SimulatedWebhooks webhooks;
     private final NavigableMap<Integer, Glob> globsByIndex = new TreeMap<>();
+    private final Map<Integer, CompletableFuture<Void>> globCreationsByIndex = new HashMap<>();
     private int createdCount;
     private int deletedCount;
 
@@ -41,16 +44,21 @@ final class SinkActions implements HistoryListener {
         int index = createdCount++;
         // The glob matches few mailboxes, which are deleted and created again.
         String pattern = index % 2 == 1 ? selector + "*" : selector;
-        calls.trackCall("createSink", pattern, client.createSink(Selector.of(pattern), "sink-" + index, webhook), _ -> {
+        CompletableFuture<Void> creation = client.createSink(Selector.of(pattern), "sink-" + index, webhook);
+        if (Selector.isGlob(pattern)) {
+            globCreationsByIndex.put(index, creation);
+        }
+        calls.trackCall("createSink", pattern, creation, _ -> {
             if (Selector.isGlob(pattern)) {
                 globsByIndex.put(index, new Glob(pattern));
             }
         });
     }
 
-    /** Deletes the oldest sink. */
+    /** Deletes the oldest sink. A running call with a glob could open it again in a new mailbox, and {@code SinkChecker} allows no reuse. */
     void deleteSink(ClusterClient client, String selector) {
-        if (deletedCount < createdCount) {
+        CompletableFuture<Void> creation = globCreationsByIndex.get(deletedCount);
+        if (deletedCount < createdCount && (creation == null || creation.isDone())) {
             calls.trackCall("deleteSink", selector, client.deleteSink(Selector.of(selector), "sink-" + deletedCount++));
         }
     }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,24 @@ class GlobSubscriptionTest {
                 .filter(ChangeGlobSubscription::isRemoval)
                 .forEach(change -> callDirectory(Role.OPERATOR, "rig/2", change));
         assertThat(createAndListSubscriptions("rig/2")).hasSize(1);
+    }
+
+    @Test
+    void slowCallOpensAMovedMailboxOnlyOnce() {
+        MailboxHistory mailbox = scenario.createMailbox("rig/1", scenario.getMachine(0));
+        AtomicBoolean isDelayed = new AtomicBoolean(true);
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> !(isDelayed.get()
+                        && type == FrameType.REQUEST
+                        && RequestFrame.CODEC.decode(frame).request() instanceof ChangeGlobSubscription));
+        CompletableFuture<Void> creation = scenario.operator.createSink(RIGS, "pager", PAGER);
+        cluster.waitUntil("the sink exists", () -> !mailbox.state.subscriptions.isEmpty());
+        scenario.moveMailbox("rig/1", scenario.getMachine(1));
+        cluster.await(scenario.operator.deleteSink(Selector.of("rig/1"), "pager"));
+        scenario.scheduler.runFor(2000);
+        isDelayed.set(false);
+        cluster.await(creation);
+        assertThat(mailbox.state.subscriptions).isEmpty();
     }
 
     @Test
