@@ -39,3 +39,6 @@ Three nodes and the script shared four cores. The script ran twice on one new cl
 | One message, from send to poll (p50 / p99 of 300) | 3 / 21 ms | 2 / 16 ms |
 
 `LeaseChecker` failed in 2 of 150 random seeds without the comparison of lease ids, and in 2 of 150 without the restart after a lost response.
+
+A model that had not written this code ran two script readers and two Python readers on 3,000 templated mailboxes and three node processes. Three runs had 34 kills and freezes
+of readers and nodes, 6,315 moves and 138 deletions. All 318,788 messages arrived, without a gap or repeat in a lease, and none was acknowledged under two leases.
