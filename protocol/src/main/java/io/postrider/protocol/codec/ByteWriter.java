@@ -38,10 +38,15 @@ public final class ByteWriter {
     public int reserve(int length) {
         int position = size;
         if (length > array.length - position) {
-            array = Arrays.copyOf(array, chooseCapacity(array.length, (long) position + length));
+            growArray(length);
         }
         size = position + length;
         return position;
+    }
+
+    /** Keeps {@link #reserve} small enough for the C1 compiler to inline. */
+    private void growArray(int length) {
+        array = Arrays.copyOf(array, chooseCapacity(array.length, (long) size + length));
     }
 
     static int chooseCapacity(int capacity, long requiredBytes) {

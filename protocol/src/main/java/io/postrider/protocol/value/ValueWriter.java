@@ -1,6 +1,7 @@
 package io.postrider.protocol.value;
 
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.LittleEndian;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -73,14 +74,17 @@ public class ValueWriter {
         if ((value & ~0x7f) == 0) {
             output.writeByte(ValueTag.SMALL_INTEGER | value);
         } else {
-            output.writeByte(ValueTag.INT32);
-            output.writeInt(value);
+            int position = reserveValue(ValueTag.INT32, Integer.BYTES);
+            LittleEndian.putInt(output.getArray(), position, value);
         }
         return this;
     }
 
     /** Writes a number, or a BigInt if the magnitude of {@code value} is 2^53 or more. */
     public ValueWriter writeLong(long value) {
+        if (value == (int) value) {
+            return writeInt((int) value);
+        }
         return value >= -MAX_SAFE_INTEGER && value <= MAX_SAFE_INTEGER
                 ? writeDouble((double) value)
                 : writeBigInteger(BigInteger.valueOf(value));
@@ -92,8 +96,8 @@ public class ValueWriter {
         if (Double.doubleToRawLongBits(integer) == Double.doubleToRawLongBits(value)) {
             return writeInt(integer);
         }
-        output.writeByte(ValueTag.FLOAT64);
-        output.writeLong(Double.doubleToLongBits(value));
+        int position = reserveValue(ValueTag.FLOAT64, Double.BYTES);
+        LittleEndian.putLong(output.getArray(), position, Double.doubleToLongBits(value));
         return this;
     }
 
@@ -305,6 +309,13 @@ public class ValueWriter {
                 .asCharBuffer()
                 .put(value);
         return this;
+    }
+
+    /** Writes {@code tag}, and returns the position of the {@code length} bytes that follow it. */
+    private int reserveValue(int tag, int length) {
+        int position = output.reserve(1 + length);
+        output.getArray()[position] = (byte) tag;
+        return position + 1;
     }
 
     private ValueWriter writeHeader(int tag, int count) {

@@ -217,7 +217,8 @@ public final class AppendServer {
     }
 
     private void admitBatches() {
-        while (leadership.getPendingBytes() < getMaxPendingBytes()) {
+        while (leadership.getPendingBytes() < MIN_PENDING_BYTES
+                || leadership.getPendingBytes() < getMaxPendingBytes()) {
             boolean isFromOutbox = !outboxBatches.isEmpty() || scheduler.isOverloaded();
             Batch batch = isFromOutbox ? outboxBatches.poll() : pollClientBatch();
             if (batch == null) {
