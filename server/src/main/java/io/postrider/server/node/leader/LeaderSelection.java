@@ -183,7 +183,11 @@ public final class LeaderSelection {
             if (answer instanceof Health voterHealth
                     && Ranking.rankVoter(leader, voter.estimateHealth(voterHealth))
                             .prefersVoter()) {
-                transfer.advanceTransfer(voter.node(), plan, leader.delay().sustainedMs());
+                transfer.advanceTransfer(
+                        voter.node(),
+                        voter.follower().cpuPercent(),
+                        plan,
+                        leader.delay().sustainedMs());
                 return true;
             }
         }

@@ -10,6 +10,7 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.Replica;
 import io.postrider.routing.access.Router;
+import io.postrider.routing.placement.PlacementRule;
 import io.postrider.server.node.placement.LoopContext;
 import io.postrider.server.node.serving.HostedShard;
 import io.postrider.server.node.support.Stopwatch;
@@ -37,6 +38,9 @@ final class LeadershipTransfer {
     /** Callers learn of the successor this long before a hold ends. */
     private static final int ANNOUNCEMENT_MS = 2000;
 
+    /** A busy shard waits this long for a target whose only core is occupied, as by the start of its nodes. */
+    private static final int HEADROOM_TIMEOUT_MS = 20_000;
+
     private final LoopContext loop;
     private final Replica replica;
     private final HostedShard shard;
@@ -48,6 +52,8 @@ final class LeadershipTransfer {
     private long targetId;
     private long warmUpMs;
     private long holdMs;
+    private boolean isShardBusy;
+    private boolean lacksHeadroom;
     private int transferCount;
 
     LeadershipTransfer(LoopContext loop, Replica replica, HostedShard shard, Hysteresis hysteresis) {
@@ -69,17 +75,20 @@ final class LeadershipTransfer {
         shard.announceSuccessor(0);
     }
 
-    /** Call it repeatedly for as long as {@code target} is the best voter. */
-    void advanceTransfer(NodeInfo target, ShardPlan plan, int sustainedDelayMs) {
+    /** Call it repeatedly for as long as {@code target} is the best voter. {@code targetPercent} is the load of its machine. */
+    void advanceTransfer(NodeInfo target, int targetPercent, ShardPlan plan, int sustainedDelayMs) {
         boolean isFirstOffer = targetId != target.id();
         if (isFirstOffer) {
             cancelTransfer();
             targetId = target.id();
             targetAge.restart();
-            boolean isBusy = isRateAbove(COLD_MESSAGES_PER_SECOND);
-            warmUpMs = isBusy ? loop.getConfig().settings().warmUpMs() : 0;
-            holdMs = hysteresis.getHoldMs(isBusy);
+            isShardBusy = isRateAbove(COLD_MESSAGES_PER_SECOND);
+            warmUpMs = isShardBusy ? loop.getConfig().settings().warmUpMs() : 0;
+            holdMs = hysteresis.getHoldMs(isShardBusy);
         }
+        lacksHeadroom = isShardBusy
+                && loop.getConfig().load().get().coreCount() == 1
+                && targetPercent > PlacementRule.MAX_BUSY_PERCENT;
         if (targetAge.getElapsedMs() >= holdMs - ANNOUNCEMENT_MS) {
             shard.announceSuccessor(target.id());
         }
@@ -88,7 +97,7 @@ final class LeadershipTransfer {
             offerLeadership(
                     target,
                     new ClusterRequest.OfferLeadership(plan.version(), sustainedDelayMs),
-                    isFirstOffer && Math.max(warmUpMs, holdMs) <= ShardService.HANDOVER_MS);
+                    isFirstOffer && getWaitMs() <= ShardService.HANDOVER_MS);
         }
     }
 
@@ -97,7 +106,11 @@ final class LeadershipTransfer {
     }
 
     private boolean isDue() {
-        return targetAge.getElapsedMs() >= Math.max(warmUpMs, holdMs);
+        return targetAge.getElapsedMs() >= getWaitMs();
+    }
+
+    private long getWaitMs() {
+        return Math.max(Math.max(warmUpMs, holdMs), lacksHeadroom ? HEADROOM_TIMEOUT_MS : 0);
     }
 
     private long countAcceptedMessages() {
