@@ -11,6 +11,7 @@ package io.postrider.core.context;
  * @param overloadMs how long a machine is too busy before its leader moves mailboxes away
  * @param roundIntervalMs the least time between two rounds of such moves, in which the machines' mean loads adjust
  * @param mergeIntervalMs how often an active shard looks for a fuller one that has room for its mailboxes
+ * @param packedMoveRate the moves per second with which a leader on one core relieves or merges its shard
  * @param logsMoves whether the node logs the steps of busy and slow moves
  */
 public record PlacementSettings(
@@ -22,10 +23,11 @@ public record PlacementSettings(
         int overloadMs,
         int roundIntervalMs,
         int mergeIntervalMs,
+        int packedMoveRate,
         boolean logsMoves) {
     public static final PlacementSettings DEFAULT = createDefault(true);
 
     public static PlacementSettings createDefault(boolean logsMoves) {
-        return new PlacementSettings(2500, 250_000, 2000, 10, 20_000, 5000, 8000, 15_000, logsMoves);
+        return new PlacementSettings(2500, 250_000, 2000, 10, 20_000, 5000, 8000, 15_000, 160, logsMoves);
     }
 }

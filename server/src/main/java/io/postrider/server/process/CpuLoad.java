@@ -10,6 +10,9 @@ import java.util.function.LongSupplier;
 final class CpuLoad {
     private static final long SMOOTHING_NS = TimeUnit.SECONDS.toNanos(8);
 
+    /** Steal time that reaches this in two samples together usually lasts over ten seconds. See journal/design/starved-machines.md. */
+    private static final int STARVED_PERCENT = 25;
+
     private final IdleTimeReader reader;
     private final LongSupplier clock;
     private final MovingMean busyPercent = new MovingMean();
@@ -18,6 +21,7 @@ final class CpuLoad {
     private long sampledAtNs;
     private long stealNs;
     private long idleNs;
+    private double previousStealSample;
     private volatile MachineLoad load = MachineLoad.IDLE;
 
     CpuLoad(Path procDirectory, LongSupplier clock) {
@@ -47,8 +51,20 @@ final class CpuLoad {
         idleNs = reader.readIdleNs();
         double busySample = idleNs == 0 ? 0 : 100 - (idleNs - previousIdleNs) * percentPerNs;
         int busyMean = busyPercent.addSample(busySample, windowNs);
-        int stealMean = stealPercent.addSample((stealNs - previousStealNs) * percentPerNs, windowNs);
-        load = new MachineLoad(busyMean, Math.clamp(Math.round(busySample), 0, 100), stealMean, 0, false);
+        load = new MachineLoad(
+                busyMean,
+                Math.clamp(Math.round(busySample), 0, 100),
+                addStealSample((stealNs - previousStealNs) * percentPerNs, windowNs),
+                0,
+                false);
+    }
+
+    /** Returns the mean, or the steal time of the last two samples if the host has begun to starve this machine. */
+    private int addStealSample(double percent, long windowNs) {
+        int meanPercent = stealPercent.addSample(percent, windowNs);
+        int recentPercent = Math.clamp(Math.round((percent + previousStealSample) / 2), 0, 100);
+        previousStealSample = percent;
+        return recentPercent >= STARVED_PERCENT ? Math.max(meanPercent, recentPercent) : meanPercent;
     }
 
     private static final class MovingMean {

@@ -72,6 +72,23 @@ class CpuLoadTest {
         assertThat(sampleLoad(load)).isEqualTo(new MachineLoad(50, 50, 20, 0, false));
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 44, 27", "0, 44, 9", "20, 20, 7"})
+    void reportsTheStealTimeOfAStarvedMachineWithoutSmoothing(int firstPercent, int secondPercent, int expectedPercent)
+            throws IOException {
+        Files.createDirectory(directory.resolve("self"));
+        Files.writeString(directory.resolve("self/status"), "Cpus_allowed_list:\t0\n");
+        writeStealTicks(0);
+        CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000);
+        for (int count = 0; count < 10; count++) {
+            sampleLoad(load);
+        }
+        writeStealTicks(2 * firstPercent);
+        sampleLoad(load);
+        writeStealTicks(2 * (firstPercent + secondPercent));
+        assertThat(sampleLoad(load).stealPercent()).isEqualTo(expectedPercent);
+    }
+
     @Test
     void reportsNoLoadWithoutProcFiles() {
         CpuLoad load = new CpuLoad(directory, () -> nowMs * 1_000_000);
@@ -82,6 +99,10 @@ class CpuLoadTest {
         nowMs += 2000;
         load.takeSample();
         return load.getLoad();
+    }
+
+    private void writeStealTicks(int tickCount) throws IOException {
+        Files.writeString(directory.resolve("stat"), "cpu0 0 0 0 100 0 0 0 " + tickCount + " 0 0\n");
     }
 
     private void writeIdleTicks(int... tickCounts) throws IOException {

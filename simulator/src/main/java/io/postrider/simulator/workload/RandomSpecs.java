@@ -113,6 +113,7 @@ public final class RandomSpecs {
                         scheduler.drawElement(List.of(0, 0, 1000)),
                         (int) scheduler.drawLogUniform(100, 5000),
                         (int) scheduler.drawLogUniform(100, 5000),
+                        scheduler.drawElement(List.of(20, 160, 1000)),
                         true);
     }
 

@@ -2,6 +2,7 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.context.PlacementSettings;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The site's mailboxes are packed on {@code owner}, whose shard has a fixed cost. Only mailboxes move for a machine's load. */
 class BusyMachineTest extends LoadedSiteScenario {
@@ -123,6 +125,63 @@ class BusyMachineTest extends LoadedSiteScenario {
         stealPercents.put(owner, 10);
         scenario.scheduler.runFor(10_000);
         assertThat(countMailboxes(neighbor)).isEqualTo(MAILBOX_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 34})
+    void mailboxesLeaveAStarvedMachineAtOnceEvenAfterARoundWithoutAPlan(int ownerPercent) {
+        startSite(2);
+        basePercents.put(owner, ownerPercent);
+        basePercents.put(neighbor, 30);
+        scenario.scheduler.runFor(8000);
+        assertThat(countRelocations()).isZero();
+
+        setStealPercent(owner, 40);
+        scenario.scheduler.runFor(2000);
+        assertThat(countMailboxes(neighbor)).isEqualTo(MAILBOX_COUNT);
+    }
+
+    @Test
+    void reliefMovesMailboxesAtALimitedRate() {
+        startSite(2);
+        createMailboxes("idle", 300, LAB);
+        basePercents.put(owner, 55);
+        scenario.cluster.waitUntil("a mailbox has moved", () -> countRelocations() > 0);
+        scenario.scheduler.runFor(1000);
+        int rate = PlacementSettings.DEFAULT.packedMoveRate();
+        assertThat(countRelocations()).isBetween(rate * 3L / 4, rate * 5L / 4);
+        assertThat(countMailboxes(neighbor)).isEqualTo(MAILBOX_COUNT);
+    }
+
+    @Test
+    void machineThatWasStarvedDoesNotCountAsSlow() {
+        startSite(2);
+        basePercents.put(neighbor, 30);
+        scenario.scheduler.runFor(6000);
+        setStealPercent(owner, 50);
+        scenario.cluster.waitUntil("the mailboxes have left", () -> countMailboxes(neighbor) == MAILBOX_COUNT);
+        setStealPercent(owner, 0);
+        clientMachine = neighbor;
+        scenario.scheduler.runFor(30_000);
+        assertThat(countMailboxes(owner)).isEqualTo(MAILBOX_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 3000", "90, 15000"})
+    void busyShardWaitsForHeadroomOnItsRestartedMachineUntilATimeout(int laterPercent, int returnMs) {
+        startSite(2);
+        scenario.startTraffic(scenario.openStream("rig-0"), 300);
+        owner.cutPower();
+        scenario.scheduler.runFor(4000);
+        basePercents.put(owner, 90);
+        basePercents.put(neighbor, 75);
+        owner.start();
+        scenario.scheduler.runFor(10_000);
+        assertThat(countMailboxes(owner)).isZero();
+
+        basePercents.put(owner, laterPercent);
+        scenario.scheduler.runFor(returnMs);
+        assertThat(countMailboxes(owner)).isEqualTo(MAILBOX_COUNT);
     }
 
     @Test
@@ -267,6 +326,12 @@ class BusyMachineTest extends LoadedSiteScenario {
             scenario.scheduler.scheduleMicros(
                     second * 1_000_000L, () -> IntStream.range(0, 30).forEach(_ -> stream.sendMessage(20)));
         }
+    }
+
+    private void setStealPercent(SimulatedMachine machine, int percent) {
+        int previousPercent = stealPercents.getOrDefault(machine, 0);
+        basePercents.put(machine, basePercents.getOrDefault(machine, IDLE_PERCENT) + percent - previousPercent);
+        stealPercents.put(machine, percent);
     }
 
     private int countMailboxes(SimulatedMachine machine) {

@@ -60,6 +60,7 @@ abstract class LoadedSiteScenario {
                                 placement.overloadMs(),
                                 placement.roundIntervalMs(),
                                 placement.mergeIntervalMs(),
+                                placement.packedMoveRate(),
                                 true))));
         scenario.cluster.setCoresPerMachine(coreCount);
         for (int index = 0; index < machineCount; index++) {

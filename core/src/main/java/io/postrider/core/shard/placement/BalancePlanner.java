@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * within {@link PlacementRule#SETTLED_PERCENT}. If that is impossible, it lowers the highest load. See journal/design/divisible-load.md.
  */
 final class BalancePlanner {
-    private static final int MIN_GAIN_PERCENT = 2 * MARGIN_PERCENT;
+    static final int MIN_GAIN_PERCENT = 2 * MARGIN_PERCENT;
 
     /** The cost of a message differs by this factor between machines. */
     private static final int MAX_COST_ERROR_FACTOR = 2;

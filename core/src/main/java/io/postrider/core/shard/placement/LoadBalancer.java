@@ -17,6 +17,7 @@ import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess.SiteLoads;
 import io.postrider.routing.placement.PlacementRule;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -52,13 +53,16 @@ public final class LoadBalancer {
     private Cancellable probe = Cancellable.NONE;
     private @Nullable ShardLoad latestLoad;
     private long nextReliefMs;
+    /** If the last round found no plan, a demand from this value repeats it before {@link #nextReliefMs}. */
+    private int retryDemandPercent = Integer.MAX_VALUE;
+
     private long nextMergeMs;
     private long lastRoundMs;
     private int recentRoundCount;
     private int saturatedCheckCount;
     private long activeUntilMs = Long.MIN_VALUE;
 
-    private record LoadSample(long timeMs, int cpuPercent, double totalWorkMs, long messageCount) {}
+    private record LoadSample(long timeMs, int cpuPercent, int stealPercent, double totalWorkMs, long messageCount) {}
 
     public LoadBalancer(Leadership leadership) {
         this.leadership = leadership;
@@ -66,21 +70,19 @@ public final class LoadBalancer {
         relocations = new RelocationQueue(leadership);
         nextReliefMs = leadership.getMonotonicMs();
         nextMergeMs = nextReliefMs + settings.mergeIntervalMs();
-        samples.add(takeSample(0));
+        samples.add(takeSample(0, 0));
     }
 
     /** Call it about once per second, with the load of the machine in the last one. */
     public void balanceLoad(ShardLoad load, int latestPercent) {
         long nowMs = leadership.getMonotonicMs();
         latestLoad = load;
-        addSample(takeSample(latestPercent));
+        addSample(takeSample(latestPercent, load.stealPercent()));
         slowdown.addSample(latestPercent, !relocations.isEmpty(), nowMs);
-        // A busy mailbox may leave again within seconds, and moving others for it would only add load.
-        int sustainedPercent =
-                samples.stream().mapToInt(LoadSample::cpuPercent).min().orElseThrow();
+        int sustainedPercent = computeSustainedPercent(load);
+        int demandPercent = sustainedPercent + PlacementRule.computePenaltyPercent(load);
         boolean fillsCore = load.isPacked() && saturatedCheckCount >= MIN_SATURATED_CHECK_COUNT;
-        boolean isOverloaded =
-                sustainedPercent > 0 && sustainedPercent + PlacementRule.computePenaltyPercent(load) > OVERLOAD_PERCENT;
+        boolean isOverloaded = sustainedPercent > 0 && demandPercent > OVERLOAD_PERCENT;
         if (!load.isActive() || !load.isPacked()) {
             nextMergeMs = Math.max(nextMergeMs, nowMs + settings.mergeIntervalMs());
         }
@@ -88,7 +90,8 @@ public final class LoadBalancer {
             postponeRounds();
         } else if (!leadership.rates.hasObservedCosts()) {
             return;
-        } else if ((fillsCore || isOverloaded) && nowMs >= nextReliefMs) {
+        } else if ((fillsCore || isOverloaded) && (nowMs >= nextReliefMs || demandPercent >= retryDemandPercent)) {
+            retryDemandPercent = demandPercent + BalancePlanner.MIN_GAIN_PERCENT;
             nextReliefMs = nowMs + settings.roundIntervalMs();
             startRound(
                     load, loads -> fillsCore ? planSpreading(load, loads) : planRelief(load, sustainedPercent, loads));
@@ -130,10 +133,22 @@ public final class LoadBalancer {
         return plan.size();
     }
 
-    private LoadSample takeSample(int cpuPercent) {
+    /**
+     * A busy mailbox may leave again within seconds, and moving others for it would only add load. So this is the lowest load of
+     * the samples, to which only a rise of the steal time adds at once.
+     */
+    private int computeSustainedPercent(ShardLoad load) {
+        LoadSample lowest = Collections.min(samples, Comparator.comparingInt(LoadSample::cpuPercent));
+        int risePercent =
+                Math.min(load.stealPercent() - lowest.stealPercent(), load.cpuPercent() - lowest.cpuPercent());
+        return lowest.cpuPercent() == 0 ? 0 : lowest.cpuPercent() + Math.max(0, risePercent);
+    }
+
+    private LoadSample takeSample(int cpuPercent, int stealPercent) {
         return new LoadSample(
                 leadership.getMonotonicMs(),
                 cpuPercent,
+                stealPercent,
                 leadership.rates.getTotalWorkMs(),
                 leadership.counters.acceptedMessages);
     }
@@ -157,6 +172,7 @@ public final class LoadBalancer {
     }
 
     private void postponeRounds() {
+        retryDemandPercent = Integer.MAX_VALUE;
         lastRoundMs = leadership.getMonotonicMs();
         // An overloaded machine may need a few rounds, which must not wait.
         int exponent = Math.clamp(recentRoundCount - 2, 0, MAX_BACKOFF_EXPONENT);
@@ -199,7 +215,9 @@ public final class LoadBalancer {
         long stableMs = (long) settings.mergeIntervalMs() << (MAX_BACKOFF_EXPONENT + 1);
         recentRoundCount = leadership.getMonotonicMs() - lastRoundMs > stableMs ? 1 : recentRoundCount + 1;
         postponeRounds();
-        relocations.startRelocations(plan);
+        // A move takes a millisecond of each core. Only a growing backlog is worse than saturating both.
+        boolean isPaced = load.isPacked() && saturatedCheckCount < MIN_SATURATED_CHECK_COUNT;
+        relocations.startRelocations(plan, isPaced ? settings.packedMoveRate() : Integer.MAX_VALUE);
     }
 
     /** The costs are estimates, and cannot exceed the load of the machine. */
@@ -207,7 +225,8 @@ public final class LoadBalancer {
         double costFactor = Math.min(1, sustainedPercent / load.scaleCost(sumCostsPercent() + ACTIVE_SHARD_PERCENT));
         BalancePlanner planner = createPlanner(load, costFactor, mailbox -> !isCostlyArrival(mailbox));
         List<Command.Relocate> plan = planner.planRelief(sustainedPercent, loads.all());
-        if (load.isPacked() && !plan.isEmpty()) {
+        // Steal time that ends with the moves would make the machine seem slow long after its host has recovered.
+        if (load.isPacked() && !plan.isEmpty() && load.stealPercent() < 2 * MARGIN_PERCENT) {
             slowdown.startMeasurement(sustainedPercent, planner.sumRemovedCost(plan), leadership.getMonotonicMs());
         }
         return plan;

@@ -21,6 +21,9 @@ final class RelocationQueue {
     private final LongOpenHashSet refusedIds = new LongOpenHashSet();
 
     private int unappliedCount;
+    private int maxCountPerCheck;
+    /** The moves that were refused since one last succeeded. */
+    private int refusedSeriesCount;
 
     RelocationQueue(Leadership leadership) {
         this.leadership = leadership;
@@ -38,8 +41,10 @@ final class RelocationQueue {
         refusedIds.clear();
     }
 
-    /** Requires an empty queue. */
-    void startRelocations(List<Command.Relocate> relocations) {
+    /** Requires an empty queue. Starts at most {@code maxRate} moves per second. */
+    void startRelocations(List<Command.Relocate> relocations, int maxRate) {
+        maxCountPerCheck = Math.ceilDiv(maxRate, 1000 / CHECK_INTERVAL_MS);
+        refusedSeriesCount = 0;
         waiting.addAll(relocations);
         advanceRelocations();
     }
@@ -48,7 +53,8 @@ final class RelocationQueue {
         if (unappliedCount == 0) {
             removeFinishedMoves();
         }
-        while (started.size() < MAX_STARTED_COUNT && !waiting.isEmpty()) {
+        int maxCount = Math.min(MAX_STARTED_COUNT, started.size() + maxCountPerCheck);
+        while (started.size() < maxCount && !waiting.isEmpty()) {
             Command.Relocate relocation = waiting.removeFirst();
             Mailbox mailbox = leadership.state.findMailbox(relocation.mailboxId());
             if (mailbox != null) {
@@ -63,12 +69,15 @@ final class RelocationQueue {
     }
 
     private void removeFinishedMoves() {
-        started.removeIf(mailbox -> leadership.state.findMailbox(mailbox.id) != mailbox);
+        if (started.removeIf(mailbox -> leadership.state.findMailbox(mailbox.id) != mailbox)) {
+            refusedSeriesCount = 0;
+        }
         List<Mailbox> refused =
                 started.stream().filter(mailbox -> mailbox.moves.isEmpty()).toList();
         refused.forEach(mailbox -> refusedIds.add(mailbox.id));
         started.removeAll(refused);
-        if (refused.size() > MAX_STARTED_COUNT / 2) {
+        refusedSeriesCount += refused.size();
+        if (refusedSeriesCount > MAX_STARTED_COUNT / 2) {
             // The destination is probably full or down.
             waiting.clear();
         }

@@ -5,7 +5,7 @@ package io.postrider.server.node.config;
  *
  * @param meanPercent of the last seconds
  * @param latestPercent of the last second
- * @param stealPercent the part of {@code meanPercent} in which the host of a virtual machine ran others
+ * @param stealPercent the part of {@link #getReportedPercent} in which the host of a virtual machine ran others
  * @param coreCount the cores on which the node may run, or 0 if that is unknown
  * @param hasLocalClients whether a client on the machine is connected to the node
  */
