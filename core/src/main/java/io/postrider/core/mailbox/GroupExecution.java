@@ -36,7 +36,7 @@ public abstract class GroupExecution extends GroupHotFields {
 
     public int timerBucketIndex;
 
-    /** While a move waits for this group, it starts no slow run once it has proposed this offset. */
+    /** While a move waits for this group, it starts no slow run once it has proposed this offset. With -1 it starts none. */
     public long departureOffset = Long.MAX_VALUE;
 
     /** The sampled time of the runs under the current leader. */

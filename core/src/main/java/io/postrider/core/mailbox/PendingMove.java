@@ -6,6 +6,6 @@ import io.postrider.protocol.rpc.Operation;
 /** An accepted move request. It travels with the mailbox until its turn comes. */
 public record PendingMove(RequestId requestId, Operation.Move move) {
     public boolean isSatisfiedBy(int shardId) {
-        return move.destinationShardId() == shardId || move.acceptableShardIds().contains(shardId);
+        return move.acceptsShard(shardId);
     }
 }

@@ -145,6 +145,7 @@ public sealed interface DataRequest extends Request {
      * @param samples runs that warm the groups' code; empty unless the mailbox is busy
      * @param destinations some of the mailboxes to which the groups send, where the source believes them to be
      * @param costPercent the part of a core that the mailbox takes at the source
+     * @param isUrgent whether the source already refuses the mailbox's messages, so that the response awaits no preparation
      */
     @Tag(5)
     record Reserve(
@@ -157,7 +158,8 @@ public sealed interface DataRequest extends Request {
             @Nullable String controller,
             List<RunSample> samples,
             List<DirectoryRequest.NamedLocation> destinations,
-            int costPercent)
+            int costPercent,
+            boolean isUrgent)
             implements DataRequest {
         Reserve withGroups(List<GroupSpec> newGroups) {
             return new Reserve(
@@ -170,7 +172,8 @@ public sealed interface DataRequest extends Request {
                     controller,
                     samples,
                     destinations,
-                    costPercent);
+                    costPercent,
+                    isUrgent);
         }
     }
 

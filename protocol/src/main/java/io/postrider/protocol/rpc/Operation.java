@@ -216,6 +216,10 @@ public sealed interface Operation {
         public Move(int destinationShardId, List<Integer> acceptableShardIds) {
             this(destinationShardId, acceptableShardIds, Target.ANY, List.of());
         }
+
+        public boolean acceptsShard(int shardId) {
+            return destinationShardId == shardId || acceptableShardIds.contains(shardId);
+        }
     }
 
     /**

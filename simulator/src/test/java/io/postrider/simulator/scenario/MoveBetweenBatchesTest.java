@@ -107,15 +107,42 @@ class MoveBetweenBatchesTest {
     }
 
     @Test
-    void saturatedSourceRefusesMessagesOnlyBrieflyWhileTheDestinationIsSilent() {
+    void saturatedSourceWithFastEntriesAcceptsMessagesUntilItHasTheReservation() {
         scenario.getMachine(0).setLoad(new MachineLoad(100));
+        startFurtherStreams();
+        AtomicBoolean dropsReservations = dropReservations();
+        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
+        scenario.scheduler.runFor(1000);
+        assertThat(scenario.countRefusals(DataResponse.Reason.THROTTLED)).isZero();
+        dropsReservations.set(false);
+        scenario.cluster.await(move);
+        assertThat(reservations).noneMatch(DataRequest.Reserve::isUrgent);
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void saturatedSourceWithSlowEntriesRefusesMessagesBeforeItHasLoggedTheMove() {
+        saturateSourceAndSlowEntries();
+        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
+        scenario.cluster.await(move);
+        assertThat(reservations).isNotEmpty().allMatch(DataRequest.Reserve::isUrgent);
+        assertThat(scenario.countRefusals(DataResponse.Reason.THROTTLED)).isPositive();
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void saturatedSourceRefusesNothingForAMoveToItsOwnMachine() {
+        saturateSourceAndSlowEntries();
+        scenario.moveMailbox("rig", scenario.getMachine(0));
         scenario.scheduler.runFor(500);
-        AtomicBoolean dropsReservations = new AtomicBoolean(true);
-        scenario.cluster
-                .getNetwork()
-                .addFilter((_, _, type, frame, _) -> !dropsReservations.get()
-                        || type != FrameType.REQUEST
-                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve));
+        assertThat(scenario.countRefusals(DataResponse.Reason.THROTTLED)).isZero();
+        scenario.finishAndCheck();
+    }
+
+    @Test
+    void saturatedSourceRefusesMessagesOnlyBrieflyWhileTheDestinationIsSilent() {
+        saturateSourceAndSlowEntries();
+        AtomicBoolean dropsReservations = dropReservations();
         CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
         scenario.scheduler.runFor(1000);
         long refusalCount = scenario.countRefusals(DataResponse.Reason.THROTTLED);
@@ -126,6 +153,36 @@ class MoveBetweenBatchesTest {
         dropsReservations.set(false);
         scenario.cluster.await(move);
         scenario.finishAndCheck();
+    }
+
+    /** The other machines are saturated too, because their leaders would otherwise resign. */
+    private void saturateSourceAndSlowEntries() {
+        scenario.cluster.getMachines().forEach(machine -> machine.setLoad(new MachineLoad(100)));
+        scenario.cluster.getNetwork().addFilter((_, _, type, _, delivery) -> {
+            if (type == FrameType.REPLICATION) {
+                scenario.scheduler.scheduleMicros(21_000, delivery);
+            }
+            return type != FrameType.REPLICATION;
+        });
+        startFurtherStreams();
+    }
+
+    /** Makes the mailbox costly. */
+    private void startFurtherStreams() {
+        for (int count = 0; count < 4; count++) {
+            scenario.startTraffic(scenario.openStream("rig"), 4 * PERIOD_MICROS);
+        }
+        scenario.scheduler.runFor(2000);
+    }
+
+    private AtomicBoolean dropReservations() {
+        AtomicBoolean isDropping = new AtomicBoolean(true);
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> !isDropping.get()
+                        || type != FrameType.REQUEST
+                        || !(RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve));
+        return isDropping;
     }
 
     @Test

@@ -81,6 +81,7 @@ final class TaskPlanner {
     WorkBatch.@Nullable Task planTask(Group group) {
         if (!group.hasWork()
                 || group.awaitsHeapSpace
+                || group.departureOffset == Group.NONE
                 || (lane.index != LanePolicy.SHARED_LANE && group.proposedOffset >= group.departureOffset)
                 || group.runningLaneIndex != Group.NONE
                 || (group.slot == Group.NONE

@@ -107,7 +107,7 @@ public final class AppendServer {
         Slice runs = append.runs();
         Consumer<Response> responder = response -> sender.accept(
                 response instanceof DataResponse.Appended appended
-                        ? addTime(appended, append.clientTime(), clock)
+                        ? completeResponse(appended, append, clock)
                         : response);
         Failure failure = validateRuns(runs, principal, clock == null ? 0 : ClientTime.STAMP_BYTES);
         if (failure != null) {
@@ -119,12 +119,16 @@ public final class AppendServer {
         }
     }
 
-    private Response addTime(DataResponse.Appended appended, @Nullable ClientTime time, @Nullable SenderClock clock) {
+    /** Adds the leader's time. A refusal also names the destination, so that its sender connects before the redirect. */
+    private Response completeResponse(
+            DataResponse.Appended appended, DataRequest.Append append, @Nullable SenderClock clock) {
         return new DataResponse.Appended(
                 appended.refusals(),
-                appended.destinationShardIds(),
+                appended.destinationShardIds().isEmpty()
+                        ? moves.listThrottledDestinations(append.runs())
+                        : appended.destinationShardIds(),
                 new DataResponse.LeaderTime(leadership.term, leadership.clock.getNowMs()),
-                time == null || clock == null ? 0 : clock.wallOffsetMs());
+                append.clientTime() == null || clock == null ? 0 : clock.wallOffsetMs());
     }
 
     /** Holds the runs of the mailboxes that are about to depart or arrive, and enqueues the others. */

@@ -122,6 +122,9 @@ public final class ArrivalServer {
                             + leadership.context.node().getName() + ": " + HandlerEngine.WORKER_UNAVAILABLE.message()));
         } else if (failure != null) {
             responder.accept(failure);
+        } else if (request.isUrgent()) {
+            reserve(request, responder);
+            warmUp(request, () -> {});
         } else {
             warmUp(request, () -> reserve(request, responder));
         }

@@ -46,6 +46,13 @@ final class HandlerWait {
         return haveEnded;
     }
 
+    /** Keeps fast groups from starting any run. The destination repeats those whose commits do not precede the departure. */
+    void abandonRuns() {
+        for (Group group : mailbox.groups) {
+            group.departureOffset = Group.NONE;
+        }
+    }
+
     /** The command that ends the move schedules the groups again. */
     void releaseGroups() {
         for (Group group : mailbox.groups) {

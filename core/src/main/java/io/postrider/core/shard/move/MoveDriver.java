@@ -41,6 +41,7 @@ public final class MoveDriver {
     final OutboxDriver outboxes;
     final MoveAdmission admission;
     final BackgroundQueue background;
+    final EarlyThrottle earlyThrottle;
     public final HeldAppendQueue heldAppends;
 
     private final Leadership leadership;
@@ -57,6 +58,7 @@ public final class MoveDriver {
         this.cleanup = cleanup;
         admission = new MoveAdmission(leadership);
         background = new BackgroundQueue(leadership);
+        earlyThrottle = new EarlyThrottle(leadership, this);
         heldAppends = new HeldAppendQueue(leadership);
     }
 
@@ -104,12 +106,31 @@ public final class MoveDriver {
         return moves;
     }
 
+    /** Precedes the log entry that starts a move of {@code mailbox} to another shard. */
+    public void onMoveProposed(Mailbox mailbox) {
+        if (mailbox.moves.isEmpty() && OutgoingMove.wouldEvacuate(leadership, this, mailbox)) {
+            earlyThrottle.throttleIfDelaying(mailbox);
+        }
+    }
+
+    /** Returns the shards to which the mailboxes of {@code runs} are moving, unless no sender is throttled. */
+    public List<Integer> listThrottledDestinations(Slice runs) {
+        return throttledMailboxIds.isEmpty()
+                ? List.of()
+                : findMoves(runs).keySet().stream()
+                        .map(move -> move.destinationShardId)
+                        .distinct()
+                        .toList();
+    }
+
     public void onMailboxChanged(Mailbox mailbox) {
         OutgoingMove move = servedMoves.get(mailbox.id);
         if (move != null && mailbox.isMoving(move.moveId)) {
             move.advance();
         } else if (move != null || !mailbox.moves.isEmpty()) {
-            onMailboxRemoved(mailbox);
+            if (move != null) {
+                onMailboxRemoved(mailbox);
+            }
             if (!mailbox.moves.isEmpty()) {
                 OutgoingMove next = new OutgoingMove(leadership, this, mailbox);
                 servedMoves.put(mailbox.id, next);

@@ -54,9 +54,6 @@ public final class OutgoingMove {
 
     private static final long MAX_EVACUATED_BYTES = 16 << 20;
 
-    /** A destination that has not answered by then must not keep the mailbox from its messages. */
-    private static final long MAX_EARLY_THROTTLE_MS = 500;
-
     public final Mailbox mailbox;
     final long moveId;
     public final int destinationShardId;
@@ -162,8 +159,12 @@ public final class OutgoingMove {
             driver.scheduler.requestCommit(group, group.getStartedOffset());
         }
         isBusy = StreamWait.mayHaveStream(mailbox);
+        isEvacuating = isThrottled();
         isEvacuating = mayEvacuate(MailboxWriter.estimateCopyBytes(mailbox));
-        if (isBusy && !isSaturated()) {
+        if (!isEvacuating) {
+            driver.throttledMailboxIds.remove(mailbox.id);
+        }
+        if (isBusy && !isEvacuating && !isSaturated(leadership)) {
             // Between batches the inbox has no sample for the warm-up. The batch's response also starts the sender's
             // connection.
             steps.beginStep("sample");
@@ -198,7 +199,8 @@ public final class OutgoingMove {
                         mailbox.controller,
                         samples,
                         listDestinations(),
-                        (int) leadership.rates.estimateCostPercent(mailbox)),
+                        (int) leadership.rates.estimateCostPercent(mailbox),
+                        isThrottled()),
                 !samples.isEmpty(),
                 this::onReserved);
     }
@@ -240,11 +242,8 @@ public final class OutgoingMove {
                         : remainingBytes)
                 <= (roundCount == 0 ? Math.min(chunkBytes, TcpSlowStart.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
         if (tryEvacuate(remainingBytes)) {
-            if (handlerWait.tryStopGroups(getElapsedMs())) {
-                proposeDeparture();
-            } else {
-                recordHandlerWait(transfer);
-            }
+            handlerWait.abandonRuns();
+            proposeDeparture();
         } else if ((!isRemainderSmall || (isLinkSlow() && transfer.hasOutboxOutgrownWindow()))
                 && roundCount < MAX_ROUNDS) {
             if (++roundCount > ROUNDS_BEFORE_THROTTLING || !isConverging(remainingBytes)) {
@@ -256,14 +255,14 @@ public final class OutgoingMove {
             transfer.copyRound(this::advance, this::abortMove);
         } else if (awaitsTimer()) {
             recordHandlerWait(transfer);
-        } else if (isBusy && !hasAwaitedGap && !driver.throttledMailboxIds.contains(mailbox.id)) {
+        } else if (isBusy && !hasAwaitedGap && !isThrottled()) {
             hasAwaitedGap = true;
             steps.beginStep("senders");
             streamWait.awaitGap(this::advance);
         } else if (!handlerWait.tryStopGroups(getElapsedMs())) {
             recordHandlerWait(transfer);
         } else if (mailbox.inbox.getByteCount() <= MAX_DRAINED_BYTES
-                && (isLinkSlow() || (isBusy && hasOnlyFastGroups()))) {
+                && (isLinkSlow() || (isBusy && hasOnlyFastGroups(leadership, mailbox)))) {
             startDraining();
         } else {
             proposeDeparture();
@@ -286,23 +285,29 @@ public final class OutgoingMove {
     }
 
     private boolean mayEvacuate(long remainingBytes) {
-        return (isEvacuating || isSaturated())
-                && isBusy
-                && remainingBytes <= MAX_EVACUATED_BYTES
-                && hasOnlyFastGroups()
+        return (isEvacuating || isSaturated(leadership))
+                && isEvacuable(leadership, mailbox, remainingBytes)
                 && !awaitsTimer();
     }
 
-    /** Frees the core for the reservation too. The response to the batch just proposed makes its sender connect to the destination. */
-    private void throttleEarly() {
-        if (isEvacuating && phase == Phase.RESERVING && driver.throttledMailboxIds.add(mailbox.id)) {
-            leadership.schedule(MAX_EARLY_THROTTLE_MS, () -> {
-                if (phase == Phase.RESERVING) {
-                    isEvacuating = false;
-                    driver.throttledMailboxIds.remove(mailbox.id);
-                }
-            });
-        }
+    /** Returns whether a move that started now would evacuate {@code mailbox}. */
+    static boolean wouldEvacuate(Leadership leadership, MoveDriver driver, Mailbox mailbox) {
+        return isSaturated(leadership)
+                && isEvacuable(leadership, mailbox, MailboxWriter.estimateCopyBytes(mailbox))
+                && !driver.scheduler.timers.isStarved(mailbox);
+    }
+
+    private static boolean isEvacuable(Leadership leadership, Mailbox mailbox, long remainingBytes) {
+        return StreamWait.mayHaveStream(mailbox)
+                && remainingBytes <= MAX_EVACUATED_BYTES
+                && hasOnlyFastGroups(leadership, mailbox);
+    }
+
+    /** Returns false if the move has its reservation. */
+    boolean tryCancelEvacuation() {
+        boolean isUnreserved = transfer == null;
+        isEvacuating &= !isUnreserved;
+        return isUnreserved;
     }
 
     /** A round would cost a slow link's round trip, and copy only messages that the handlers consume before the departure. */
@@ -310,13 +315,17 @@ public final class OutgoingMove {
         return roundCount == 0
                 && wasReservationSlow
                 && isBusy
-                && hasOnlyFastGroups()
+                && hasOnlyFastGroups(leadership, mailbox)
                 && mailbox.history == null
                 && mailbox.subscriptions.isEmpty()
                 && mailbox.inbox.getByteCount() <= leadership.context.settings().chunkBytes();
     }
 
-    private boolean isSaturated() {
+    private boolean isThrottled() {
+        return driver.throttledMailboxIds.contains(mailbox.id);
+    }
+
+    private static boolean isSaturated(Leadership leadership) {
         return leadership.context.loop().getPressureDelayNs() >= SATURATED_PRESSURE_NS;
     }
 
@@ -362,7 +371,9 @@ public final class OutgoingMove {
             transfer.addCredit(2L * byteCount);
         }
         streamWait.onBatchProposed(isSenderConnecting);
-        throttleEarly();
+        if (isEvacuating && phase == Phase.RESERVING) {
+            driver.earlyThrottle.throttleIfDelaying(mailbox);
+        }
     }
 
     void onBatchAccepted(int byteCount) {
@@ -379,7 +390,7 @@ public final class OutgoingMove {
         return roundCount > 0 && transfer != null && transfer.getLastProgressMs() - roundStartMs >= SLOW_ROUND_MS;
     }
 
-    private boolean hasOnlyFastGroups() {
+    private static boolean hasOnlyFastGroups(Leadership leadership, Mailbox mailbox) {
         return mailbox.hasGroups()
                 && Arrays.stream(mailbox.groups)
                         .allMatch(group -> group.laneIndex == LanePolicy.SHARED_LANE

@@ -3,6 +3,7 @@ package io.postrider.core.shard.operation;
 import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.policy.PolicyService;
+import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.operation.HeldRequest.Item;
 import io.postrider.core.shard.placement.MoveRouter;
 import io.postrider.core.shard.term.Leadership;
@@ -33,10 +34,12 @@ final class OperationAdmission {
     private final Leadership leadership;
     private final ChangeTickets tickets;
     private final StageDriver stages;
+    private final MoveDriver moves;
     /** The retransmissions of each request in progress. They wait, so that slow controllers do not run again. */
     private final Map<DataRequest.Item, List<Runnable>> waitingCopies = new HashMap<>();
 
-    OperationAdmission(Leadership leadership, StageDriver stages) {
+    OperationAdmission(Leadership leadership, StageDriver stages, MoveDriver moves) {
+        this.moves = moves;
         this.stages = stages;
         this.leadership = leadership;
         tickets = new ChangeTickets(leadership);
@@ -173,6 +176,7 @@ final class OperationAdmission {
                 item.finish(new Failure(failure.code(), failure.message(), true));
             } else {
                 itemsByVerdict.computeIfAbsent(verdict, _ -> new ArrayList<>()).add(item);
+                announceMove(item, verdict);
             }
         });
         int[] remainingCount = {itemsByVerdict.size() + (unloggedRefusals.isEmpty() ? 0 : 1)};
@@ -191,6 +195,13 @@ final class OperationAdmission {
                 unloggedRefusals.forEach(Item::finish);
                 onStepDone.run();
             });
+        }
+    }
+
+    private void announceMove(Item item, Operation verdict) {
+        Mailbox mailbox = leadership.state.findMailbox(item.request.mailboxId());
+        if (mailbox != null && verdict instanceof Operation.Move move && !move.acceptsShard(leadership.state.shardId)) {
+            moves.onMoveProposed(mailbox);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.postrider.core.shard.operation;
 
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.operation.HeldRequest.Item;
 import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
@@ -33,10 +34,10 @@ public final class OperationServer {
     private final DeferredTask spaceCheck;
     private final OperationAdmission admission;
 
-    public OperationServer(Leadership leadership, StageDriver stages, OperationEvaluator evaluator) {
+    public OperationServer(Leadership leadership, StageDriver stages, MoveDriver moves, OperationEvaluator evaluator) {
         this.leadership = leadership;
         this.evaluator = evaluator;
-        admission = new OperationAdmission(leadership, stages);
+        admission = new OperationAdmission(leadership, stages, moves);
         evaluation = new DeferredTask(leadership, 0, this::evaluateWokenItems);
         spaceCheck = new DeferredTask(leadership, SPACE_CHECK_INTERVAL_MS, this::evaluateItemsAwaitingSpace);
     }

@@ -1,0 +1,42 @@
+package io.postrider.core.shard.move;
+
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.term.Leadership;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Refuses a costly mailbox's messages from the request for its move, if they would otherwise delay the log entries of that move.
+ * See journal/design/starved-machines.md.
+ */
+final class EarlyThrottle {
+    /** With faster entries, messages wait less at this source than they would for the reservation. */
+    private static final long MIN_ENTRY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** Refusing a cheaper mailbox frees no CPU time. */
+    private static final int MIN_COST_PERCENT = 2;
+
+    /** A destination that has not answered by then must not keep the mailbox from its messages. */
+    private static final long TIMEOUT_MS = 500;
+
+    private final Leadership leadership;
+    private final MoveDriver driver;
+
+    EarlyThrottle(Leadership leadership, MoveDriver driver) {
+        this.leadership = leadership;
+        this.driver = driver;
+    }
+
+    /** Requires that the mailbox may be evacuated, and has no reservation yet. */
+    void throttleIfDelaying(Mailbox mailbox) {
+        if (leadership.entries.getRecentDurationNs() >= MIN_ENTRY_DURATION_NS
+                && leadership.rates.estimateCostPercent(mailbox) >= MIN_COST_PERCENT
+                && driver.throttledMailboxIds.add(mailbox.id)) {
+            leadership.schedule(TIMEOUT_MS, () -> {
+                OutgoingMove move = driver.findMove(mailbox);
+                if (move == null || move.tryCancelEvacuation()) {
+                    driver.throttledMailboxIds.remove(mailbox.id);
+                }
+            });
+        }
+    }
+}
