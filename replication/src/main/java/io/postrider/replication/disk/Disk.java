@@ -14,6 +14,11 @@ public interface Disk {
     /** Opens a file, and creates it empty if it does not exist. */
     DiskFile openFile(String name) throws IOException;
 
+    /** Like {@link #openFile}, but faster, because all access uses the page cache. */
+    default DiskFile openCachedFile(String name) throws IOException {
+        return openFile(name);
+    }
+
     /** Replaces {@code targetName} atomically. Open handles of both files stay valid. */
     void renameFile(String sourceName, String targetName) throws IOException;
 

@@ -67,7 +67,12 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public DiskFile openFile(String name) throws IOException {
-        return new LocalFile(directory.resolve(name), fileStore);
+        return new LocalFile(directory.resolve(name), fileStore, true);
+    }
+
+    @Override
+    public DiskFile openCachedFile(String name) throws IOException {
+        return new LocalFile(directory.resolve(name), fileStore, false);
     }
 
     @Override

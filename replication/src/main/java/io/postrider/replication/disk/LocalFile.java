@@ -22,7 +22,7 @@ final class LocalFile implements DiskFile {
     private final FileChannel channel;
     private final FileChannel directChannel;
 
-    LocalFile(Path path, FileStore fileStore) throws IOException {
+    LocalFile(Path path, FileStore fileStore, boolean usesDirectIo) throws IOException {
         this.path = path;
         this.fileStore = fileStore;
         try {
@@ -31,7 +31,7 @@ final class LocalFile implements DiskFile {
         } catch (IOException exception) {
             throw classifyFailure(exception);
         }
-        directChannel = openDirectChannel();
+        directChannel = usesDirectIo ? openDirectChannel() : channel;
     }
 
     private FileChannel openDirectChannel() {

@@ -75,7 +75,7 @@ class FileDiskTest {
     }
 
     private IOException classifyFailure(IOException failure) throws IOException {
-        try (LocalFile file = new LocalFile(directory.resolve("segment"), Files.getFileStore(directory))) {
+        try (LocalFile file = new LocalFile(directory.resolve("segment"), Files.getFileStore(directory), true)) {
             return file.classifyFailure(failure);
         }
     }

@@ -1,6 +1,7 @@
 package io.postrider.server.history;
 
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.HistoryFileName;
@@ -27,8 +28,15 @@ final class BulkReplicaScan {
     private final long minMs;
     private final long maxMs;
     private final List<BulkScan.Run> runs = new ArrayList<>();
-    private List<HistoryFileReader.Run> block = List.of();
+
+    /** Reused, because a scan decompresses several times what it returns, and each young collection pauses the live traffic. */
+    private final ByteWriter block = new ByteWriter(0);
+
     private int blockIndex;
+
+    /** The runs of the block before this position belong to earlier mailboxes than the current range's. */
+    private int runPosition;
+
     private long stepBlockCount;
 
     /** Joins the runs of one range. A mailbox's offsets grow from file to file. */
@@ -148,30 +156,21 @@ final class BulkReplicaScan {
                 index <= lastIndex && !collector.isFinished();
                 index++) {
             if (index != blockIndex) {
-                block = reader.readBlock(index);
+                reader.decompressBlock(index, block);
                 blockIndex = index;
+                runPosition = 0;
                 stepBlockCount++;
             }
-            for (int runIndex = findFirstRun(mailboxId);
-                    runIndex < block.size() && block.get(runIndex).mailboxId() == mailboxId;
-                    runIndex++) {
-                HistoryFileReader.Run run = block.get(runIndex);
+            byte[] array = block.getArray();
+            while (runPosition < block.getSize() && LittleEndian.getLong(array, runPosition) < mailboxId) {
+                runPosition = HistoryFileReader.skipRun(array, runPosition);
+            }
+            for (int position = runPosition;
+                    position < block.getSize() && LittleEndian.getLong(array, position) == mailboxId;
+                    position = HistoryFileReader.skipRun(array, position)) {
+                HistoryFileReader.Run run = HistoryFileReader.readRun(array, position);
                 collector.addRun(run.firstOffset(), run.eventCount(), run.records());
             }
         }
-    }
-
-    /** Returns the index of the first run in the current block whose mailbox id is at least {@code mailboxId}. */
-    private int findFirstRun(long mailboxId) {
-        int low = 0;
-        for (int high = block.size(); low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (block.get(middle).mailboxId() < mailboxId) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 }

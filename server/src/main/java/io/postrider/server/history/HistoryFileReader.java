@@ -1,6 +1,7 @@
 package io.postrider.server.history;
 
 import io.postrider.protocol.codec.ByteReader;
+import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.OffsetRange;
@@ -39,7 +40,7 @@ final class HistoryFileReader implements RunSource, Closeable {
     }
 
     static HistoryFileReader openFile(Disk disk, HistoryFile info) throws IOException {
-        DiskFile file = disk.openFile(info.name().format());
+        DiskFile file = disk.openCachedFile(info.name().format());
         try {
             return new HistoryFileReader(info, file);
         } catch (IOException exception) {
@@ -64,30 +65,52 @@ final class HistoryFileReader implements RunSource, Closeable {
         }
     }
 
-    /** Returns no run for a bad block of a file that is known to be damaged. */
     List<Run> readBlock(int blockIndex) throws IOException {
+        ByteWriter block = new ByteWriter(0);
+        decompressBlock(blockIndex, block);
+        List<Run> runs = new ArrayList<>();
+        for (int position = 0; position < block.getSize(); position = skipRun(block.getArray(), position)) {
+            runs.add(readRun(block.getArray(), position));
+        }
+        return runs;
+    }
+
+    static Run readRun(byte[] block, int position) {
+        return new Run(
+                LittleEndian.getLong(block, position),
+                LittleEndian.getLong(block, position + HistoryFile.RUN_FIRST_OFFSET),
+                LittleEndian.getInt(block, position + HistoryFile.RUN_EVENT_COUNT),
+                new Slice(
+                        block,
+                        position + HistoryFile.RUN_HEADER_BYTES,
+                        LittleEndian.getInt(block, position + HistoryFile.RUN_LENGTH)));
+    }
+
+    static int skipRun(byte[] block, int position) {
+        return position + HistoryFile.RUN_HEADER_BYTES + LittleEndian.getInt(block, position + HistoryFile.RUN_LENGTH);
+    }
+
+    /** Replaces the content of {@code block}. It is empty for a bad block of a file that is known to be damaged. */
+    void decompressBlock(int blockIndex, ByteWriter block) throws IOException {
+        block.truncate(0);
         ByteReader section;
         try {
             section = new ByteReader(readSection(blockIndex));
         } catch (DamagedFileException exception) {
             if (info.name().isDamaged()) {
-                return List.of();
+                return;
             }
             throw exception;
         }
-        byte[] block = new byte[section.readInt()];
-        LZ4.safeDecompressor().decompress(section.getArray(), section.getPosition(), section.getRemaining(), block, 0);
-        List<Run> runs = new ArrayList<>();
-        for (int position = 0; position < block.length; ) {
-            int length = LittleEndian.getInt(block, position + HistoryFile.RUN_LENGTH);
-            runs.add(new Run(
-                    LittleEndian.getLong(block, position),
-                    LittleEndian.getLong(block, position + HistoryFile.RUN_FIRST_OFFSET),
-                    LittleEndian.getInt(block, position + HistoryFile.RUN_EVENT_COUNT),
-                    new Slice(block, position + HistoryFile.RUN_HEADER_BYTES, length)));
-            position += HistoryFile.RUN_HEADER_BYTES + length;
-        }
-        return runs;
+        block.reserve(section.readInt());
+        LZ4.safeDecompressor()
+                .decompress(
+                        section.getArray(),
+                        section.getPosition(),
+                        section.getRemaining(),
+                        block.getArray(),
+                        0,
+                        block.getSize());
     }
 
     /** Returns a block before its decompression. */
