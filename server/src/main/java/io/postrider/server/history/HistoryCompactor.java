@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +52,7 @@ final class HistoryCompactor {
             Runnable endCollection = volume.beginCollection();
             Runnable onCollected = () -> {
                 endCollection.run();
-                mergeFiles(position, () -> firstOffsets);
+                mergeFiles(position);
             };
             replica.flushEvents();
             volume.runAfterQueuedWork(() -> collectGarbage(
@@ -70,7 +70,7 @@ final class HistoryCompactor {
                     },
                     onCollected));
         } else {
-            mergeFiles(position, owner::copyFirstOffsets);
+            mergeFiles(position);
         }
     }
 
@@ -93,19 +93,18 @@ final class HistoryCompactor {
         }
     }
 
-    /** {@code firstOffsets} is called at once or never. */
-    private void mergeFiles(long position, Supplier<Long2LongMap> firstOffsets) {
+    /** A merge keeps discarded events too, because a copy of all first offsets stalls the event loop. */
+    private void mergeFiles(long position) {
         List<HistoryFile> inputs = chooseMerge(listFiles(position));
         if (inputs.isEmpty()) {
             finishRun();
             return;
         }
-        Long2LongMap copy = firstOffsets.get();
-        rewriteFiles(inputs, copy, _ -> {
+        rewriteFiles(inputs, null, _ -> {
             if (fileSet.getFiles().contains(inputs.getFirst())) {
                 finishRun();
             } else {
-                mergeFiles(position, () -> copy);
+                mergeFiles(position);
             }
         });
     }
@@ -146,7 +145,7 @@ final class HistoryCompactor {
         return best;
     }
 
-    private void rewriteFiles(List<HistoryFile> inputs, Long2LongMap firstOffsets, LongConsumer onEnded) {
+    private void rewriteFiles(List<HistoryFile> inputs, @Nullable Long2LongMap firstOffsets, LongConsumer onEnded) {
         runSteps(new Rewrite(volume, fileSet, inputs, firstOffsets, volume.drawFileId()), onEnded);
     }
 

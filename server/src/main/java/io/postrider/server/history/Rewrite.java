@@ -16,7 +16,7 @@ final class Rewrite implements Closeable {
     private final HistoryVolume volume;
     private final FileSet fileSet;
     private final List<HistoryFile> inputs;
-    private final Long2LongMap firstOffsets;
+    private final @Nullable Long2LongMap firstOffsets;
     private final HistoryFileName name;
     private final long inputBytes;
     private RunMerger merger;
@@ -28,8 +28,13 @@ final class Rewrite implements Closeable {
     private long liveBytes;
     private long freedBytes;
 
-    /** {@code firstOffsets} must come from a state that has archived all of {@code inputs}. */
-    Rewrite(HistoryVolume volume, FileSet fileSet, List<HistoryFile> inputs, Long2LongMap firstOffsets, long fileId) {
+    /** {@code firstOffsets} must come from a state that has archived all of {@code inputs}. Null keeps all runs. */
+    Rewrite(
+            HistoryVolume volume,
+            FileSet fileSet,
+            List<HistoryFile> inputs,
+            @Nullable Long2LongMap firstOffsets,
+            long fileId) {
         this.volume = volume;
         this.fileSet = fileSet;
         this.inputs = inputs;
@@ -63,7 +68,8 @@ final class Rewrite implements Closeable {
                 return finishPass();
             }
             byteCount += run.records().length();
-            if (run.getOffsets().beforeOffset() > firstOffsets.getOrDefault(run.mailboxId(), Long.MAX_VALUE)) {
+            if (firstOffsets == null
+                    || run.getOffsets().beforeOffset() > firstOffsets.getOrDefault(run.mailboxId(), Long.MAX_VALUE)) {
                 liveBytes += run.records().length();
                 if (writer != null) {
                     writer.addRun(run.mailboxId(), run.firstOffset(), run.records());
