@@ -78,8 +78,13 @@ public final class OperationDispatcher {
         Operation operation = call.getOperation();
         // The leader holds a response while any of its items waits, so each long poll gets a request of its own.
         boolean longPoll = operation instanceof Operation.Locate;
-        Object kind = longPoll ? call : operation.startsReplay() ? ReplayOptions.class : operation.getClass();
+        Object kind = longPoll ? call : startsReplay(operation) ? ReplayOptions.class : operation.getClass();
         return batcher.addItem(new LaneKey(call.getShardId(), kind, call.isResumed()), call);
+    }
+
+    private static boolean startsReplay(Operation operation) {
+        return (operation instanceof Operation.AttachGroups attach && attach.replay() != null)
+                || (operation instanceof Operation.ReplaceGroup replace && replace.replay() != null);
     }
 
     private static boolean isLarge(Operation operation) {

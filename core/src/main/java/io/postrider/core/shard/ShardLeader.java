@@ -93,7 +93,7 @@ final class ShardLeader implements ShardListener {
         history = new HistoryServer(leadership, this::wakeOperations);
         replays = new ReplayDriver(leadership, scheduler, history);
         operations = new OperationServer(
-                leadership, timers.stages, moves, new OperationEvaluator(leadership, scheduler, moves, history), scheduler.replayPacer);
+                leadership, timers.stages, moves, new OperationEvaluator(leadership, scheduler, moves, history));
 
         ShardState state = leadership.state;
         state.getMailboxes().forEach(this::onMailboxAdded);

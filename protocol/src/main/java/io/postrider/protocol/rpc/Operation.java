@@ -22,10 +22,6 @@ import org.jspecify.annotations.Nullable;
  * <p>An {@code owner} is the name of the principal for which the operation acts. The leader sets it, unless an operator has.
  */
 public sealed interface Operation {
-    default boolean startsReplay() {
-        return (this instanceof AttachGroups attach && attach.replay() != null)
-                || (this instanceof ReplaceGroup replace && replace.replay() != null);
-    }
 
     /** An operation that needs a {@code RequestId}. All others take {@code RequestId.NONE}. */
     sealed interface Deduplicated extends Operation {}

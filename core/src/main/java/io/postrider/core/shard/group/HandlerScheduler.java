@@ -40,7 +40,6 @@ public final class HandlerScheduler {
     private static final int MIN_TIMER_GAP_MS = 100;
 
     public final TimerDriver timers;
-    public final ReplayPacer replayPacer;
 
     private final Leadership leadership;
     private final OutboxDriver outboxes;
@@ -50,7 +49,7 @@ public final class HandlerScheduler {
     private final Prefetcher prefetcher = new Prefetcher();
     private final DeferredTask dispatch;
     private final CommitTimer commitTimer;
-
+    private final ReplayPacer replayPacer;
     private long meanSharedBatchNs;
 
     private final MailboxQueue changedMailboxes = new MailboxQueue();

@@ -1,17 +1,12 @@
 package io.postrider.core.shard.group;
 
-import io.postrider.core.context.ReplaySettings;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardCounters;
-import io.postrider.protocol.cluster.StageLatency.Stage;
 import io.postrider.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Limits the time in which replays start and run, so that a part of the machine stays idle and the shard's entries are not delayed (R8).
- * An entry's time includes the waits for the event loops and collectors of a quorum. See journal/design/replay.md.
- */
-public final class ReplayPacer {
+/** Limits the time for which the lane of replays runs, so that a part of the machine stays idle (R8). See journal/design/replay.md. */
+final class ReplayPacer {
     private static final long ADJUSTMENT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** After such a rest, the machine's load is unknown again. */
@@ -19,9 +14,6 @@ public final class ReplayPacer {
 
     /** A small replay ends before its first pause. */
     private static final long FREE_TIME_NS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    /** The time of the event loops that the start of one mailbox's replay takes on all replicas. */
-    private static final long START_COST_NS = TimeUnit.MICROSECONDS.toNanos(100);
 
     /** A saturated machine still makes progress. */
     private static final double MIN_DUTY = 0.05;
@@ -31,95 +23,47 @@ public final class ReplayPacer {
 
     private static final double IDLE_STEP_FACTOR = 5;
 
-    /** The time by which an entry may exceed twice the base before replays slow down. */
-    private static final double DELAY_MARGIN_MICROS = 10_000;
-
-    /** A delay that persists at the least duty is not caused by replays, so the base moves by this part of it in each interval. */
-    private static final double BASE_RISE = 0.02;
-
-    private final Leadership leadership;
     private final EventLoop loop;
     private final ShardCounters counters;
-    private final ReplaySettings settings;
+    private final double targetIdleShare;
 
     /** The part of the time in which a batch runs. */
     private double duty = MIN_DUTY;
 
-    /** The time of the slowest entry in an interval that replays do not disturb. */
-    private double baseMicros = Double.MAX_VALUE;
-
     private long adjustedAtNs;
     private long acceptedCount;
     private long debtNs = -FREE_TIME_NS;
-    private long nextStartNs;
 
     ReplayPacer(Leadership leadership) {
-        this.leadership = leadership;
         loop = leadership.context.loop();
         counters = leadership.counters;
-        settings = leadership.context.settings().replay();
+        targetIdleShare = leadership.context.settings().replay().idlePercent() / 100.0;
         adjustedAtNs = loop.getNanoTime();
-        nextStartNs = adjustedAtNs;
-    }
-
-    /** Runs {@code task}, which starts the replays of {@code mailboxCount} mailboxes, once the earlier starts have had their time. */
-    public void scheduleStarts(int mailboxCount, Runnable task) {
-        adjustDuty(0);
-        long nowNs = loop.getNanoTime();
-        long delayNs = Math.max(0, nextStartNs - nowNs);
-        nextStartNs = nowNs + delayNs + (long) (mailboxCount * START_COST_NS / duty);
-        long delayMs = TimeUnit.NANOSECONDS.toMillis(delayNs);
-        if (delayMs == 0) {
-            task.run();
-        } else {
-            leadership.schedule(delayMs, task);
-        }
     }
 
     /** Returns the pause that must follow a batch of {@code durationNs}. */
     long computePauseMs(long durationNs) {
-        adjustDuty(durationNs);
+        long nowNs = loop.getNanoTime();
+        long elapsedNs = nowNs - adjustedAtNs;
+        if (elapsedNs - durationNs >= RESTART_INTERVAL_NS) {
+            duty = MIN_DUTY;
+            debtNs = -FREE_TIME_NS;
+            adjustedAtNs = nowNs;
+        } else if (elapsedNs >= ADJUSTMENT_INTERVAL_NS) {
+            // Other programs may keep the machine busy. Without live messages, only a real shortage slows the replay.
+            boolean isLive = counters.acceptedMessages != acceptedCount;
+            acceptedCount = counters.acceptedMessages;
+            double surplus = loop.getPressureDelayNs() > 0
+                    ? -1
+                    : isLive ? loop.getIdleCpuShare() / targetIdleShare - 1 : IDLE_STEP_FACTOR;
+            duty = Math.clamp(duty * (1 + MAX_STEP * Math.min(isLive ? 1 : IDLE_STEP_FACTOR, surplus)), MIN_DUTY, 1);
+            adjustedAtNs = nowNs;
+        }
         // The start of a worker, or a pause of the process, is not the work of a batch.
         long workNs = Math.min(durationNs, FREE_TIME_NS);
         debtNs += debtNs < 0 ? workNs : (long) (workNs * (1 / duty - 1));
         long pauseMs = Math.max(0, TimeUnit.NANOSECONDS.toMillis(debtNs));
         debtNs -= TimeUnit.MILLISECONDS.toNanos(pauseMs);
         return pauseMs;
-    }
-
-    private void adjustDuty(long busyNs) {
-        long nowNs = loop.getNanoTime();
-        long elapsedNs = nowNs - adjustedAtNs;
-        if (elapsedNs < ADJUSTMENT_INTERVAL_NS) {
-            return;
-        }
-        adjustedAtNs = nowNs;
-        long entryMicros = counters.stages.takeMaxMicros(Stage.REPLICATION);
-        // Other programs may keep the machine busy. Without live messages, only a real shortage slows the replay.
-        boolean isLive = counters.acceptedMessages != acceptedCount;
-        acceptedCount = counters.acceptedMessages;
-        if (elapsedNs - busyNs >= RESTART_INTERVAL_NS) {
-            duty = MIN_DUTY;
-            debtNs = -FREE_TIME_NS;
-            baseMicros = Double.MAX_VALUE;
-            return;
-        }
-        double surplus = isLive ? Math.min(measureIdleSurplus(), measureDelaySurplus(entryMicros)) : IDLE_STEP_FACTOR;
-        duty = Math.clamp(duty * (1 + MAX_STEP * (loop.getPressureDelayNs() > 0 ? -1 : surplus)), MIN_DUTY, 1);
-    }
-
-    /** Returns a value from -1 to 1. */
-    private double measureIdleSurplus() {
-        return Math.min(1, loop.getIdleCpuShare() * 100 / settings.idlePercent() - 1);
-    }
-
-    /** Returns a value from -1 to 1. */
-    private double measureDelaySurplus(long entryMicros) {
-        if (entryMicros > 0 && entryMicros < baseMicros) {
-            baseMicros = entryMicros;
-        } else if (entryMicros > 0 && duty == MIN_DUTY) {
-            baseMicros += BASE_RISE * (entryMicros - baseMicros);
-        }
-        return Math.max(-1, 1 - entryMicros / (2 * baseMicros + DELAY_MARGIN_MICROS));
     }
 }

@@ -1,7 +1,6 @@
 package io.postrider.core.shard.operation;
 
 import io.postrider.core.mailbox.Mailbox;
-import io.postrider.core.shard.group.ReplayPacer;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.operation.HeldRequest.Item;
 import io.postrider.core.shard.term.DeferredTask;
@@ -34,10 +33,8 @@ public final class OperationServer {
     private final DeferredTask evaluation;
     private final DeferredTask spaceCheck;
     private final OperationAdmission admission;
-    private final ReplayPacer replayPacer;
 
-    public OperationServer(Leadership leadership, StageDriver stages, MoveDriver moves, OperationEvaluator evaluator, ReplayPacer replayPacer) {
-        this.replayPacer = replayPacer;
+    public OperationServer(Leadership leadership, StageDriver stages, MoveDriver moves, OperationEvaluator evaluator) {
         this.leadership = leadership;
         this.evaluator = evaluator;
         admission = new OperationAdmission(leadership, stages, moves);
@@ -72,9 +69,6 @@ public final class OperationServer {
                 onStepDone.run();
             } else if (group.operation() instanceof Operation.OpenChannel open) {
                 new GenerationVerifier(leadership, admission).submitOpening(open, items, onStepDone);
-            } else if (group.operation().startsReplay()) {
-                replayPacer.scheduleStarts(
-                        items.size(), () -> admission.submitChange(group.operation(), items, onStepDone));
             } else {
                 admission.submitChange(group.operation(), items, onStepDone);
             }

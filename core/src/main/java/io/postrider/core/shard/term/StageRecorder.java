@@ -12,7 +12,6 @@ public final class StageRecorder {
     private final long[][] bucketCounts = new long[STAGES.length][StageLatency.BUCKET_COUNT];
     private final int[] usedBucketCounts = new int[STAGES.length];
     private final long[] totalMicros = new long[STAGES.length];
-    private final long[] maxMicros = new long[STAGES.length];
     private final long[] startsNs = new long[STAGES.length];
     private final boolean[] isStarted = new boolean[STAGES.length];
 
@@ -22,7 +21,6 @@ public final class StageRecorder {
         bucketCounts[stage.ordinal()][bucketIndex]++;
         usedBucketCounts[stage.ordinal()] = Math.max(usedBucketCounts[stage.ordinal()], bucketIndex + 1);
         totalMicros[stage.ordinal()] += micros;
-        maxMicros[stage.ordinal()] = Math.max(maxMicros[stage.ordinal()], micros);
     }
 
     /** Notes that an item waits in {@code stage} since {@code startNs}, unless an older one does. */
@@ -39,13 +37,6 @@ public final class StageRecorder {
             isStarted[stage.ordinal()] = false;
             addSample(stage, nowNs - startsNs[stage.ordinal()]);
         }
-    }
-
-    /** Returns the longest sample of {@code stage} since the last call. */
-    public long takeMaxMicros(Stage stage) {
-        long micros = maxMicros[stage.ordinal()];
-        maxMicros[stage.ordinal()] = 0;
-        return micros;
     }
 
     List<StageLatency> listHistograms() {
