@@ -94,8 +94,13 @@ The misses could be avoided only by copying a record while it is being accepted.
 Three pairs at 2,000,000 messages/s on 32 cores say nothing: the host withheld about half of the CPU time, and no run was sustained. All were exact. They handled 431,000, 771,000 and
 636,000 messages/s without retention, and 359,000, 438,000 and 748,000 with it.
 
+On five cores that nothing else used, and with the same code for archiving, three pairs of the first command took 1.77 and 1.94 cores (+10%), 1.69 and 1.71 (+1%), and 1.59 and 1.81 (+14%).
+Their p99s were 22 and 21, 22 and 25, and 26 and 16 ms. The means differ by 8%, which is within the limit but not by more than the noise.
+
+With 200,000 mailboxes at 101,000 messages/s and 20 minutes of history on those cores, a new script read the last 200 messages of 60 random rigs in 33 ms at the median. The first took 314 ms, and four others 107 to 118.
+
 With 200,000 mailboxes at 100,000 messages/s, no timers and 6 minutes of history, on the same four cores, 100 reads of the last 200 messages took 14 ms at the median and at most 129 ms.
-The campaign's own p99 was 125 ms. The rigs had 93 messages on average, so most reads searched all 230 files of their shard. Twenty minutes were not run; a replica keeps at most 512 files until they have 256 MiB each.
+The campaign's own p99 was 125 ms. The rigs had 93 messages on average, so most reads searched all 230 files of their shard.  A replica keeps at most 512 files until they have 256 MiB each.
 
 Memory stays flat. With 10,000 mailboxes, 100,000 messages/s and a crash, one node's files grew from 94 MB to 1,297 MB. Its heap after a full collection was 60 MB at the start, 67 to 75 MB
 in most later samples and once 92, and its resident size stayed at 700 MB from the third minute. That run was exact.

@@ -71,3 +71,29 @@ Through `postrider run`, on an idle cluster of three nodes on four cores, `attac
 | One mailbox with 200 messages (two runs, of the earlier code) | 345, 184 |
 | One with 1,000,000 | 830, 521, 438 |
 | 20,000 with 50 each | 3,426, 2,114, 1,740, of which the attach took 1,477 to 2,184 |
+
+## Pacing by delay
+
+A profile with 20 minutes of history showed that scans allocated about 1 GB/s per node, for blocks of which they return a few runs. They now reuse one buffer, and skip the second, direct file handle.
+
+The commit "Pace replays and their starts by the delay of the shard's entries" also lowered the lane's duty while the slowest entry of 100 ms exceeded twice its base plus a margin, and spread the attach by that duty.
+One campaign on 32 cores, with the options above, replayed 13 times as its history grew from 13 to 45 million messages. It was exact, and its p99 before was 16 ms. The build also logged stalls of the event loops.
+
+| Margin; largest step; cost of a start | Million messages | Million/s | Attach, s | Live p99, ms |
+|---|---|---|---|---|
+| Before the scan's changes, in a campaign of its own; its first replay | 13 | 1.36 | 1.7 | 131 |
+| No pacing by delay (chosen); neither was a first replay | 15, 33 | 2.18, 2.71 | 1.7, 1.8 | 122, 98 |
+| 20 ms; 20%; 30 us | 22, 43 | 2.15, 2.68 | 4.1, 4.2 | 118, 109 |
+| 10 ms; 60%; 50 us | 24, 45 | 1.41, 2.19 | 7.9, 5.3 | 99, 86 |
+| 10 ms; 20%; 100 us | 13, 17, 31, 35 | 1.13, 1.38, 1.86, 1.78 | 8.6 to 10.1 | 97, 83, 84, 98 |
+| 5 ms; 60%; 100 us | 19, 38 | 0.93, 1.00 | 16, 25 | 60, 67 |
+| 3 ms; 60%; 200 us | 26 | 0.73 | 31 | 64 |
+
+**No setting reached twice the normal p99, so the next commit removed it.** The likely floor is the collector. Its longest pause in 20 s was 8 to 12 ms before the replays, and 30 ms or more in every period with them,
+which include the detaches between them. A slower pace makes such pauses rarer, not shorter. The next step is to find what they copy; the guess is the 600,000 new groups with their briefcases and recorded effects.
+
+## Twenty minutes of history
+
+On five cores, with churn and two crashes, 121 million messages of 200,000 mailboxes replayed in 206 s, of which 120 s were under load. Tests on the same cores had overloaded that campaign for four minutes.
+Its gate failed: it expects one expiration for each period, but blocked senders had postponed the timers, live and in the replay alike. Compared with the live group, all 200,000 verdicts and message counts were equal, and all but five counts of periods.
+The three of those that were examined had their last period within 0.2 s of the last message. We infer that their first run also sent, so that the timer counted from that run.

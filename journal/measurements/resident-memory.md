@@ -48,3 +48,9 @@ The only remedy is a full collection, and four forced ones paused for 116 to 842
 **Live data** also grew: those collections left 46, 55, 61 and 71 MiB after 2, 6, 12 and 17 minutes. The classes that grew match state with a
 retention limit: the channels that relocated devices leave open, forwarding hints (16,384 per shard) and the results of requests.
 Their references were not traced, and the run was too short to show them level off.
+
+## The trigger read garbage as live data
+
+In a campaign with 200,000 mailboxes, one node's heap grew from 1.1 to 3.1 GiB in four minutes without a marking cycle. The old pool then reported 3,160 MiB as used, and 3,132 as its usage after the last collection.
+G1 updates that figure at every young collection while any candidate region remains. So `MarkingTrigger` saw no growth, and `HeapExpansion` let each cycle expand the heap: to 6.8 GiB, for 1.0 GiB of live data.
+Their tests used full collections, which report the right figure. `LiveHeapEstimate` now takes the least usage since the last marking.
