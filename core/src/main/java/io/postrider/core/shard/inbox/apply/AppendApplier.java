@@ -224,6 +224,9 @@ public final class AppendApplier {
         boolean needsAlignment =
                 !isPredicted && stamper.needsAlignment(mailbox, array, runPosition, state.clockMs, state.timeMs);
         if (needsAlignment) {
+            if (stamper.hasUnknownAge(mailbox, state.timeMs)) {
+                return Reason.THROTTLED;
+            }
             mailbox.hasHadSuppliedTimes |= stamper.relaysSuppliedTimes(mailbox, array, runPosition);
             ClockAligner.alignRun(state, mailbox, senderClock, array, runPosition);
             if (stamper.needsCurrentReading(mailbox, state.clockMs, state.timeMs)) {

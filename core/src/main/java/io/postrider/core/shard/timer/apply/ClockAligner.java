@@ -102,8 +102,8 @@ public final class ClockAligner {
             updateWallOffset(state, mailbox, !mailbox.isMerging());
         } else {
             // A delayed first batch must not overtake the timers that were due meanwhile.
-            long ageMs = state.timeMs - (clock.nowMs() + clock.wallOffsetMs());
-            long maxClockMs = state.clockMs - (!channel.isBound() && ageMs > SenderClock.MAX_WALL_ERROR_MS ? ageMs : 0);
+            long ageMs = channel.isBound() ? 0 : clock.measureAgeMs(state.timeMs);
+            long maxClockMs = Math.max(state.clockMs - ageMs, Math.min(state.clockMs, clock.getExactMinShardClockMs()));
             alignChannel(state, mailbox, channel, clock.nowMs(), clock.getExactMinShardClockMs(), maxClockMs);
         }
     }

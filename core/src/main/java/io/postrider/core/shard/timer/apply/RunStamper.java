@@ -130,6 +130,14 @@ public final class RunStamper {
                 && ClockAligner.hasWallLead(mailbox, shardClockMs, wallMs);
     }
 
+    /** Returns whether such a batch is its channel's first and looks old, which a jump of a wall clock would explain too. It must not set the offset. */
+    public boolean hasUnknownAge(Mailbox mailbox, long wallMs) {
+        return senderClock != null
+                && senderClock.isForEarlierLeader()
+                && mailbox.getSelectedOffsetMs() == Channel.UNBOUND
+                && senderClock.measureAgeMs(wallMs) > 0;
+    }
+
     boolean hasSuppliedTimes() {
         return senderClock != null && senderClock.hasSuppliedTimes();
     }

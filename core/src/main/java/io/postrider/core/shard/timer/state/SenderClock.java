@@ -49,6 +49,12 @@ public record SenderClock(
         return !hasExactBound && minShardClockMs != 0;
     }
 
+    /** Returns the age of the batch by the wall clocks, or 0 if their errors can explain it. A jump of either clock falsifies it. */
+    public long measureAgeMs(long wallClockMs) {
+        long ageMs = wallClockMs - (nowMs + wallOffsetMs);
+        return ageMs > MAX_WALL_ERROR_MS ? ageMs : 0;
+    }
+
     /** Returns 0 unless the bound holds. */
     public long getExactMinShardClockMs() {
         return hasExactBound ? minShardClockMs : 0;
