@@ -32,6 +32,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,6 +142,35 @@ class LogicalTimeTest {
                         .map(index -> 500 * index)
                         .boxed()
                         .toList());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void faultStretchesNoShortPeriod(boolean repeats, boolean failsOver) {
+        startCluster(1, "rig");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message == null ? !repeats && run.getInvocation().handler() == Handler.TIMER : message.offset() == 0) {
+                run.emitEffect(new Effect.SetTimer("period", 20, repeats));
+            }
+        });
+        scenario.startTraffic(scenario.openSender(null).getStream("rig"), 110_000);
+        scheduler.runFor(1000);
+        if (failsOver) {
+            scenario.getMachine(0).cutPower();
+        } else {
+            scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
+        }
+        scheduler.runFor(4000);
+        scenario.cluster.removeFaults();
+        scheduler.runFor(5200);
+
+        long startMs = committedRuns.getFirst().getInvocation().nowMs();
+        assertThat(listExpirations().stream().map(run -> run.getInvocation().nowMs() - startMs))
+                .startsWith(LongStream.rangeClosed(1, 500)
+                        .map(index -> 20 * index)
+                        .boxed()
+                        .toArray(Long[]::new));
     }
 
     @Test

@@ -13,12 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class Expirations {
     private static final int MAX_COUNT = 1024;
 
-    /** A group that is later than this may be unable to keep up with its timers. */
-    private static final int MAX_LATENESS_MS = 250;
-
-    /** The shortest step between the expirations of such a group, each of which can cost it a batch of its worker. */
-    private static final int MIN_LATE_STEP_MS = 100;
-
     /** Bounds the runs of one timer before one event. */
     private static final int MAX_STEP_COUNT = 10_000;
 
@@ -64,8 +58,8 @@ public final class Expirations {
 
     record Expiration(String name, long dueMs, long repeatMs, int senderHash) {}
 
-    /** {@code dueTimers} must not be empty. No period from {@code endMs} runs. {@code runMs} is the recent duration of an expiration. */
-    Expirations(List<Expiration> dueTimers, Trigger trigger, long endMs, long nowMs, long runMs, int maxCount) {
+    /** {@code dueTimers} must not be empty. No period from {@code endMs} runs. {@code nowMs} is on the mailbox's clock. */
+    Expirations(List<Expiration> dueTimers, Trigger trigger, long endMs, long nowMs, TimerPace pace, int maxCount) {
         triggerMs = trigger.timeMs();
         messageTimesMs = trigger.messageTimesMs();
         kind = trigger.kind();
@@ -75,9 +69,7 @@ public final class Expirations {
         PriorityQueue<Expiration> queue = new PriorityQueue<>(
                 dueTimers.size(), Comparator.comparingLong(Expiration::dueMs).thenComparing(Expiration::name));
         queue.addAll(dueTimers);
-        minStepMs = !isReplayed && nowMs - queue.element().dueMs() > MAX_LATENESS_MS
-                ? Math.max(MIN_LATE_STEP_MS, 2 * runMs)
-                : 1;
+        minStepMs = isReplayed ? 1 : pace.beginTask(nowMs, queue.element().dueMs());
         while (items.size() < Math.min(maxCount, MAX_COUNT)
                 && (messageTimesMs.isEmpty() || messageCount < messageTimesMs.size())) {
             Expiration next = queue.peek();

@@ -40,10 +40,7 @@ public final class LiveTimers {
 
     private @Nullable Expirations expirations;
 
-    // The duration of one run in each of the last two tasks with expirations. A single slow one may be a pause of the
-    // worker.
-    private long lastRunMs;
-    private long earlierRunMs;
+    private final TimerPace pace = new TimerPace();
 
     private static final class Entry implements Comparable<Entry> {
         final String name;
@@ -186,7 +183,7 @@ public final class LiveTimers {
         for (Entry entry : entries) {
             dueTimers.add(new Expirations.Expiration(entry.name, entry.dueMs, entry.repeatMs, entry.senderHash));
         }
-        expirations = new Expirations(dueTimers, trigger, endMs, nowMs, Math.min(lastRunMs, earlierRunMs), maxCount);
+        expirations = new Expirations(dueTimers, trigger, endMs, nowMs, pace, maxCount);
         return expirations;
     }
 
@@ -194,8 +191,7 @@ public final class LiveTimers {
     public Expirations completeExpirations(int runCount, long durationMs) {
         Expirations begun = Objects.requireNonNull(expirations);
         expirations = null;
-        earlierRunMs = lastRunMs;
-        lastRunMs = durationMs / Math.max(1, runCount);
+        pace.completeTask(runCount, durationMs);
         for (int index = 0; index < runCount; index++) {
             Expirations.Expiration item = begun.getItem(index);
             Entry entry = beginChange(item.name());
