@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class TimerChecker extends Checker {
     private static final String JUDGED_MESSAGE = "message with an event time";
     private static final String JUDGED_RELAYED_MESSAGE = "relayed message with an event time";
+    private static final String JUDGED_REPLAYED_MESSAGE = "message with an event time in a replayed or shadow group with timers";
     private static final String STAGED_MESSAGE = "staged message";
     private static final String SUBJECT_PREFIX = "onTimer ";
 
@@ -131,8 +132,7 @@ final class TimerChecker extends Checker {
             }
         } else if (received != null) {
             state.offset = group.mailbox.toInboxOffset(received.offset());
-            if (group.state.replay == null
-                    && group.mailbox.events.get((int) state.offset).replay() == null
+            if (group.mailbox.events.get((int) state.offset).replay() == null
                     && received.eventTimeMs() != EventRecord.UNSTAMPED
                     && !received.countsFromRun()) {
                 SentMessage message = history.identifyMessage(received.body());
@@ -141,8 +141,8 @@ final class TimerChecker extends Checker {
             }
         }
         if (group.state.replay != null) {
-            // ReplayChecker judges its times. Here, a timer only has to be set when it expires.
-            applyEffects(state, run, null, minStepMs, -EventTimeModel.UNKNOWN);
+            // Its runs count as having taken place at their events, and its sends have no times.
+            applyEffects(state, run, times, minStepMs, times == null ? -EventTimeModel.UNKNOWN : times.minMs());
             return;
         }
         if (times != null) {
@@ -193,6 +193,9 @@ final class TimerChecker extends Checker {
             return;
         }
         cluster.getCoverage().count(message.origin == null ? JUDGED_MESSAGE : JUDGED_RELAYED_MESSAGE);
+        if (group.state.replay != null && !state.timers.isEmpty()) {
+            cluster.getCoverage().count(JUDGED_REPLAYED_MESSAGE);
+        }
         long limitMs = state.certainUntilMs - group.mailbox.maxToleranceMs;
         require(
                 times.awaitedSinceMs() >= limitMs || times.sortedMs() >= limitMs,
