@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class TimerChecker extends Checker {
     private static final String JUDGED_MESSAGE = "message with an event time";
     private static final String JUDGED_RELAYED_MESSAGE = "relayed message with an event time";
-    private static final String JUDGED_REPLAYED_MESSAGE = "message with an event time in a replayed or shadow group with timers";
+    private static final String JUDGED_REPLAYED_MESSAGE =
+            "message with an event time in a replayed or shadow group with timers";
     private static final String STAGED_MESSAGE = "staged message";
     private static final String SUBJECT_PREFIX = "onTimer ";
 

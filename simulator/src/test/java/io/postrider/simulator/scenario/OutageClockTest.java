@@ -14,6 +14,7 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
 import io.postrider.simulator.history.SentMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,6 +111,28 @@ class OutageClockTest {
         scenario.sendMessages(device, 1);
 
         assertThat(countSilencesInOutage(device)).isOne();
+    }
+
+    @Test
+    void silenceOfANewSenderInTheOutageRaisesAnAlarm() {
+        startDevice(run -> {
+            ReceivedMessage received = run.getInvocation().message();
+            if (received != null && received.offset() > 0) {
+                resetWatchdog(run);
+            }
+        });
+        SenderHistory newSender = scenario.openSender(null);
+        cutPower();
+        scheduler.runFor(1000);
+        newSender.getStream("rig").sendMessage(20);
+        scheduler.runFor(5000);
+        SentMessage message = newSender.getStream("rig").sendMessage(20);
+        scheduler.runFor(500);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::removeFaults);
+        scenario.waitUntilAnswered(newSender.getStream("rig"));
+        dropsDeviceRequest = _ -> false;
+
+        assertThat(countExpirationsBefore(message)).isOne();
     }
 
     @Test

@@ -53,11 +53,12 @@ public final class ClockAligner {
 
     static void updateWallOffset(ShardState state, Mailbox mailbox, boolean isClockCurrent) {
         long errorMs = measureWallErrorMs(mailbox, state.clockMs, state.timeMs);
+        long previousOffsetMs = mailbox.wallOffsetMs;
         if (mailbox.lastEventTimeMs == 0 || mustSetWallOffset(errorMs, isClockCurrent)) {
             mailbox.wallOffsetMs += errorMs;
         }
         if (mailbox.provisionalSinceMs != 0 && !hasWallLead(mailbox, state.clockMs, state.timeMs)) {
-            ProvisionalOffsets.confirmChannels(state, mailbox);
+            ProvisionalOffsets.confirmChannels(state, mailbox, previousOffsetMs);
         }
     }
 

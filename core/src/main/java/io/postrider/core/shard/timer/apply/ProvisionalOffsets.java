@@ -3,6 +3,8 @@ package io.postrider.core.shard.timer.apply;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.timer.state.SenderHash;
+import io.postrider.core.shard.timer.state.Stage;
+import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.model.TimeFlags;
 import java.util.HashSet;
@@ -46,8 +48,26 @@ final class ProvisionalOffsets {
         return mailbox.provisionalSinceMs == 0 ? limitMs : Math.min(limitMs, mailbox.provisionalSinceMs - 1);
     }
 
-    static void confirmChannels(ShardState state, Mailbox mailbox) {
+    /** A message that was sent in the outage has waited at {@code provisionalSinceMs}, which would hide the silences between such messages. */
+    private static Stage restoreTimes(Stage stage, long wallOffsetMs) {
+        Stage restored = new Stage();
+        for (StagedEvent event : stage.listEvents()) {
+            long previousMs = restored.getLastTimeMs(event.sender());
+            long timeMs = event.timeMs();
+            if (event.isLate()) {
+                timeMs = Math.min(timeMs, event.sentAtMs() - wallOffsetMs);
+            } else if (!event.isMessage() && previousMs != 0) {
+                timeMs = previousMs;
+            }
+            restored.addEvent(event.withTime(Math.max(timeMs, Math.max(previousMs, RunStamper.MIN_TIME_MS))));
+        }
+        return restored;
+    }
+
+    /** {@code wallOffsetMs} is the one with which the messages were staged. */
+    static void confirmChannels(ShardState state, Mailbox mailbox, long wallOffsetMs) {
         mailbox.provisionalSinceMs = 0;
+        mailbox.stage = mailbox.stage == null ? null : restoreTimes(mailbox.stage, wallOffsetMs);
         for (Channel channel : mailbox.channels.asList()) {
             if (channel.isProvisional) {
                 channel.isProvisional = false;

@@ -197,8 +197,10 @@ public final class RunStamper {
             stampMs = ClientTime.expandStamp(LittleEndian.getInt(array, position), senderClock.nowMs());
             times.eventTimeMs = stampMs + mailbox.getSelectedOffsetMs();
             // A handler can take back an alarm that this message would have prevented.
-            boolean isLate = times.eventTimeMs < lastEventTimeMs
-                    && times.eventTimeMs < lastEventTimeMs - mailbox.getToleranceMs();
+            boolean isLate = isProvisional(mailbox)
+                    ? times.eventTimeMs < mailbox.provisionalSinceMs
+                    : times.eventTimeMs < lastEventTimeMs
+                            && times.eventTimeMs < lastEventTimeMs - mailbox.getToleranceMs();
             times.sentAtMs = isLate ? times.eventTimeMs + mailbox.wallOffsetMs : SuppliedTimes.NONE;
         } else {
             times.flags = watermarkMs == 0 ? 0 : TimeFlags.FROM_RUN;
@@ -207,11 +209,15 @@ public final class RunStamper {
         if (mode == Mode.MERGING || (times.flags & TimeFlags.FROM_RUN) != 0) {
             times.eventTimeMs = Math.max(times.eventTimeMs, lastEventTimeMs);
         }
-        if (mode == Mode.MERGING && mailbox.provisionalSinceMs != 0 && mailbox.getSelectedChannel().isProvisional) {
+        if (isProvisional(mailbox)) {
             times.eventTimeMs = Math.max(times.eventTimeMs, mailbox.provisionalSinceMs);
         }
         times.eventTimeMs = Math.max(times.eventTimeMs, MIN_TIME_MS);
         return true;
+    }
+
+    private boolean isProvisional(Mailbox mailbox) {
+        return mode == Mode.MERGING && mailbox.provisionalSinceMs != 0 && mailbox.getSelectedChannel().isProvisional;
     }
 
     /** A client that has restarted, or whose clock is wrong, cannot refuse every bad time. Its message is kept, at the nearest valid time. */

@@ -1,6 +1,7 @@
 package io.postrider.core.shard.timer.apply;
 
 import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.inbox.state.EventTimes;
 import io.postrider.core.shard.timer.state.SenderHash;
@@ -99,6 +100,15 @@ public final class StageApplier {
         }
     }
 
+    private static boolean hasHoldingGroup(Mailbox mailbox) {
+        for (Group group : mailbox.groups) {
+            if (group.holdsEvents()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether an event has got its offset. */
     static boolean releaseEvents(ShardState state, Mailbox mailbox, long limitMs, int mark) {
         mailbox.releaseLimitMs = Math.max(mailbox.releaseLimitMs, limitMs);
@@ -126,6 +136,10 @@ public final class StageApplier {
         }
         stamper.storeTimes(mailbox);
         mailbox.onEventsReleased();
+        if (!hasHoldingGroup(mailbox)) {
+            // The end of the update may discard them.
+            state.listener.onMessagesAccepted(mailbox, 0);
+        }
         return true;
     }
 }

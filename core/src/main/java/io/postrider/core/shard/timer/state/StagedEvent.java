@@ -1,5 +1,8 @@
 package io.postrider.core.shard.timer.state;
 
+import io.postrider.protocol.model.SuppliedTimes;
+import io.postrider.protocol.model.TimeFlags;
+
 /**
  * A saved message that has no offset yet, or with {@code postponementMs} the postponement of its sender's timers.
  *
@@ -23,7 +26,17 @@ public record StagedEvent(
     }
 
     StagedEvent addDelay(long delayMs) {
-        return new StagedEvent(timeMs + delayMs, sender, acceptedAtMs, sequence, flags, body, postponementMs, sentAtMs);
+        long sentMs = sentAtMs + (isLate() ? delayMs : 0);
+        return new StagedEvent(timeMs + delayMs, sender, acceptedAtMs, sequence, flags, body, postponementMs, sentMs);
+    }
+
+    /** Returns whether {@code sentAtMs} is a send time that precedes {@code timeMs}. */
+    public boolean isLate() {
+        return sentAtMs != SuppliedTimes.NONE && (flags & TimeFlags.SUPPLIED) == 0;
+    }
+
+    public StagedEvent withTime(long newTimeMs) {
+        return new StagedEvent(newTimeMs, sender, acceptedAtMs, sequence, flags, body, postponementMs, sentAtMs);
     }
 
     /** Returns the approximate heap use. */
