@@ -10,17 +10,20 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.value.Values;
 import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.ReceivedMessage;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -163,6 +166,34 @@ class FullHeapTest {
                 "every timer expires",
                 () -> rig.getGroup("check").countRuns(Handler.TIMER)
                         == rig.getGroup("check").countRuns(Handler.MESSAGE) - 1);
+    }
+
+    @Test
+    void timersThatFillTheHeapExpireWithAMarkAndLetTheirSenderContinue() {
+        MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        SendStream stream = scenario.openStream("rig");
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(HEAP_BYTES / 100 * 55));
+        List<Uncertainty> expirations = new ArrayList<>();
+        cluster.getHandlers().setBehavior(run -> {
+            ReceivedMessage message = run.getInvocation().message();
+            if (message != null) {
+                run.emitEffect(new Effect.SetTimer("deadline/" + message.offset(), 20_000, false));
+            } else if (run.getInvocation().handler() == Handler.TIMER) {
+                expirations.add(run.getInvocation().uncertainty());
+            }
+        });
+        scenario.startTraffic(stream, 10_000);
+        cluster.waitUntil("a send is refused", () -> scenario.countRefusals(Reason.BACKLOG_FULL) > 0);
+        scenario.stopTraffic();
+
+        scenario.scheduler.runFor(25_000);
+        assertThat(expirations).isEmpty();
+        assertThat(stream.getUnansweredCount()).isPositive();
+        scenario.scheduler.runFor(15_000);
+        assertThat(expirations).first().isEqualTo(Uncertainty.OUTAGE);
+        assertThat(stream.getUnansweredCount()).isZero();
+        scenario.finishAndCheck();
+        assertThat(rig.getGroup("check").countRuns(Handler.TIMER)).isEqualTo(stream.messages.size() - 1);
     }
 
     private List<MailboxHistory> fillHeapsWithBriefcases() {

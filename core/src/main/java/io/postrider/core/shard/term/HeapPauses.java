@@ -6,6 +6,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.protocol.model.BriefcaseChange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,10 @@ public final class HeapPauses {
     private final DeferredTask check;
     private final Map<Group, Pause> pauses = new LinkedHashMap<>();
 
-    /** The mailboxes that refuse messages, with the size at which they began to. */
-    private final Map<Mailbox, Long> refusingMailboxes = new LinkedHashMap<>();
+    private final Map<Mailbox, Refusal> refusingMailboxes = new LinkedHashMap<>();
+
+    /** The size and the time at which a mailbox began to refuse messages. */
+    private record Refusal(long byteCount, long startMs) {}
 
     /** The growth is unknown after a {@code failure}. */
     private record Pause(long growthBytes, @Nullable String failure) {}
@@ -48,7 +51,7 @@ public final class HeapPauses {
         Mailbox mailbox = group.mailbox;
         long growthBytes = (long) MailboxSizes.TIMER_BYTES * addedCount;
         if (!heap.isWithinShare(HeapLevel.MESSAGES, mailbox.chargedHeapBytes + growthBytes, growthBytes)) {
-            refusingMailboxes.putIfAbsent(mailbox, mailbox.chargedHeapBytes);
+            refusingMailboxes.putIfAbsent(mailbox, new Refusal(mailbox.chargedHeapBytes, leadership.getMonotonicMs()));
             check.request();
         }
         return admitGrowth(group, growthBytes);
@@ -65,6 +68,20 @@ public final class HeapPauses {
 
     public boolean refusesMessages(Mailbox mailbox) {
         return hasRefusingMailbox() && refusingMailboxes.containsKey(mailbox);
+    }
+
+    /** Returns whether the mailbox has long refused messages, and consists mostly of timers, which in turn wait for those messages. */
+    public boolean isBlockedByTimers(Mailbox mailbox) {
+        Refusal refusal = hasRefusingMailbox() ? refusingMailboxes.get(mailbox) : null;
+        if (refusal == null
+                || leadership.getMonotonicMs() - refusal.startMs()
+                        < leadership.context.settings().time().stallTimeoutMs()) {
+            return false;
+        }
+        long timerCount = Arrays.stream(mailbox.groups)
+                .mapToLong(Group::getLiveTimerCount)
+                .sum();
+        return 2 * timerCount * MailboxSizes.TIMER_BYTES > mailbox.chargedHeapBytes;
     }
 
     public Set<Group> getPausedGroups() {
@@ -117,7 +134,7 @@ public final class HeapPauses {
     private void resumeGroups() {
         refusingMailboxes.entrySet().removeIf(entry -> {
             long byteCount = entry.getKey().chargedHeapBytes;
-            return byteCount < entry.getValue() || heap.isWithinShare(HeapLevel.MESSAGES, byteCount, 0);
+            return byteCount < entry.getValue().byteCount() || heap.isWithinShare(HeapLevel.MESSAGES, byteCount, 0);
         });
         List<Group> resumed = new ArrayList<>();
         long totalGrowthBytes = 0;

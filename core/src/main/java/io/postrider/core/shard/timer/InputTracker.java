@@ -132,7 +132,8 @@ final class InputTracker {
                     mailbox.stage.getLastTimeMs(channel.sender.identity().name()));
         }
         InputProgress progress = channel.progress;
-        if (progress != null && isLost(progress, maxLagMs, timeMs, frontier.targetMs, nowMs)) {
+        if ((progress != null && isLost(progress, maxLagMs, timeMs, frontier.targetMs, nowMs))
+                || (timeMs < frontier.targetMs && leadership.heapPauses.isBlockedByTimers(mailbox))) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
         } else if (timeMs < frontier.targetMs
                 && !channel.isLink()
