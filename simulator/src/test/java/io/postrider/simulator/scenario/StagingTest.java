@@ -35,6 +35,7 @@ class StagingTest {
     private final SendStream second;
     private final SenderHistory deadSender;
     private int expirationCount;
+    private int expirationRunCount;
     private int expirationsBeforeLastRun;
 
     StagingTest() {
@@ -50,8 +51,11 @@ class StagingTest {
 
             @Override
             public void onRunCommitted(GroupHistory group, Run run) {
-                if (run.getInvocation().message() != null) {
-                    expirationsBeforeLastRun = expirationCount;
+                // An expiration can share its commit with the next message, whose log lines follow all of its runs.
+                if (run.getInvocation().handler() == Handler.TIMER) {
+                    expirationRunCount++;
+                } else if (run.getInvocation().message() != null) {
+                    expirationsBeforeLastRun = expirationRunCount;
                 }
             }
         });
