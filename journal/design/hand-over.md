@@ -52,4 +52,12 @@ The campaign's device with heartbeats makes the call at the moment of its reloca
 | Without hand-overs | At least 20 false alarms, which is as many as the gate lists |
 | With them | Exact, with all 12 true alarms. The load had caught up 0.3 s after the cut. |
 
+The default campaign then ran once on 31cd6aeb, on the [80 machines in four regions](../measurements/four-regions.md#method), for 110 s. Region D was cut off for 30 s, and later two machines of a site were down for 20 s.
+
+- **The gate passed**, with 317 true alarms. The load was not sustained.
+- **It excused 17 further alarms**, of devices whose generator was late. The hot mailbox did not catch up after the cut, so the one sender thread of its site stayed 14 to 30 s behind.
+  About as many devices relocate to one site in that time, and their first message there would be that late. We did not trace them.
+
+**The earlier load, `--no-hand-over`, still fails through a cut**, and by the argument above it must.
+
 `HandOverTest` has a move, a failover, a power loss, a close and another sender during the wait. Three of ten random seeds relocate devices, and `PlantedBugTest` shows that `TimerChecker` finds an ignored hand-over.
