@@ -100,6 +100,37 @@ class WorkerIsolationTest {
     }
 
     @Test
+    void codeThatCostTwoIsolatesIsExcludedFromEverySharedWorker() {
+        try (ScriptRuntime runtime = new ScriptRuntime(Limits.DEFAULT)) {
+            HandlerEngine engine = runtime.createHandlerEngine(Fixtures.LOOP, Fixtures.NODE);
+            GroupDefinition faulty = Fixtures.defineGroup("{ onMessage() { Array.from({ length: 0xffffffff }); } }");
+            for (int count = 0; count < 2; count++) {
+                assertThat(runUntilNotEvicted(engine.openWorker(true), faulty, Values.encode(0)))
+                        .isEqualTo(new TaskResult.Preempted(0, 0));
+            }
+
+            HandlerWorker worker = engine.openWorker(true);
+            WorkBatch batch;
+            do {
+                batch = createBatch(Values.encode(0));
+                Fixtures.addTask(batch, 1, Handler.MESSAGE, 1).mustCommit = true;
+                Fixtures.appendRecord(batch.records, "probe", 1, Values.encode(0));
+                batch.loads.add(new WorkBatch.Load(0, "rig/1", faulty, new BriefcaseChange.Whole(Values.encode(0))));
+                batch.loads.add(new WorkBatch.Load(1, "rig/2", COUNTER, new BriefcaseChange.Whole(Values.encode(0))));
+                Fixtures.runBatch(worker, batch);
+                // The replacement of the stuck process evicts a batch without blaming any code.
+            } while (batch.destructiveCodeHashes.isEmpty());
+
+            assertThat(batch.indexResults()[0]).isEqualTo(new TaskResult.Evicted(0));
+            assertThat(batch.indexResults()[1]).isInstanceOf(TaskResult.Committed.class);
+            assertThat(batch.destructiveCodeHashes).containsExactly(faulty.codeHash());
+            assertThat(batch.requiresQuarantine).isTrue();
+            assertThat(runUntilNotEvicted(engine.openQuarantineWorker(), faulty, Values.encode(0)))
+                    .isEqualTo(new TaskResult.Preempted(0, 0));
+        }
+    }
+
+    @Test
     void nestedArraysKeepTheirJavaSemantics() {
         GroupDefinition definition = defineJavaGroup("""
                 Check[][][] partial = new Check[2][3][];

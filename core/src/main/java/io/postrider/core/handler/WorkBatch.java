@@ -38,8 +38,8 @@ public final class WorkBatch {
     /** The code of a run that filled the worker's heap, or could only be stopped by discarding every slot. */
     public final List<String> destructiveCodeHashes = new ArrayList<>();
 
-    /** Whether the worker's whole process ended, so that other workers were lost too. */
-    public boolean hasLostProcess;
+    /** Whether that code has ended the worker's whole process, or has cost other workers of the node their slots too. */
+    public boolean requiresQuarantine;
 
     private List<Task> tasks = new ArrayList<>();
 
@@ -48,6 +48,9 @@ public final class WorkBatch {
 
     /** Whether a preemptive worker stops a run after {@link #PROBE_MS}, because most tasks are expected to be faulty. */
     public boolean isProbe;
+
+    /** Whether a worker with a process of its own yields the CPU to other work, from this batch on. */
+    public boolean isBackground;
 
     /** The time for which the worker ran this batch. */
     public long runTimeMs;
@@ -186,7 +189,7 @@ public final class WorkBatch {
         results.clear();
         slowCodeHashes.clear();
         destructiveCodeHashes.clear();
-        hasLostProcess = false;
+        requiresQuarantine = false;
         // Storing a reference in an old object costs a memory fence and work for the collector.
         tasks = new ArrayList<>(tasks.size());
     }

@@ -16,6 +16,7 @@ final class ProcessPool implements WorkerProcess.Listener {
     private static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     final WorkerKind kind;
+    final LostIsolates lostIsolates = new LostIsolates();
 
     private final List<WorkerProcess> processes = new ArrayList<>();
     private final ArrayDeque<WorkerProcess> idleProcesses = new ArrayDeque<>();
@@ -64,7 +65,11 @@ final class ProcessPool implements WorkerProcess.Listener {
     }
 
     synchronized void releaseDedicated(WorkerProcess process) {
-        idleProcesses.push(process);
+        if (process.hasLowPriority()) {
+            process.kill();
+        } else {
+            idleProcesses.push(process);
+        }
     }
 
     /** Repeats a failed start, because a node that has given up its shards has no other use for a worker. */

@@ -13,10 +13,14 @@ import io.postrider.script.v8.RequestMemory;
 import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.transport.LocalSocket;
 import io.postrider.transport.TransportLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -131,10 +135,14 @@ final class RemoteWorker implements HandlerWorker {
         if (submissions.isEmpty()) {
             return;
         }
+        WorkBatch batch = submissions.element().batch;
         if (connection == null) {
             connection = new IsolateConnection(mode.ownsProcess() || loop.getNanoTime() - isolationEndNs < 0);
         } else if (connection.isConnected && !connection.isRunning) {
-            connection.sendBatch(submissions.element().batch);
+            connection.sendBatch(batch);
+        }
+        if (batch.isBackground && connection != null && connection.ownsProcess) {
+            connection.process.lowerPriority();
         }
     }
 
@@ -161,6 +169,8 @@ final class RemoteWorker implements HandlerWorker {
         private int suspectTaskIndex = -1;
         private int suspectCompletedCount;
         private String suspectFrame = "";
+        /** The slots of the running batch whose code {@link LostIsolates} excludes, with their code hashes. */
+        private Int2ObjectMap<String> excludedSlots = Int2ObjectMaps.emptyMap();
 
         IsolateConnection(boolean ownsProcess) {
             this.ownsProcess = ownsProcess;
@@ -206,6 +216,7 @@ final class RemoteWorker implements HandlerWorker {
             if (frame == Frame.RESULTS) {
                 batch.runTimeMs = input.readInt();
                 codec.readResults(input, batch);
+                evictExcludedTasks(batch);
                 isRunning = false;
                 suspectTaskIndex = -1;
                 return () -> {
@@ -220,7 +231,7 @@ final class RemoteWorker implements HandlerWorker {
             }
             int taskIndex = input.readVarInt();
             if (frame == Frame.SLOW_CODE) {
-                addCodeHash(batch, taskIndex, batch.slowCodeHashes);
+                addCodeHash(batch, taskIndex, batch.slowCodeHashes::add);
                 return () -> {};
             }
             suspectTaskIndex = taskIndex;
@@ -233,6 +244,10 @@ final class RemoteWorker implements HandlerWorker {
             if (frame == Frame.ABORTED) {
                 suspectTaskIndex = taskIndex < 0 ? findLargestBriefcase(batch) : taskIndex;
                 String reason = input.readString();
+                if (mode == WorkerMode.PREEMPTIVE) {
+                    addCodeHash(
+                            batch, taskIndex, codeHash -> pool.lostIsolates.recordLoss(codeHash, loop.getNanoTime()));
+                }
                 return () -> abortBatch(reason, false);
             }
             return () -> {};
@@ -266,7 +281,13 @@ final class RemoteWorker implements HandlerWorker {
             // The worker reports only a long run by itself, so a run that crashes it at once would never be found.
             boolean announcesTasks =
                     (mode == WorkerMode.AUXILIARY && ownsProcess) || (unexplainedCrashCount > 1 && hasRecentCrash());
-            codec.sendBatch(Objects.requireNonNull(socket), batch, isOwnSlot, mode.isPreemptive(), announcesTasks);
+            excludedSlots = findExcludedSlots(batch);
+            codec.sendBatch(
+                    Objects.requireNonNull(socket),
+                    batch,
+                    excludedSlots.isEmpty() ? isOwnSlot : isOwnSlot.and(slot -> !excludedSlots.containsKey(slot)),
+                    mode.isPreemptive(),
+                    announcesTasks);
             if (!isCheckScheduled) {
                 checkProgress();
             }
@@ -284,6 +305,39 @@ final class RemoteWorker implements HandlerWorker {
             } else if (ownsProcess) {
                 pool.releaseDedicated(process);
             }
+        }
+
+        private Int2ObjectMap<String> findExcludedSlots(WorkBatch batch) {
+            Set<String> excludedCodeHashes = pool.lostIsolates.listExcludedCodeHashes(loop.getNanoTime());
+            if (mode != WorkerMode.PREEMPTIVE || excludedCodeHashes.isEmpty()) {
+                return Int2ObjectMaps.emptyMap();
+            }
+            Int2ObjectMap<String> codeHashesBySlot = new Int2ObjectOpenHashMap<>();
+            for (int index = 0; index < batch.getTaskCount(); index++) {
+                int slot = batch.getTask(index).slot;
+                addCodeHash(batch, index, codeHash -> codeHashesBySlot.put(slot, codeHash));
+            }
+            batch.loads.forEach(
+                    load -> codeHashesBySlot.put(load.slot(), load.definition().codeHash()));
+            codeHashesBySlot
+                    .int2ObjectEntrySet()
+                    .removeIf(entry -> entry.getIntKey() == SlotTable.SCRATCH_SLOT
+                            || !isOwnSlot.test(entry.getIntKey())
+                            || !excludedCodeHashes.contains(entry.getValue()));
+            return codeHashesBySlot;
+        }
+
+        private void evictExcludedTasks(WorkBatch batch) {
+            if (excludedSlots.isEmpty()) {
+                return;
+            }
+            for (int index = 0; index < batch.getTaskCount(); index++) {
+                if (excludedSlots.containsKey(batch.getTask(index).slot)) {
+                    batch.results.add(new TaskResult.Evicted(index));
+                }
+            }
+            batch.destructiveCodeHashes.addAll(Set.copyOf(excludedSlots.values()));
+            batch.requiresQuarantine = true;
         }
 
         /** Returns the index of the task that is blamed if the loads of {@code batch} exhaust the memory. */
@@ -328,8 +382,8 @@ final class RemoteWorker implements HandlerWorker {
                                     : new TaskResult.Evicted(index));
                 }
             }
-            addCodeHash(batch, suspectTaskIndex, batch.destructiveCodeHashes);
-            batch.hasLostProcess |= hasProcessEnded;
+            addCodeHash(batch, suspectTaskIndex, batch.destructiveCodeHashes::add);
+            batch.requiresQuarantine |= hasProcessEnded;
             completeBatch();
         }
 
@@ -351,9 +405,9 @@ final class RemoteWorker implements HandlerWorker {
                     codec.formatStack(suspectFrame, entry.definition, task.handler));
         }
 
-        private void addCodeHash(WorkBatch batch, int taskIndex, List<String> codeHashes) {
+        private void addCodeHash(WorkBatch batch, int taskIndex, Consumer<String> collector) {
             if (taskIndex >= 0 && taskIndex < batch.getTaskCount() && slots.hasEntry(batch.getTask(taskIndex).slot)) {
-                codeHashes.add(
+                collector.accept(
                         slots.getEntry(batch.getTask(taskIndex).slot).definition.codeHash());
             }
         }

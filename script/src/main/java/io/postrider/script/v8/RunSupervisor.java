@@ -11,6 +11,8 @@ import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class RunSupervisor {
     private final ControlBlock control;
     private final SocketChannel socket;
     private final long threadId = Thread.currentThread().threadId();
+    private final String kernelThreadId = readKernelThreadId();
     private final SlowCodeSampler slowCode = new SlowCodeSampler();
 
     private volatile boolean isBusy;
@@ -202,10 +205,23 @@ final class RunSupervisor {
     synchronized void abortSession(String reason) {
         requestStop(Item.FAILED, reason);
         sendFrame(Frame.ABORTED, reason);
+        if (socket.isOpen()) {
+            System.out.println(WorkerProtocol.ABANDONED_PREFIX.concat(kernelThreadId));
+        }
         try {
             socket.close();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Returns "0" on a system without {@code /proc}. */
+    private static String readKernelThreadId() {
+        try {
+            return String.valueOf(
+                    Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName());
+        } catch (IOException _) {
+            return "0";
         }
     }
 

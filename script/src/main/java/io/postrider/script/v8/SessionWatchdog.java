@@ -140,7 +140,7 @@ final class SessionWatchdog implements Runnable {
             hasLongStep |= supervisor.hasLongStep();
             ignoredStopCount += supervisor.isIgnoringStop() ? 1 : 0;
         }
-        if (ignoredStopCount > previousIgnoredStopCount && supervisors.size() > 1) {
+        if (ignoredStopCount > previousIgnoredStopCount && !options.isDedicated()) {
             System.out.println(WorkerProtocol.WARNING_PREFIX.concat(Integer.toString(supervisors.size())));
             sessions.ensureSpareSessions(ignoredStopCount - previousIgnoredStopCount);
         }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param maxResidentMib the limit of the process, which also covers the content of typed arrays
  * @param largeResultBytes the size of results at which a batch ends, and above which the node must admit a single one
  * @param spareIsolateCount the isolates to create before the process reports that it is ready
+ * @param isDedicated whether the process serves one connection at a time, and so needs no successor
  */
 public record WorkerOptions(
         Path socketPath,
@@ -21,7 +22,8 @@ public record WorkerOptions(
         int maxResidentMib,
         Limits limits,
         long largeResultBytes,
-        int spareIsolateCount) {
+        int spareIsolateCount,
+        boolean isDedicated) {
     public List<String> formatArguments() {
         return Stream.of(
                         socketPath,
@@ -35,7 +37,8 @@ public record WorkerOptions(
                         limits.handlerTimeoutMs(),
                         limits.maxOutboxBytes(),
                         largeResultBytes,
-                        spareIsolateCount)
+                        spareIsolateCount,
+                        isDedicated)
                 .map(Object::toString)
                 .toList();
     }
@@ -62,6 +65,7 @@ public record WorkerOptions(
                 Integer.parseInt(arguments[3]),
                 limits,
                 Long.parseLong(arguments[10]),
-                Integer.parseInt(arguments[11]));
+                Integer.parseInt(arguments[11]),
+                Boolean.parseBoolean(arguments[12]));
     }
 }

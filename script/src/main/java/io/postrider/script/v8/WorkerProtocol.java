@@ -43,6 +43,9 @@ public final class WorkerProtocol {
     /** Starts the line with which a process announces that it may need a successor. Its number of isolates follows. */
     public static final String WARNING_PREFIX = "warning ";
 
+    /** Starts the line with which a process reports a thread whose work nobody awaits. The kernel's id of the thread follows. */
+    public static final String ABANDONED_PREFIX = "abandoned ";
+
     /** The line with which a process asks to be replaced, because one of its threads cannot be stopped. */
     public static final String STUCK_LINE = "stuck";
 

@@ -33,7 +33,8 @@ class IsolateTest {
                 768,
                 Limits.DEFAULT,
                 1 << 20,
-                1);
+                1,
+                true);
         Isolate.configureEngine(options);
     }
 

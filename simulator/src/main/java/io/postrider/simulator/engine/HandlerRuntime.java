@@ -25,6 +25,7 @@ public final class HandlerRuntime {
     HandlerBehavior behavior = HandlerBehavior.NO_EFFECTS;
     EngineFaults faults = EngineFaults.NONE;
     double formChangeProbability = 0.2;
+    int backgroundBatchCount;
     int controllerDelayMs;
     boolean areChecksUnavailable;
     boolean vetoed;
@@ -58,6 +59,10 @@ public final class HandlerRuntime {
     /** Keeps each new briefcase as one value. A change of its form halves or doubles its charge. */
     public void disableFormChanges() {
         formChangeProbability = 0;
+    }
+
+    public int getBackgroundBatchCount() {
+        return backgroundBatchCount;
     }
 
     public void setFaults(EngineFaults faults) {

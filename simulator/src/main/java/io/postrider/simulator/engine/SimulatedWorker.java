@@ -99,6 +99,7 @@ final class SimulatedWorker implements HandlerWorker {
                         .distinct()
                         .mapToLong(params -> params == null ? 0 : params.length)
                         .sum());
+        runtime.backgroundBatchCount += batch.isBackground ? 1 : 0;
         batchDurationMs = 0;
         timeSliceMs = batch.isProbe ? WorkBatch.PROBE_MS : TIME_SLICE_MS;
         boolean timeSliceUsed = false;

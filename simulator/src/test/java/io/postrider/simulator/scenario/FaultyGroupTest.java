@@ -12,6 +12,7 @@ import io.postrider.protocol.value.Values;
 import io.postrider.server.node.config.NodeSettings;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.engine.SimulatedEngine;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.ClusterSpec;
 import io.postrider.simulator.harness.SimulatedCluster;
@@ -343,6 +344,31 @@ class FaultyGroupTest {
                 .getLast();
         scenario.scheduler.runFor(10_000);
         assertThat(healthy.getGroup("loop").countRuns(Handler.MESSAGE)).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, false", "600, true"})
+    void onlyManyLoopingGroupsRunInTheBackground(int groupCount, boolean expected) {
+        startGroups(groupCount, GroupSpec.ErrorPolicy.SUSPEND, _ -> LOOP_DURATION_MS);
+        scenario.scheduler.runFor(10_000);
+
+        assertThat(cluster.getHandlers().getBackgroundBatchCount() > 0).isEqualTo(expected);
+    }
+
+    @Test
+    void followersDoNotWarmCodeThatHasCommittedNoMessage() {
+        startGroups(100, GroupSpec.ErrorPolicy.SUSPEND, _ -> LOOP_DURATION_MS);
+        cluster.await(
+                scenario.operator.replaceGroup(Selector.of("rig"), HandlerRuntime.defineGroup("check", "healthy")));
+        scenario.startTraffic(stream, 1000);
+        scenario.scheduler.runFor(10_000);
+
+        for (int index = 1; index < 3; index++) {
+            assertThat(scenario.getMachine(index).getNodes().getFirst().getEngines().stream()
+                            .mapToInt(SimulatedEngine::getWarmCodeCount)
+                            .sum())
+                    .isEqualTo(1);
+        }
     }
 
     /** Its runs outlast a probe, so it waits in quarantine behind the loops. */

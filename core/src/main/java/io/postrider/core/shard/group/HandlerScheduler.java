@@ -67,6 +67,7 @@ public final class HandlerScheduler {
                         timers,
                         index,
                         index == LanePolicy.SHARED_LANE ? changedMailboxes : new MailboxQueue(),
+                        lanePolicy,
                         this::selectLane,
                         this::completeBatch));
         dispatch = new DeferredTask(leadership, 0, this::dispatchWork);

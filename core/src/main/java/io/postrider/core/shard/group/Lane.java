@@ -71,6 +71,7 @@ final class Lane {
     boolean keepsWorker;
 
     private final Leadership leadership;
+    private final LanePolicy policy;
     private final Function<Group, Lane> laneSelector;
     private final Consumer<Lane> completionListener;
     /** They follow the groups of normal priority. Their tasks are adjacent, and so share their messages. */
@@ -112,11 +113,13 @@ final class Lane {
             TimerDriver timers,
             int index,
             MailboxQueue mailboxes,
+            LanePolicy policy,
             Function<Group, Lane> laneSelector,
             Consumer<Lane> completionListener) {
         this.leadership = leadership;
         this.index = index;
         this.mailboxes = mailboxes;
+        this.policy = policy;
         this.laneSelector = laneSelector;
         this.completionListener = completionListener;
         planner = new TaskPlanner(leadership, this, timers);
@@ -290,6 +293,7 @@ final class Lane {
         }
         batch.minTimeSliceMs = chooseMinTimeSliceMs();
         batch.isProbe = index == LanePolicy.SUSPECT_LANE && followsPreemption;
+        batch.isBackground = policy.isBackground(this);
         batch.unloads.addAll(pendingUnloads);
         pendingUnloads.clear();
         running = true;

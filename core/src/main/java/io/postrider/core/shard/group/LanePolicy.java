@@ -39,6 +39,9 @@ public final class LanePolicy {
     /** The code of the last preemption in quarantine, until that code commits there. */
     private @Nullable String lastQuarantinedCodeHash;
 
+    /** Until this time, the shard has so many faulty groups that their processes yield the CPU. */
+    private long backgroundEndMs = Long.MIN_VALUE;
+
     LanePolicy(Leadership leadership) {
         this.leadership = leadership;
         slowRuns = new CodeIncidents(leadership::getMonotonicMs, 1, 0, 2000);
@@ -88,7 +91,7 @@ public final class LanePolicy {
             timeouts.addIncident(codeHash);
             if (isPreemptive(lane.index)) {
                 preemptions.addIncidents(codeHash, 2);
-                lostWorkers.addIncidents(codeHash, lane.batch.hasLostProcess ? 2 : 1);
+                lostWorkers.addIncidents(codeHash, lane.batch.requiresQuarantine ? 2 : 1);
             }
         }
     }
@@ -155,6 +158,12 @@ public final class LanePolicy {
                 preemptions.isMarked(codeHash) ? SUSPECT_LANE : slowRuns.isMarked(codeHash) ? SLOW_LANE : SHARED_LANE);
     }
 
+    /** Quarantine yields only while none of its groups commits, because one faulty group can bring all of its code there. */
+    boolean isBackground(Lane lane) {
+        return (lane.index == FAULT_LANE || (lane.index == QUARANTINE_LANE && lastQuarantinedCodeHash != null))
+                && leadership.getMonotonicMs() < backgroundEndMs;
+    }
+
     int selectLaneAfterCommit(Group group, Lane lane) {
         if (lane.index == QUARANTINE_LANE && group.getRunningCodeHash().equals(lastQuarantinedCodeHash)) {
             lastQuarantinedCodeHash = null;
@@ -174,6 +183,9 @@ public final class LanePolicy {
         // The repair of a group waits for the preemptions of those before it.
         if (lane.index >= SUSPECT_LANE && group.getReplacements().isEmpty()) {
             lane.delayCode(codeHash, isCrowded(lane) ? chooseDelayMs(codeHash, lane) : 0);
+        }
+        if (lane.index >= SUSPECT_LANE && isCrowded(lane)) {
+            backgroundEndMs = leadership.getMonotonicMs() + 2 * MAX_FAULT_PAUSE_MS;
         }
         if (lane.batch.isProbe) {
             return QUARANTINE_LANE;

@@ -30,6 +30,7 @@ public final class FollowerWarmUp {
 
     private final ShardContext context;
     private final StandbyEngine standby;
+    private final CodeProgress progress = new CodeProgress();
     private final long startTimeMs;
     private long lastCheckNs;
     private long appliedBytes;
@@ -83,11 +84,15 @@ public final class FollowerWarmUp {
     private void runSamples(ShardState state) {
         Predicate<GroupDefinition> needsSamples =
                 definition -> isSandboxed(definition) && context.engine().needsSamples(definition);
+        List<Mailbox> mailboxes =
+                state.getMailboxes().stream().limit(MAX_CHECKED_MAILBOXES).toList();
+        progress.recordCursors(mailboxes.stream()
+                .flatMap(mailbox -> Arrays.stream(mailbox.groups))
+                .filter(group -> needsSamples.test(group.definition))
+                .toList());
         List<WarmUpTask> tasks = createTasks(
-                state.getMailboxes().stream()
-                        .limit(MAX_CHECKED_MAILBOXES)
-                        .sorted(Comparator.comparingLong(mailbox -> -mailbox.inbox.getEventCount())),
-                needsSamples,
+                mailboxes.stream().sorted(Comparator.comparingLong(mailbox -> -mailbox.inbox.getEventCount())),
+                needsSamples.and(progress::hasCommitted),
                 RunSampler::copyCommonSamples);
         if (!tasks.isEmpty()) {
             context.engine().runSamples(tasks);
