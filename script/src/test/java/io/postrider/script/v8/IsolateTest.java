@@ -102,18 +102,23 @@ class IsolateTest {
 
     /** Returns a request that loads a group into {@code slot}, and commits the run of one timer. */
     private static byte[] createRequest(int slot, String source) {
-        byte[] uncertainty = Values.encode("");
-        byte[] timerName = Values.encode("tick");
+        ByteWriter expirations = new ByteWriter();
+        new ValueWriter(expirations).writeString("");
+        expirations.writeVarInt(0);
+        expirations.writeDouble(0);
+        expirations.writeDouble(0);
+        new ValueWriter(expirations).writeString("tick");
+        expirations.writeDouble(0);
+        expirations.writeVarInt(0);
         int namesPosition = WorkerProtocol.REQUEST_HEADER_BYTES + WorkerProtocol.TASK_BYTES;
-        int commandsPosition = namesPosition + uncertainty.length + timerName.length;
+        int commandsPosition = namesPosition + expirations.getSize();
         ByteWriter request = new ByteWriter();
         int[] header = {1, 0, 2, 0, commandsPosition, commandsPosition};
         int[] task = {slot, Handler.TIMER.ordinal() | (1 << Byte.SIZE), 1, namesPosition};
         Arrays.stream(header).forEach(request::writeInt);
         Arrays.stream(task).forEach(request::writeInt);
         request.writeDouble(0);
-        request.writeRaw(uncertainty, 0, uncertainty.length);
-        request.writeRaw(timerName, 0, timerName.length);
+        request.writeRaw(expirations.getArray(), 0, expirations.getSize());
         request.writeByte(Command.FORGET_CODE.ordinal());
         request.writeByte(Command.FORGET_DEFINITIONS.ordinal());
 
