@@ -10,4 +10,4 @@ as it does its log. If all three first replicas were replaced before one copy ha
 | Record former members in the membership | It changes a stored format, and someone must remove the machines that never return. Not built. |
 | The removed replica offers its files to the voters every 2 s (chosen) | They treat it as a peer for reads and copies while the offers last. It deletes its data once a majority has no hole that it could fill. |
 
-While no former member runs, the range reads as `lost`, and returns with one of them. `RetentionTest` replaces all three replicas while copies are blocked.
+While no former member runs, the range reads as `lost`, and returns with one of them. `RetentionTest` replaces all three replicas while copies are blocked. Its first version passed without the fix, because the log still had the whole history.

@@ -74,7 +74,7 @@ Through `postrider run`, on an idle cluster of three nodes on four cores, `attac
 
 ## Pacing by delay
 
-A profile with 20 minutes of history showed that scans allocated about 1 GB/s per node, for blocks of which they return a few runs. They now reuse one buffer, and skip the second, direct file handle.
+With 20 minutes of history, a replaying node allocated about 1 GB/s, and spent 43% of its time in scans, which return a few runs of each block. They now reuse one buffer, and skip the second, direct file handle.
 
 The commit "Pace replays and their starts by the delay of the shard's entries" also lowered the lane's duty while the slowest entry of 100 ms exceeded twice its base plus a margin, and spread the attach by that duty.
 One campaign on 32 cores, with the options above, replayed 13 times as its history grew from 13 to 45 million messages. It was exact, and its p99 before was 16 ms. The build also logged stalls of the event loops.

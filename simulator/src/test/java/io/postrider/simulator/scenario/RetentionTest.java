@@ -133,16 +133,18 @@ final class RetentionTest {
     @Test
     void replacedReplicasKeepTheirHistoryUntilItIsCopied() {
         startCluster(3, UNLIMITED);
-        sendAndHandle(600);
-        int shardId = scenario.history.findMailbox(NAME).shardId;
-        for (int index = 0; index < 3; index++) {
-            scenario.cluster.addMachine().start();
+        // The log of a shorter history would give it to each new replica.
+        for (int round = 0; round < 100; round++) {
+            sendAndHandle(100);
         }
-        scenario.waitUntilSettled();
-        scenario.scheduler.runFor(40_000);
+        int shardId = scenario.history.findMailbox(NAME).shardId;
         SimulatedNetwork.FrameFilter filter = (_, _, type, frame, _) -> type != FrameType.REQUEST
                 || !(RequestFrame.decodeFrame(frame, Role.NODE).request() instanceof HistoryRequest.ReadHistoryFile);
         scenario.cluster.getNetwork().addFilter(filter);
+        for (int index = 0; index < 3; index++) {
+            scenario.cluster.addMachine().start();
+        }
+        scenario.scheduler.runFor(40_000);
         for (int index = 0; index < 3; index++) {
             SimulatedMachine machine = scenario.getMachine(index);
             NodeInfo node = machine.getNodes().getFirst().getInfo();
