@@ -12,6 +12,8 @@ package io.postrider.core.context;
  * @param roundIntervalMs the least time between two rounds of such moves, in which the machines' mean loads adjust
  * @param mergeIntervalMs how often an active shard looks for a fuller one that has room for its mailboxes
  * @param packedMoveRate the moves per second with which a leader on one core relieves or merges its shard
+ * @param slowEntryMs the duration of log entries from which a saturated source refuses a costly mailbox's messages before the
+ *     reservation. With faster entries, they wait less at the source.
  * @param logsMoves whether the node logs the steps of busy and slow moves
  */
 public record PlacementSettings(
@@ -24,10 +26,11 @@ public record PlacementSettings(
         int roundIntervalMs,
         int mergeIntervalMs,
         int packedMoveRate,
+        int slowEntryMs,
         boolean logsMoves) {
     public static final PlacementSettings DEFAULT = createDefault(true);
 
     public static PlacementSettings createDefault(boolean logsMoves) {
-        return new PlacementSettings(2500, 250_000, 2000, 10, 20_000, 5000, 8000, 15_000, 160, logsMoves);
+        return new PlacementSettings(2500, 250_000, 2000, 10, 20_000, 5000, 8000, 15_000, 160, 40, logsMoves);
     }
 }

@@ -114,6 +114,7 @@ public final class RandomSpecs {
                         (int) scheduler.drawLogUniform(100, 5000),
                         (int) scheduler.drawLogUniform(100, 5000),
                         scheduler.drawElement(List.of(20, 160, 1000)),
+                        scheduler.drawElement(List.of(0, 0, 40)),
                         true);
     }
 

@@ -61,6 +61,7 @@ abstract class LoadedSiteScenario {
                                 placement.roundIntervalMs(),
                                 placement.mergeIntervalMs(),
                                 placement.packedMoveRate(),
+                                placement.slowEntryMs(),
                                 true))));
         scenario.cluster.setCoresPerMachine(coreCount);
         for (int index = 0; index < machineCount; index++) {

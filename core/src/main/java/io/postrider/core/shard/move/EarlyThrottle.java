@@ -9,9 +9,6 @@ import java.util.concurrent.TimeUnit;
  * See journal/design/starved-machines.md.
  */
 final class EarlyThrottle {
-    /** With faster entries, messages wait less at this source than they would for the reservation. */
-    private static final long MIN_ENTRY_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(40);
-
     /** Refusing a cheaper mailbox frees no CPU time. */
     private static final int MIN_COST_PERCENT = 2;
 
@@ -28,7 +25,8 @@ final class EarlyThrottle {
 
     /** Requires that the mailbox may be evacuated, and has no reservation yet. */
     void throttleIfDelaying(Mailbox mailbox) {
-        if (leadership.entries.getRecentDurationNs() >= MIN_ENTRY_DURATION_NS
+        int slowEntryMs = leadership.context.settings().placement().slowEntryMs();
+        if (leadership.entries.getRecentDurationNs() >= TimeUnit.MILLISECONDS.toNanos(slowEntryMs)
                 && leadership.rates.estimateCostPercent(mailbox) >= MIN_COST_PERCENT
                 && driver.throttledMailboxIds.add(mailbox.id)) {
             leadership.schedule(TIMEOUT_MS, () -> {

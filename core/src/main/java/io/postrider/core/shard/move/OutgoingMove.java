@@ -182,11 +182,8 @@ public final class OutgoingMove {
         List<GroupSpec> groups = Arrays.stream(mailbox.groups)
                 .map(group -> group.getLatestDefinition().toSpec())
                 .toList();
-        List<RunSample> samples = isEvacuating
-                        || mailbox.countRecentMessages()
-                                < leadership.context.settings().busyMessageCount()
-                ? List.of()
-                : RunSampler.copySamples(mailbox);
+        List<RunSample> samples =
+                isEvacuating || !deservesWarmUp(leadership, mailbox) ? List.of() : RunSampler.copySamples(mailbox);
         reservation.cancel();
         reservation = link.sendReservation(
                 new DataRequest.Reserve(
@@ -298,9 +295,13 @@ public final class OutgoingMove {
     }
 
     private static boolean isEvacuable(Leadership leadership, Mailbox mailbox, long remainingBytes) {
-        return StreamWait.mayHaveStream(mailbox)
+        return (StreamWait.mayHaveStream(mailbox) || deservesWarmUp(leadership, mailbox))
                 && remainingBytes <= MAX_EVACUATED_BYTES
                 && hasOnlyFastGroups(leadership, mailbox);
+    }
+
+    private static boolean deservesWarmUp(Leadership leadership, Mailbox mailbox) {
+        return mailbox.countRecentMessages() >= leadership.context.settings().busyMessageCount();
     }
 
     /** Returns false if the move has its reservation. */
