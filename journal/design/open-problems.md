@@ -7,8 +7,7 @@
 
 - The main job has run on 999 machines only at 0cc976f. Its latency on 40 is [partly traced to the machines](../measurements/latency-floor.md). The misses on 100 machines, on
   [one large machine](../measurements/large-machine-latency.md) and in [the shapes](../measurements/workload-shapes.md) are not traced to a floor.
-- Half of the fresh shapes have a p99 of seconds in their first minute, and seed 880680389 is not sustained. Bursts saturate the cores, and a timer per message causes
-  collections of 30 to 40 ms on one core. In one run of seed 81005, workers stalled for 2 and 7 s.
+- Half of the fresh shapes have a p99 above 5 s in their first minute, and [six of twenty are much slower than in 0.6.0](../measurements/shapes-under-logical-time.md#what-remains), because they sort their messages.
 - `peer` is [11% slower](../measurements/peer-throughput.md) than in release 0.4.0, of which 4 points are traced. Its generator, with the Java client, needs 30 to 40% more CPU time per message.
 - [Resident memory](../measurements/resident-memory.md) still grows under churn, and on one core up to the maximum heap.
 - A script's `send` and `poll` have 50 to 80% of their earlier rate, and a quarter for arrays of small objects.

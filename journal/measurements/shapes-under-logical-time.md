@@ -46,3 +46,67 @@ On three one-core nodes, in single runs of 13 s:
 ## Twenty fresh shapes
 
 The second question: what do the seeds 711249245 to 711249264, recorded before the run, give at a third of the higher of both builds' capacities? And what does a hop between machines take?
+
+Commit bd18dc51 and 0.6.0 (47bc3f33) ran each seed once on the same eight-core virtual machine, in an order that alternates by seed, with the default windows.
+The first also has tasks that span blocked time (b878ff72). All 40 runs were exact. **The target of 150 ms is missed by 17 shapes, and the worst has 35 s.**
+
+| | bd18dc51 | 0.6.0 |
+|---|--:|--:|
+| Shapes with a p99 within 150 ms; above 1 s; above 5 s | 3; 6; 1 | 2; 6; 4 |
+| Not sustained | 2 | 4 |
+| Median of the p99s, ms | 499 | 454 |
+| Worst p99, ms; among the ten shapes with their own CPUs | 35,127; 1,834 | 42,828; 42,828 |
+| Shapes in which the p99 is under half of the other build's | 5 | 6 |
+| First minutes with a p99 above 5 s | 11 | 7 |
+
+A star marks machines that shared their CPUs, and a dagger a run that was not sustained. The capacity search of 0.6.0 ended far too low for seed 64.
+
+| Seed, less 711249200 | Messages/s | Capacity | Of 0.6.0 | p50/p99 ms | Of 0.6.0 | First minute's p99 | Of 0.6.0 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 45 | 28,988 | 84,227 | 86,965 | 61/267 | 68/484 | 26,001 | 285 |
+| 46* | 43,776 | 49,552 | 131,328 | 504/1,077 | 103/306 | 5,194 | 1,587 |
+| 47* | 79,300 | 110,532 | 237,900 | 310/968 | 3,232/15,229† | 17,367 | 18,711 |
+| 48 | 1,622 | 4,320 | 4,866 | 355/1,834 | 102/274 | 1,197 | 1,401 |
+| 49* | 142,723 | 428,170 | 265,344 | 281/1,112 | 109/345 | 24,150 | 5,280 |
+| 50 | 9,875 | 29,627 | 1,294 | 441/704 | 12,771/30,687† | 1,384 | 53,903 |
+| 51* | 81,531 | 233,845 | 244,595 | 501/3,408† | 47/343 | 12,952 | 1,885 |
+| 52 | 2,391 | 6,746 | 7,175 | 239/492 | 287/1,113 | 934 | 408 |
+| 53 | 35,361 | 106,083 | 97,676 | 44/147 | 36/125 | 138 | 108 |
+| 54 | 21,485 | 64,455 | 985 | 55/167 | 10,920/42,828† | 1,455 | 48,464 |
+| 55* | 392,582 | 989,813 | 1,177,748 | 190/450 | 240/538 | 8,196 | 1,376 |
+| 56 | 40,062 | 120,187 | 108,420 | 79/144 | 97/199 | 176 | 234 |
+| 57* | 52,538 | 141,255 | 157,614 | 198/505 | 247/504 | 8,110 | 936 |
+| 58 | 731 | 2,194 | 2,044 | 22/87 | 19/71 | 270 | 108 |
+| 59 | 20,955 | 62,865 | 61,932 | 468/744 | 104/336 | 6,283 | 791 |
+| 60* | 6,892 | 20,678 | 4,851 | 226/432 | 5,706/21,201† | 14,541 | 53,871 |
+| 61 | 68,794 | 206,384 | 99,725 | 69/162 | 89/191 | 210 | 2,619 |
+| 62* | 137,571 | 142,923 | 412,713 | 20,628/35,127† | 164/532 | 86,180 | 10,330 |
+| 63* | 2,095 | 3,044 | 6,286 | 156/470 | 173/423 | 4,411 | 3,201 |
+| 64* | 80,338 | 241,015 | 3,933 | 313/1,423 | 171/1,823 | 14,000 | 7,832 |
+
+## A hop
+
+Three two-core virtual machines with one node each, a fourth for the generator, and a round trip of at least 2 ms. 256 mailboxes with watchdogs of 1 s get 300 messages/s, and each
+stage is on the next machine. A hop is a quarter of the difference between four stages and none. Each of three alternating runs took 8 s after 10 s. **The target of 15 ms is met.**
+
+| Chain | Build | p50 with no stage, ms | With four | Per hop | p99 with four |
+|---|---|---|---|---|---|
+| One input each | bd18dc51 | 7, 7, 5 | 48, 41, 30 | 10.3, 8.5, 6.3 | 113, 129, 53 |
+| | 0.6.0 | 8, 6, 6 | 52, 43, 37 | 11.0, 9.3, 7.8 | 105, 114, 80 |
+| Four inputs each | bd18dc51 | | 47, 45, 36 | 10.0, 9.5, 7.8 | 88, 116, 77 |
+| | 0.6.0 | | 138, 52, 58 | 32.5, 11.5, 13.0 | 702, 416, 388 |
+
+One replication took a p50 of about 4 ms on these machines.
+
+## What remains
+
+**No floor was measured in isolation.** All six shapes that are much slower than in 0.6.0 sort the messages of several inputs, which 0.6.0 did not do.
+
+| Cause | Evidence | Next step |
+|---|---|---|
+| A client promises only acknowledged messages. Once an acknowledgement takes about W, nearly all messages are staged. Each then needs another entry before it runs, and under CPU pressure entries are up to 50 ms apart. | Seeds 46 and 59 have W = 20 ms, and a p50 of 504 and 468 ms against 103 and 104. In seed 116553018, 25,000 of 41,000 accepted messages a second were staged. | A promise that covers the batches in flight, and handlers that start when a release is proposed |
+| A staged message costs more, so a cold or overloaded node stays behind for longer. Its body is copied to the heap, and blocked time costs each channel queries and commands. | Seed 45 at 42,000 messages/s on three one-core nodes: all messages staged; collections 16%, checks of stages 13% and releases 9% of the samples. Its p99 was 17.4 s, and that of 0.6.0 4.5 s. | Stage references into the message store |
+| A group with `onTimer` makes its mailbox and all upstream sort their messages, even if it sets no timer. | Seed 62 has 15,731 relays in four stages and no timer. Its capacity is 35% of that of 0.6.0, so it ran at 96% of its own. | One promise for the idle relays of a shard |
+| Bursts saturate the cores, and ten nodes compile at once on shared CPUs. | 0.6.0 misses the target in 18 shapes too. Compilers took 1 to 3 of eight cores after 45 s in three profiles. | |
+
+A relay with two or more groups that send still advances by one W per batch. `bench shapes` has no such shape.
