@@ -66,7 +66,7 @@ connections, so we chose 160. That choice was not measured.
 
 - **Passing a starved leader's shard on.** One transfer costs less than 1,000 moves of about a millisecond on each side. But the old leader then has no shard, [as before](divisible-load.md).
 - **Keeping hot mailboxes out of a site that has lost a machine.** The caller has named that site. In B its survivor was 70 to 90% busy as the leader, with latencies of 100 to 180 for 25 s.
-- **A shorter failover at full size.** The two power losses in B caused 1,310 and 1,990.
+- **A shorter failover at full size.** The two power losses in B caused 1,310 and 1,990. The callers' handshakes and pings saturated a follower before the election, and the new leader's first batches of handlers took up to 220.
 - **Priority for a move's frames.** The waits were for entries, which apply in the order of the log.
 
 ## Wrong guesses
