@@ -34,6 +34,7 @@ The histories can differ only by something that the device does at A before it l
 - `HandOver` is replicated and counts as an input, whose promise is the time of the call. The mailbox therefore merges, and other senders cannot run its timers.
 - The old channel promises nothing later until the mailbox has saved it (`HandOverCall`). If that link is the cut one, the mailbox awaits the old client anyway.
 - The leader logs `EndHandOver` once the successor's channel has a message or a promise after that time. An open channel is not enough: it can belong to an earlier instance whose client is dead.
+- The close of a channel that opened after the hand-over ends it too. At first it did not, so a successor without a message held all messages for 10 minutes and marked later alarms for 7 days.
 - A later message of the old sender does not cancel it, because a gateway's other devices share that channel.
 - After `maxLagMs` timers expire with `outage`, as for a lost site. A device that dies in transit, or a misspelt name, costs that wait.
 

@@ -159,6 +159,26 @@ class HandOverTest {
     }
 
     @Test
+    void successorThatClosesWithoutAMessageEndsTheWait() {
+        scenario.cluster.await(device.handOver(SUCCESSOR));
+        successor.getStream("rig");
+        scheduler.runFor(200);
+        successor.getSession().close(() -> {});
+        scheduler.runFor(2500);
+
+        assertThat(alarms).extracting(Invocation::uncertainty).containsExactly(Uncertainty.NONE);
+    }
+
+    @Test
+    void closeOfAnEarlierInstanceEndsNoWait() {
+        scenario.cluster.await(device.handOver("old-site"));
+        device.sender.getSession().close(() -> {});
+        scheduler.runFor(20_000);
+
+        assertThat(alarms).isEmpty();
+    }
+
+    @Test
     void pendingHandOverDelaysNoForcedDeletion() {
         scenario.cluster.await(device.handOver(SUCCESSOR));
         scheduler.runFor(1000);

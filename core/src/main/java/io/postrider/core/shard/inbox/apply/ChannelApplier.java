@@ -170,7 +170,8 @@ public final class ChannelApplier {
                 : mailbox.lastEventTimeMs;
         // A repeated request adds a copy, which ends together with the original.
         mailbox.setHandOvers(ImmutableLists.append(
-                mailbox.getHandOvers(), new HandOver(channel.id, operation.successor(), timeMs, presentMs)));
+                mailbox.getHandOvers(),
+                new HandOver(channel.id, operation.successor(), timeMs, presentMs, mailbox.lastChannelId)));
         return OperationResult.COMPLETED;
     }
 
@@ -236,6 +237,11 @@ public final class ChannelApplier {
         }
         SenderIdentity sender = channel.sender.identity();
         if (sender.kind() == SenderIdentity.Kind.NAMED) {
+            if (close.owner().equals(sender.owner())) {
+                // A successor that has sent nothing leaves no other trace. An older channel is an earlier instance's.
+                mailbox.removeHandOvers(
+                        handOver -> handOver.successor().equals(sender.name()) && channel.id > handOver.lastChannelId());
+            }
             // A buffered device closes its sender after each upload.
             if (!channel.hasSuppliedTimes()
                     && sender.owner().equals(Principal.OPERATOR_NAME)

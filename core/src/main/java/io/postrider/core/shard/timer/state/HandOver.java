@@ -6,8 +6,9 @@ package io.postrider.core.shard.timer.state;
  *
  * @param timeMs no message of the successor has an earlier event time
  * @param savedAtMs when the wait began, on the mailbox's clock
+ * @param lastChannelId the mailbox's newest channel at that time
  */
-public record HandOver(int channelId, String successor, long timeMs, long savedAtMs) {
+public record HandOver(int channelId, String successor, long timeMs, long savedAtMs, int lastChannelId) {
     /** Bounds the heap and the scan of one mailbox. */
     public static final int MAX_COUNT = 1024;
 }
