@@ -12,3 +12,8 @@ No test opened stored data of 0.5.0.
 **Test.** `DigestHistoryTest`, and `FormatVersion1Test.opensDataDirectoriesOfFormat2`, whose archive 0.5.0 wrote after 135 s. The first archive passed without the fix too. Its nodes had a small log, and probably replaced the digests with a snapshot.
 
 **Cost.** The replay of an earlier release's log is not checked against that release. The replicas still compare their results with each other.
+
+## The same bug in the upgrade from 0.6.0
+
+Format 4 changed the hashes again, but nobody raised the version. The upgrade scenario stops the earlier release within a minute, and so passed.
+A model found it when an overloaded machine stretched that scenario to three minutes. `FormatSchemaTest` now requires the hash version to equal the format version.
