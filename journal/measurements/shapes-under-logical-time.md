@@ -109,4 +109,15 @@ One replication took a p50 of about 4 ms on these machines.
 | A group with `onTimer` makes its mailbox and all upstream sort their messages, even if it sets no timer. | Seed 62 has 15,731 relays in four stages and no timer. Its capacity is 35% of that of 0.6.0, so it ran at 96% of its own. | One promise for the idle relays of a shard |
 | Bursts saturate the cores, and ten nodes compile at once on shared CPUs. | 0.6.0 misses the target in 18 shapes too. Compilers took 1 to 3 of eight cores after 45 s in three profiles. | |
 
+**A budget for a shard's queries under CPU pressure was built and dropped.** Seed 62 ran on three one-core nodes at 40,000 messages/s, once per row, for 13 s after 15 s.
+The budget relieves the acknowledgements, but its delays add up along the chain, and staging still fills the cores. Only 0.6.0 sustained the rate.
+
+| Option | Queries to relays per second | p50/p99 ms |
+|---|--:|---|
+| No budget | 52,000 | 4,604/14,631 |
+| 200 queries per delay of the pressure, each at most 1 s late | 13,000 | 4,653/8,397 |
+| The same, and later stages wait less | 17,000 | 4,608/7,729 |
+| That with 400 queries | 18,000 | 4,727/7,586 |
+| 0.6.0 | | 90/264 |
+
 A relay with two or more groups that send still advances by one W per batch. `bench shapes` has no such shape.
