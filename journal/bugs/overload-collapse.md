@@ -48,5 +48,17 @@ Three one-core nodes were offered the campaign with 56,000 mailboxes, on a host 
 | 0.6.0 | 760,000 | | 6,207 | 4.8 | 13.6 / 16.5 |
 | With all | 760,000 | | 6,408 | 4.4 | 11.7 / 15.0 |
 
-The rows after "Before" also include `4e749045` and `d0749dc6`, which spare other tasks and queries. `BlockedSenderTest` fails with a task per block, and `FairnessTest` counts
+The rows after "Before" also include `4e749045` and `d0749dc6`, which spare other tasks and queries.
+
+The whole campaign load with `--server-cpus 0-9 --generator-cpus 10-31` overloads ten cores of a quiet host. Each pair is one run, on its own machine.
+
+| Build | Server CPU time per message, ns | p50 / p99, s | 0.6.0 |
+|---|--:|---|---|
+| Before | 6,620 | 9.2 / 19.6 | 4,892; 2.3 / 8.3 |
+| `bb76b5cf` | 4,281 | 4.1 / 9.2 | 6,025; 7.7 / 17.8 |
+
+0.6.0 varied as much between these runs as the builds differ, so they show only that the gap has closed. **A host that withholds enough CPU time still
+delays both by seconds**: see [the release's runs](../design/message-cost.md#release-070).
+
+`BlockedSenderTest` fails with a task per block, and `FairnessTest` counts
 19,500 queries without the pacing. No test fails without the longer turns or the rule for loads.

@@ -115,8 +115,23 @@ a p99 of 33 s for `47bc3f33`, and of 8 to 11 s and 4 to 7 s for `df5aae54`.
 - **The tail latency was worse in every pair**, by a factor of 6 or more, with similar waits for the host. `5d3b05c0` had shown no such regression.
 - **The kill is undecided.** The one outage is within 0.6.0's range, which itself rose from 332 to 423 ms on the earlier host. Recovery after it was much slower.
 
-The cause was not found. The suspects are the host's contention, the removal itself, and the other changes among the 36 commits since `5d3b05c0`, such as those to
-fair queueing (`e1801dce`) and to departures from saturated machines (`cb06f032`). The next comparison should be `d586bd79`, the removal, against its parent on an uncontended host.
+The cause was [the cost of logical time in overload](../bugs/overload-collapse.md). The kills are not comparable, because only those of `df5aae54` had watchdogs.
+
+## Release 0.7.0
+
+[The manual](../../docs/performance.md) has three alternating runs of `bb76b5cf` and `47bc3f33`, with their commands. The host delayed nearly all of them.
+
+| ns per campaign message | `47bc3f33` | `bb76b5cf` |
+|---|---|---|
+| Total | 7,295, 8,353, 9,372 | 9,001, 6,464, 6,544 |
+| Event loops | 3,995, 4,329, 5,242 | 5,141, 3,870, 3,991 |
+| Workers | 2,214, 2,236, 2,844 | 1,523, 1,612, 1,650 |
+| Sustained | yes, no, no | no, yes, yes |
+
+The sustained runs differ by 11%, most of it in the workers. One earlier pair on a quieter host had 6,146 ns for `6767f4f6` against 7,603, with a p99 of 73 ms against 128.
+
+**One task per mailbox, and one owner for a mailbox's hot state, were not built.** In a new profile with C2 and 20,000 mailboxes, planning, sending and completing
+tasks took 1,100 of 8,800 ns, of which one task could spare only a part. No Java method had over 200 ns, and that one is the cache miss on the mailbox.
 
 ## The main job on 100 machines
 
@@ -137,11 +152,13 @@ The mean machine has room. The tail comes from twelve machines at 95 to 100%, fr
 
 ## What stands in the way
 
-The lowest figures on 32 cores were 6.1 us, and 5.1 without watchdogs, both with postponed commits. Without them, the lowest was 7.2 us, on a contended host. From a profile of such a build:
+The lowest figures on 32 cores were 6.1 us, and 5.1 without watchdogs, both with postponed commits. Without them, the lowest was also 6.1 us. From a profile of such a build:
 
 - The kernel takes 950 ns, for 230 entries a second on each shard and their frames. Freed CPU time became 20% more entries.
 - Finding and prefetching mailboxes, groups and briefcases takes about 500 ns. A run is looked up four times: for the prediction, and on three replicas.
 - LZ4 and array copies take 490 ns, collection 350, and the JIT compiler still 270 after 25 s.
 - The workers take 1,500 ns, of which the handlers are about 300.
 
-No other method has over 70 ns. Reaching 3 us needs fewer entries, which costs latency, and replicas that do less, which costs failover time.
+No other method has over 70 ns. In overload, when batches are large, a message still takes 4.3 us, so pacing alone cannot reach the target.
+The p99 cannot reach 20 ms either: the senders' interval is 17 ms at this load, and the entry, its replication and the output's entry take 5 to 6 ms each.
+Reaching 3 us needs fewer entries, which costs latency, and replicas that do less, which costs failover time.

@@ -72,6 +72,9 @@ On that machine, in three alternating runs of `bench failover --faults kill --ra
 **[a measurement after the removal](message-cost.md#without-postponed-commits) did not confirm it as the cause.** On a contended host, acknowledgements resumed after 657 ms in the one run
 of three that finished, against 560 and 681 ms for 0.6.0. The highest output latency was 11,520 ms against 2,204 and 2,221, so a slower recovery also occurs without the postponement.
 
+[The comparison was unequal](../bugs/overload-collapse.md#wrong-guesses): only the later commits had watchdogs in this benchmark. The postponement stays removed, because the lowest
+CPU time per message is the same without it, and it needs more memory.
+
 A design that could keep both would log the offset up to which runs had no effect, and repeat those runs only when their group is next needed.
 
 ## What else the first profile showed
