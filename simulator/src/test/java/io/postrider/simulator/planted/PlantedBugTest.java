@@ -30,10 +30,10 @@ class PlantedBugTest {
 
     /** Makes the leader predict despite unapplied commands and full backlogs. Only the checks in apply then stop wrong runs. */
     private static final List<Patch> WRONG_PREDICTIONS = List.of(
-            new Patch("core.shard.scheduling.MessagePredictor", "suspendPredictions(item.mailboxId())", "{}"),
-            new Patch("core.shard.scheduling.MessagePredictor", "suspendPredictions(tick.mailboxId());", "{}"),
+            new Patch("core.shard.group.MessagePredictor", "suspendPredictions(item.mailboxId())", "{}"),
+            new Patch("core.shard.group.MessagePredictor", "suspendPredictions(tick.mailboxId());", "{}"),
             new Patch(
-                    "core.shard.scheduling.MessagePredictor",
+                    "core.shard.group.MessagePredictor",
                     "getPredictedByteCount() + byteCount",
                     "getPredictedByteCount()"));
 
@@ -69,7 +69,7 @@ class PlantedBugTest {
     @Test
     void collectionThatIgnoresDepartedMailboxesViolatesRetention() throws Exception {
         Patch patch = new Patch(
-                "core.history.ShardHistory",
+                "core.shard.history.state.ShardHistory",
                 "if (history != null && byteCount > 0) {",
                 "if (history != null && byteCount < 0) {");
         assertThat(findViolation("history", "HISTORY", List.of(patch)))
@@ -91,7 +91,7 @@ class PlantedBugTest {
     @Test
     void replacementThatDeliversReplayedEffectsIsFound() throws Exception {
         Patch patch = new Patch(
-                "core.mailbox.Replay",
+                "core.shard.replay.state.Replay",
                 "return isTrial() || (isReplayed &&",
                 "return options.isShadow() || (isReplayed && predecessorId == 0 &&");
         assertThat(findViolation("random seeds", "HISTORY", List.of(patch)))
@@ -113,11 +113,13 @@ class PlantedBugTest {
 
     @Test
     void missingDuplicateCheckViolatesP2() throws Exception {
-        Patch patch =
-                new Patch("core.state.AppendApplier", "if (sequence > mailbox.getSelectedSequence()) {", "if (true) {");
+        Patch patch = new Patch(
+                "core.shard.inbox.apply.AppendApplier",
+                "if (sequence > mailbox.getSelectedSequence()) {",
+                "if (true) {");
         // A repeat of a channel's last message leaves its sequence unchanged, and would not reach the listener.
         Patch notification = new Patch(
-                "core.state.AppendApplier",
+                "core.shard.inbox.apply.AppendApplier",
                 "mailbox.getSelectedSequence() != previousSequence",
                 "reason == null || mailbox.getSelectedSequence() != previousSequence");
         assertThat(findViolation("random seeds", "P2", List.of(patch, notification)))
@@ -134,7 +136,7 @@ class PlantedBugTest {
     @Test
     void missingTermCheckViolatesP3() throws Exception {
         List<Patch> patches = new ArrayList<>(COMMITS_OUTLIVE_THEIR_TERM);
-        patches.add(new Patch("core.state.CommandApplier", "entry.term() == logTerm", "true"));
+        patches.add(new Patch("core.shard.apply.CommandApplier", "entry.term() == logTerm", "true"));
         assertThat(findViolation("leader returns", "P3", patches))
                 .startsWith("P3")
                 .contains("no longer descends");
@@ -156,7 +158,7 @@ class PlantedBugTest {
     void missingPredictionCheckViolatesAPromise(String check, String replacement, String property, String message)
             throws Exception {
         List<Patch> patches = new ArrayList<>(WRONG_PREDICTIONS);
-        patches.add(new Patch("core.state.AppendApplier", check, replacement));
+        patches.add(new Patch("core.shard.inbox.apply.AppendApplier", check, replacement));
         assertThat(findViolation("commands precede messages", property, patches))
                 .startsWith(property)
                 .contains(message);
@@ -182,7 +184,7 @@ class PlantedBugTest {
     @CsvSource(delimiter = '|', textBlock = """
             routing.sending.ClientClock | return activeMs;                  | return activeMs / 2;    | reports a blocked time
             routing.sending.ChannelClock | blockedMs = 0;                    | blockedMs = 200;        | reports a blocked time
-            core.state.ClockAligner     | channel.measureNewBlockMs(blockedMs) | 0                    | false alarm
+            core.shard.timer.apply.ClockAligner     | channel.measureNewBlockMs(blockedMs) | 0                    | false alarm
             """)
     void wrongBlockedTimeViolatesP3(String className, String text, String replacement, String message)
             throws Exception {
@@ -228,8 +230,8 @@ class PlantedBugTest {
 
     @Test
     void localDeliveryAheadOfEarlierSendsViolatesP2() throws Exception {
-        Patch patch =
-                new Patch("core.state.AppendApplier", "destination.getSelectedSequence() != sequence - 1", "false");
+        Patch patch = new Patch(
+                "core.shard.inbox.apply.AppendApplier", "destination.getSelectedSequence() != sequence - 1", "false");
         assertThat(findViolation("random seeds", "P2", List.of(patch)))
                 .startsWith("P2")
                 .contains("was accepted, expected");
@@ -243,7 +245,7 @@ class PlantedBugTest {
                         "void deliver(Departure departure) {",
                         "void deliver(Departure departure) { leadership.schedule(3, () -> leadership.propose(new Command.AbortMove(mailbox.id, moveId, new Failure(ErrorCode.MOVE_ABORTED, \"timeout\"))));"),
                 new Patch(
-                        "core.state.MoveApplier",
+                        "core.shard.move.apply.MoveApplier",
                         "(Command.AbortMove command) {",
                         "(Command.AbortMove command) { Departure undone = state.departures.remove(new Departure.Key(command.mailboxId(), command.moveId())); if (undone != null) state.addMailbox(undone.mailbox());"));
         assertThat(findViolation("random seeds", "P4", patches))
@@ -254,7 +256,7 @@ class PlantedBugTest {
     @Test
     void missingRedirectViolatesP5() throws Exception {
         Patch patch = new Patch(
-                "core.state.AppendApplier",
+                "core.shard.inbox.apply.AppendApplier",
                 "if (refusal != null) {",
                 "if (refusal != null && refusal.reason() != Reason.NOT_HERE) {");
         assertThat(findViolation("random seeds", "P5", List.of(patch)))
