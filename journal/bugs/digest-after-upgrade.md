@@ -13,7 +13,14 @@ No test opened stored data of 0.5.0.
 
 **Cost.** The replay of an earlier release's log is not checked against that release. The replicas still compare their results with each other.
 
-## The same bug in the upgrade from 0.6.0
+## The same symptom in the upgrade from 0.6.0
 
-Format 4 changed the hashes again, but nobody raised the version. The upgrade scenario stops the earlier release within a minute, and so passed.
-A model found it when an overloaded machine stretched that scenario to three minutes. `FormatSchemaTest` now requires the hash version to equal the format version.
+**Found by.** A model, when an overloaded machine stretched the upgrade scenario to three minutes. It normally stops the earlier release before its second comparison, and the archive of format 3 has one machine per site.
+
+**Cause.** Format 4 puts other sites' replicas on a site's last machines, and applied that rule to the commands of format 3 too. With two machines in a site, the replayed catalog was really different.
+
+**Wrong guess.** The hash version was still that of 0.6.0, and was raised first. An idle cluster of three machines then upgraded without that fix, which refuted it. It would only have postponed the stop for replicas with different snapshots.
+
+**Fix.** `PlacementRing` keeps the earlier order until the first leader of format 4. Of 5,000 random catalog histories, 3,059 had another hash than under 0.6.0, and now none has. `Format3ReplayTest` pins 200 of them.
+
+The hash version stays raised, and `FormatSchemaTest` ties it to the format: an upgrade cannot be undone, so a difference on which all replicas agree should not stop it. The archive of format 3 therefore no longer checks the hashes of 0.6.0.

@@ -42,8 +42,11 @@ final class PlacementRing {
 
     private record Position(Cell cell, int nodeIndex) {}
 
-    /** {@code nodes} are in the order of joining, so that a new node does not shift the others within their cell. */
-    PlacementRing(List<Topology.NodeEntry> nodes, FailureDomain failureDomain) {
+    /**
+     * @param nodes in the order of joining, so that a new node does not shift the others within their cell
+     * @param isLegacy whether to repeat the placement of format 3, which used the first machines of other sites
+     */
+    PlacementRing(List<Topology.NodeEntry> nodes, FailureDomain failureDomain, boolean isLegacy) {
         this.failureDomain = failureDomain;
         hosts = selectHosts(nodes, failureDomain);
         Set<Long> hostIds = new HashSet<>(NodeInfo.listIds(hosts));
@@ -69,7 +72,7 @@ final class PlacementRing {
                 .thenComparing(CellKey::site)
                 .thenComparing(CellKey::machine, Comparator.reverseOrder()));
         reversedCells.putAll(cells);
-        reversedCells.forEach((key, cell) -> {
+        (isLegacy ? cells : reversedCells).forEach((key, cell) -> {
             cell.appendTo(regionRings.computeIfAbsent(key.region(), _ -> new ArrayList<>()));
             cell.appendTo(clusterRing);
         });

@@ -119,7 +119,7 @@ final class ShardAllocator {
 
     private PlacementRing createRing(FailureDomain failureDomain) {
         return new PlacementRing(
-                state.listNodes().stream().map(NodeRecord::entry).toList(), failureDomain);
+                state.listNodes().stream().map(NodeRecord::entry).toList(), failureDomain, state.hasLegacyPlacement());
     }
 
     /** Returns whether the shard was replaced by a new one. */
