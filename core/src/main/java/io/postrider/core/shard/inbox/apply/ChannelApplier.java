@@ -239,8 +239,8 @@ public final class ChannelApplier {
         if (sender.kind() == SenderIdentity.Kind.NAMED) {
             if (close.owner().equals(sender.owner())) {
                 // A successor that has sent nothing leaves no other trace. An older channel is an earlier instance's.
-                mailbox.removeHandOvers(
-                        handOver -> handOver.successor().equals(sender.name()) && channel.id > handOver.lastChannelId());
+                mailbox.removeHandOvers(handOver ->
+                        handOver.successor().equals(sender.name()) && channel.id > handOver.lastChannelId());
             }
             // A buffered device closes its sender after each upload.
             if (!channel.hasSuppliedTimes()
