@@ -114,6 +114,21 @@ class OutageClockTest {
     }
 
     @Test
+    void wallClockThatIsSetBackHidesNoSilence() {
+        SendStream device = startDevice(OutageClockTest::resetWatchdog);
+        scenario.openStream("rig");
+        scheduler.runFor(100);
+        // The end of the faults resets the wall clocks.
+        scheduler.scheduleMs(
+                7501,
+                () -> scenario.cluster
+                        .getMachines()
+                        .forEach(machine -> machine.getHost().setWallClockOffsetMs(-60_000)));
+
+        assertThat(countSilencesInOutage(device)).isOne();
+    }
+
+    @Test
     void silenceOfANewSenderInTheOutageRaisesAnAlarm() {
         startDevice(run -> {
             ReceivedMessage received = run.getInvocation().message();

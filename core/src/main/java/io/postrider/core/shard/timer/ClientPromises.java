@@ -223,7 +223,7 @@ final class ClientPromises {
         long timeMs = convertTime(stream, mailbox, channel, stampMs);
         frontier.blockedMs = mailbox.isMerging() ? 0 : blockedMs;
         alignClock(frontier, stream, mailbox, channel, blockedMs);
-        if (frontier.hasWallLead && channel.isBound() && !hasExactReading(stream, channel)) {
+        if (frontier.hasWallError && channel.isBound() && !hasExactReading(stream, channel)) {
             frontier.awaitsAlignment = true;
             queryStream(client, stream, mailbox);
         }
@@ -256,7 +256,9 @@ final class ClientPromises {
             return Frontier.EXCLUDED;
         }
         // Its clock is the wall clock, so its next message or promise makes up for the lead.
-        frontier.awaitsAlignment |= frontier.hasWallLead;
+        frontier.awaitsAlignment |= frontier.hasWallError
+                && leadership.context.loop().getWallClockMs()
+                        > leadership.clock.getNowMs() + mailbox.clockOffsetMs + mailbox.wallOffsetMs;
         return timeMs;
     }
 

@@ -23,8 +23,8 @@ final class Frontier {
     /** Why an input is not awaited, here or upstream. */
     int mark = TimeFlags.NO_MARK;
 
-    /** Whether the wall clock leads the mailbox's, which may have stood still. Each input is then asked for a reading of its clock. */
-    boolean hasWallLead;
+    /** Whether the wall clock contradicts the mailbox's, which may have stood still. Each input is then asked for a reading of its clock. */
+    boolean hasWallError;
 
     /** Whether the mailbox's clock is about to be corrected, or a client has yet to show that it is current. */
     boolean awaitsAlignment;

@@ -62,7 +62,7 @@ final class InputTracker {
                 recent == null ? targetMs : Math.max(targetMs, recent.targetMs()),
                 graceMs,
                 MAX_QUERIES_PER_SCAN);
-        frontier.hasWallLead = ClockAligner.hasWallLead(
+        frontier.hasWallError = ClockAligner.hasWallError(
                 mailbox, nowMs, leadership.context.loop().getWallClockMs());
         int maxLagMs = mailbox.getMaxLagMs(settings.maxLagMs());
         for (int index = 0; index < channels.size(); index++) {
@@ -74,7 +74,7 @@ final class InputTracker {
         for (int index = 0; index < mailbox.getHandOvers().size(); index++) {
             addHandOver(frontier, mailbox, mailbox.getHandOvers().get(index), maxLagMs, nowMs);
         }
-        if (frontier.hasWallLead && !frontier.awaitsAlignment && !frontier.awaitsRelayClock) {
+        if (frontier.hasWallError && !frontier.awaitsAlignment && !frontier.awaitsRelayClock) {
             proposeOnce(new Command.ConfirmClock(mailbox.id));
         }
         if (mailbox.isMerging()) {

@@ -56,7 +56,7 @@ final class LinkPromises {
         frontier.addMark(mark);
         frontier.awaitsAlignment |= progress != null && progress.awaitsAlignment;
         long timeMs = stampMs <= 0 ? 0 : stampMs + getOffsetMs(mailbox, channel);
-        boolean needsReading = frontier.hasWallLead
+        boolean needsReading = frontier.hasWallError
                 && channel.isBound()
                 && (progress == null
                         || progress.answer == null

@@ -54,10 +54,11 @@ public final class ClockAligner {
     static void updateWallOffset(ShardState state, Mailbox mailbox, boolean isClockCurrent) {
         long errorMs = measureWallErrorMs(mailbox, state.clockMs, state.timeMs);
         long previousOffsetMs = mailbox.wallOffsetMs;
-        if (mailbox.lastEventTimeMs == 0 || mustSetWallOffset(errorMs, isClockCurrent)) {
+        boolean awaitsReadings = errorMs < 0 && !isClockCurrent && mailbox.isMerging();
+        if (mailbox.lastEventTimeMs == 0 || (mustSetWallOffset(errorMs, isClockCurrent) && !awaitsReadings)) {
             mailbox.wallOffsetMs += errorMs;
         }
-        if (mailbox.provisionalSinceMs != 0 && !hasWallLead(mailbox, state.clockMs, state.timeMs)) {
+        if (mailbox.provisionalSinceMs != 0 && !hasWallError(mailbox, state.clockMs, state.timeMs)) {
             ProvisionalOffsets.confirmChannels(state, mailbox, previousOffsetMs);
         }
     }
@@ -78,8 +79,9 @@ public final class ClockAligner {
                         <= (channel.isLink() ? MAX_WALL_ERROR_MS : SenderClock.MAX_WALL_ERROR_MS);
     }
 
-    public static boolean hasWallLead(Mailbox mailbox, long shardClockMs, long wallClockMs) {
-        return measureWallErrorMs(mailbox, shardClockMs, wallClockMs) > MAX_WALL_ERROR_MS;
+    /** The mailbox's clock may then have stood still. A wall clock that was set back cannot show that it has not. */
+    public static boolean hasWallError(Mailbox mailbox, long shardClockMs, long wallClockMs) {
+        return Math.abs(measureWallErrorMs(mailbox, shardClockMs, wallClockMs)) > MAX_WALL_ERROR_MS;
     }
 
     /** Precedes the run at {@code position} of the selected channel. */
@@ -184,7 +186,7 @@ public final class ClockAligner {
         if (!channel.isBound()) {
             updateWallOffset(state, mailbox, mailbox.hasOneInput());
             mailbox.setChannelOffset(channel, maxShardClockMs + mailbox.clockOffsetMs - senderNowMs);
-            if (hasWallLead(mailbox, state.clockMs, state.timeMs)) {
+            if (hasWallError(mailbox, state.clockMs, state.timeMs)) {
                 ProvisionalOffsets.addChannel(state, mailbox, channel);
             }
             return;
@@ -204,12 +206,13 @@ public final class ClockAligner {
     }
 
     /**
-     * Makes up for time in which the mailbox's clock has stood still, and returns the step. Unless an only client has the lead, the
-     * wall clock must confirm it, or the errors of many offsets would add up, and mailboxes in a cycle would chase each other.
+     * Makes up for time in which the mailbox's clock has stood still, and returns the step. Unless an only client has the lead, or the
+     * wall clock has just been set back, that clock must confirm it, or the errors of many offsets would add up, and mailboxes in a cycle would chase each other.
      */
     private static long stepClock(ShardState state, Mailbox mailbox, Channel channel, long leadMs) {
-        boolean isTrusted = mailbox.hasOneInput() && !channel.isLink();
-        long stepMs = isTrusted ? leadMs : Math.min(leadMs, measureWallErrorMs(mailbox, state.clockMs, state.timeMs));
+        long wallErrorMs = measureWallErrorMs(mailbox, state.clockMs, state.timeMs);
+        boolean isTrusted = !channel.isLink() && (mailbox.hasOneInput() || wallErrorMs < -MAX_WALL_ERROR_MS);
+        long stepMs = isTrusted ? leadMs : Math.min(leadMs, wallErrorMs);
         if (stepMs <= 0 || stepMs > MAX_STEP_MS) {
             return 0;
         }

@@ -127,7 +127,7 @@ public final class RunStamper {
     public boolean needsCurrentReading(Mailbox mailbox, long shardClockMs, long wallMs) {
         return senderClock != null
                 && senderClock.isForEarlierLeader()
-                && ClockAligner.hasWallLead(mailbox, shardClockMs, wallMs);
+                && ClockAligner.hasWallError(mailbox, shardClockMs, wallMs);
     }
 
     /** Returns whether such a batch is its channel's first and looks old, which a jump of a wall clock would explain too. It must not set the offset. */
