@@ -78,6 +78,8 @@ On 21522f9e, before this fix, all 2,500 fresh seeds from 38000000 passed (51,839
 | 54000017, once `TimerChecker` judged replayed groups | A new sender's silences in a full outage went unreported. | All its earlier messages waited at `provisionalSinceMs`, and kept that time. | They keep their send time beside it, which the confirmation restores (`OutageClockTest`). |
 | 7710268 on 0f6f210a, found by a tester (a model) | A marked expiration was 0.5 s early. | The leader's wall clock had jumped, so a fresh first batch looked 2.6 s old. | A first batch that was created for an earlier leader and looks old is refused once, and an exact bound limits the age. Only that seed has shown it. |
 | 7710362 on 0f6f210a | One period was 126 ms short. | A move had left the clock behind, a repeating timer began from a run, and a new relay stepped the clock periods later. | None. The step is at most 250 ms, because a larger lead is confirmed at the first tick. |
-| 54000213 | N162, with a wall clock that was set back | | None |
+| 54000213 | A silence in an outage went unreported (part of N162). | The wall clock was set back, so it confirmed no step. | A client's lead is trusted while the wall clock is behind, and a merging mailbox keeps that error until its inputs have answered (`OutageClockTest`). A smaller change than the outage still shortens the step. |
+| 54000780 | The same | All earlier senders were gone, so the outage counted as a jump of the wall clock. A new sender's messages from it then preceded an older timer. | None |
+| 4500244, found by a tester (a model) | A marked expiration was 28 ms early. | Two outages and a relay; not traced | None |
 
 **A late group ran fewer periods**, against R1: any lateness of 250 ms stretched them to 100 ms. `TimerPace` now stretches them only after the lateness has grown over at least five successive tasks.

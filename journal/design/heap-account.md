@@ -80,7 +80,7 @@ substituted `/proc/meminfo`, and not on a machine that really ran out.
 ## What remains
 
 - Capacity is lower: about 480,000 idle mailboxes fit in 1.5 GiB by the account's figures, where 772,000 were admitted and about 600,000 worked.
-- Timers that fill the heap wait for the refused messages, which may cancel them, and those wait for the timers. No exact order fits in the heap, so after 30 s the timers now expire with `outage`. A load that stays above the limit stalls again.
+- Timers that fill the heap wait for the refused messages, which may cancel them, and those wait for the timers. No exact order fits in the heap, so after 30 s the timers now expire with `outage`. In one run of that row, sends resumed after 32 s, and all 1,559,998 timers expired. **Each of the 2,000 watchdogs beside them raised a marked false alarm.** A load that stays above the limit stalls again.
 - The serial collector still runs a full collection when garbage fills the old generation: 135 to 427 ms at this heap size, at most twice per run above.
 - The log's index, topology, incomplete frames and HTTP replies have limits of their own, and count only as a fixed amount or not at all.
 - A follower's report is up to 0.6 s old (K35).

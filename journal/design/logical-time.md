@@ -80,6 +80,18 @@ A first run of the closed row shared its cores with tests, batched more, and too
 A campaign of a tenth of that size added 16%. In its profiles, 43% of the difference was in the workers, 18% in the JIT compiler, 15% in reading and applying results, and 14% in
 applying entries. No timer function in the node has over 2% of it. The option also adds heartbeats, eight fields per briefcase and handler code, which this comparison does not separate from the timers.
 
+A later attempt did separate them, with a third variant: the option's heartbeats, briefcase and code, but no timer call and no `onTimer`. Three nodes on three shared cores got 120,000 messages/s for 12,000 mailboxes, and each figure covers 20 s after 35 s.
+
+| Server CPU per message in ns (of which workers) | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| No watchdogs | 8,904 (1,387) | 12,245 (1,625) | 12,004 (1,663) |
+| The option without timers | 9,004 (1,445) | 11,761 (1,650) | 11,625 (1,765) |
+| Watchdogs | 8,560 (1,522) | 13,348 (2,105) | 12,729 (1,937) |
+
+In round 1 the latency was two to three times as high, so larger entries hid the cost. In the other two, watchdogs add 9% and 6%, but 13% and 9% to the second row.
+**So the heartbeats and the briefcase are not the cause, as we had assumed**; the timers cost 1,100 to 1,600 ns here, of which the workers have 170 to 450. That part, 1 to 4% of a message, is the floor for a handler
+that calls `setTimer` for each message. The noise is as large as the goal, and nothing was removed.
+
 ## Weaker tests
 
 The first two keep their strict forms as tests of N161.
