@@ -22,6 +22,9 @@ The remaining choice is how rarely it must wait.
 
 An idle cluster sends nothing more. Without the catalog, each batch of checks costs one round trip to the followers.
 
+That read first waited 250 ms for the catalog. Across regions a renewal takes up to two long round trips, so a move to an idle node often paid all of it, also within one region.
+The read now starts after 20 ms, and the earlier answer decides. In `WanMoveTest`, such a move took 257 ms before, and takes under 60.
+
 ## What the quorums do not cover
 
 They intersect for one membership. A node that missed a change can later replace a voter that had it, so a replica that is

@@ -68,6 +68,17 @@ class WanMoveTest {
         scenario.finishAndCheck();
     }
 
+    @Test
+    void moveWithinARegionDoesNotWaitForTheCatalog() {
+        scenario.createMailbox("rig", scenario.getMachine(1));
+        separateRegions();
+        scenario.cluster.await(caller.operations().describeMailbox("rig"));
+        long startNs = scenario.scheduler.getNowNanos();
+        scenario.cluster.await(caller.operations().moveMailbox(Selector.of("rig"), Target.ofSite("site-4")));
+        assertThat((double) (scenario.scheduler.getNowNanos() - startNs) / ROUND_TRIP_NS)
+                .isLessThan(LOCAL_ROUND_TRIPS);
+    }
+
     @ParameterizedTest
     @CsvSource({"true, 1", "false, 4"})
     void firstCallTakesOneRoundTripOrElseAwaitsTheHandshake(boolean isRelayReachable, double roundTrips) {

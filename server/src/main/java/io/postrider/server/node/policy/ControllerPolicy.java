@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +18,34 @@ import org.jspecify.annotations.Nullable;
 public record ControllerPolicy(
         ControllerCache cache, ControllerQuorum quorum, EventLoop loop, ControllerEvaluator evaluator)
         implements PolicyService {
+    /** A catalog that needs longer for a lease may be in another region, and the shard's own voters then answer first. */
+    private static final int QUORUM_DELAY_MS = 20;
+
     @Override
     public void check(List<Check> checks, Consumer<List<@Nullable Failure>> callback) {
         if (checks.isEmpty()) {
             callback.accept(List.of());
             return;
         }
+        boolean[] hasStarted = {false};
+        Runnable onCurrent = () -> {
+            if (!hasStarted[0]) {
+                hasStarted[0] = true;
+                evaluateChecks(checks, callback);
+            }
+        };
         cache.checkLease(loop, isCurrent -> {
             if (isCurrent) {
-                evaluateChecks(checks, callback);
-            } else {
-                quorum.readControllers(() -> evaluateChecks(checks, callback));
+                onCurrent.run();
             }
         });
+        if (!hasStarted[0]) {
+            loop.schedule(QUORUM_DELAY_MS, TimeUnit.MILLISECONDS, () -> {
+                if (!hasStarted[0]) {
+                    quorum.readControllers(onCurrent);
+                }
+            });
+        }
     }
 
     private void evaluateChecks(List<Check> checks, Consumer<List<@Nullable Failure>> callback) {
