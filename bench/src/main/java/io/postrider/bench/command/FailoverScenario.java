@@ -37,6 +37,10 @@ final class FailoverScenario extends Scenario {
     private static final long SETTLED_MICROS = 4 * RunClock.SECOND;
     private static final long MOVE_TIMEOUT_MICROS = 180 * RunClock.SECOND;
     private static final int DEFAULT_WARM_UP_SECONDS = 20;
+    private static final int HOT_SENDER_COUNT = 100;
+
+    /** The hops of a hot mailbox continue for this long after the fault, while it catches up. */
+    private static final int HOT_RECOVERY_SECONDS = 40;
 
     @Option(
             names = "--faults",
@@ -59,6 +63,13 @@ final class FailoverScenario extends Scenario {
             description = "Make each of three sites a region, this far from the others (default: 0, one region).")
     int regionRoundTripMs;
 
+    @Option(
+            names = "--hot-rate",
+            paramLabel = "N",
+            converter = PositiveInteger.OrZero.class,
+            description = "The part of --rate that 100 devices send to one mailbox. In a region-cut it keeps hopping.")
+    int hotRate;
+
     private @Nullable MachineFaults faults;
 
     @Override
@@ -76,6 +87,8 @@ final class FailoverScenario extends Scenario {
     void prepareOptions() {
         requireOwnCluster("failover");
         checkUsage(watchdogSeconds <= 3600, "--watchdog-seconds is " + watchdogSeconds + "; the limit is 3600");
+        int totalRate = getRate(computeCampaignRate() / 2);
+        checkUsage(hotRate < totalRate, "--hot-rate " + hotRate + " must be below --rate " + totalRate);
         int machineCount = clusterOptions.getMachineCount();
         checkUsage(
                 !needsSites()
@@ -91,6 +104,10 @@ final class FailoverScenario extends Scenario {
 
     private int getFaultSeconds(MachineFaults.Kind kind) {
         return getDurationSeconds(kind.affectsSite() ? 30 : 15);
+    }
+
+    private int getRecoverySeconds() {
+        return hotRate > 0 ? HOT_RECOVERY_SECONDS : 0;
     }
 
     @Override
@@ -136,7 +153,10 @@ final class FailoverScenario extends Scenario {
 
     /** Devices fall silent before and during the fault, and relocate across a cut. An attachment to a site without a quorum would time out. */
     private CampaignPlan createPlan(BenchCluster cluster, LoadPhase phase, MachineFaults.Kind kind) {
-        int runSeconds = phase.getWarmUpSeconds() + (int) (BASELINE_MICROS / RunClock.SECOND) + getFaultSeconds(kind);
+        int runSeconds = phase.getWarmUpSeconds()
+                + (int) (BASELINE_MICROS / RunClock.SECOND)
+                + getFaultSeconds(kind)
+                + getRecoverySeconds();
         boolean relocates = kind == MachineFaults.Kind.REGION_CUT;
         return new CampaignPlan(
                 createCampaignLayout(cluster, getMailboxCount()),
@@ -146,7 +166,16 @@ final class FailoverScenario extends Scenario {
                 getMovesPerMinute(),
                 kind.affectsSite() ? CampaignPlan.Attachment.NONE : CampaignPlan.Attachment.SAME_CODE,
                 ZipfTraffic.MAX_SHARE,
-                new LabSettings(true, watchdogSeconds * 1000, relocates, runSeconds, 0, 0, 0, 0, true));
+                new LabSettings(
+                        true,
+                        watchdogSeconds * 1000,
+                        relocates,
+                        runSeconds,
+                        hotRate > 0 ? 1 : 0,
+                        (double) hotRate / phase.rate(),
+                        HOT_SENDER_COUNT,
+                        0,
+                        true));
     }
 
     private void measureFault(
@@ -178,6 +207,7 @@ final class FailoverScenario extends Scenario {
                 report.addFigure("returnMoveMs", RunClock.toMillis(RunClock.getMicros() - endMicros));
                 cluster.waitUntilRecovered(true);
                 RunClock.sleepFor(SETTLED_MICROS);
+                RunClock.sleepUntil(endMicros + getRecoverySeconds() * RunClock.SECOND);
                 report.addFigure("electionCount", owned.countElections() - initialElectionCount);
             } finally {
                 running.endWindow();

@@ -146,8 +146,9 @@ public final class MailboxLoad<C extends MailboxChannel> implements AutoCloseabl
                 Arrays.stream(indexes).mapToObj(index -> stagePrefix + index).toList());
     }
 
+    /** With a sender file for each site, a thread has the links of one site. */
     private int getThreadIndex(int siteIndex, int slot) {
-        return (siteIndex + slot) % context.threadCount();
+        return (siteIndex + (context.senderFiles().size() > 1 ? 0 : slot)) % context.threadCount();
     }
 
     private List<List<C>> createChannels(SiteRange sites, Workload<C> workload) {

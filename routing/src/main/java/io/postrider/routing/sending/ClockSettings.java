@@ -9,6 +9,8 @@ package io.postrider.routing.sending;
  * @param maxWindowMs a thread that keeps sending for this long beside an open wait does not depend on it
  * @param maxExceptionCount with more delayed channels, batches promise nothing, and owners ask about each due timer
  * @param sharingIntervalMs how often batches get a new promise for all streams. A stream that is twice this far behind is an exception.
+ * @param minBacklogBytes a channel with more unsent bytes takes its turns by its stamps
+ * @param maxBacklogLeadMs how far such a channel may be ahead of the others to its mailbox
  */
 public record ClockSettings(
         int minBlockMs,
@@ -16,6 +18,8 @@ public record ClockSettings(
         int checkIntervalMs,
         int maxWindowMs,
         int maxExceptionCount,
-        int sharingIntervalMs) {
-    public static final ClockSettings DEFAULT = new ClockSettings(100, 250, 50, 15_000, 128, 25);
+        int sharingIntervalMs,
+        int minBacklogBytes,
+        int maxBacklogLeadMs) {
+    public static final ClockSettings DEFAULT = new ClockSettings(100, 250, 50, 15_000, 128, 25, 8 << 10, 50);
 }

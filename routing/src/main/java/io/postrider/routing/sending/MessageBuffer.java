@@ -117,6 +117,18 @@ final class MessageBuffer {
         return count;
     }
 
+    /** Returns the size of the unsent messages up to the stamp {@code lastStamp}, or {@code maxBytes} if that is less. */
+    int measureUnsent(int lastStamp, int maxBytes) {
+        byte[] array = getArray();
+        int position = startPosition + sentBytes;
+        int limitBytes = Math.min(maxBytes, byteCount - sentBytes);
+        int length = 0;
+        while (length < limitBytes && LittleEndian.getInt(array, position + length + Integer.BYTES) - lastStamp <= 0) {
+            length += Integer.BYTES + LittleEndian.getInt(array, position + length);
+        }
+        return Math.min(length, maxBytes);
+    }
+
     /** Returns the size of the first {@code count} messages. */
     int measureFirst(int count) {
         byte[] array = getArray();

@@ -473,6 +473,20 @@ public final class SendChannel extends MailboxTracker
         return runAttempt == attempt;
     }
 
+    /** Returns whether {@link BacklogOrder} determines its turns. */
+    boolean hasStampedBacklog() {
+        return isStamping && remoteClock == null && getReadyBytes() > context.clock.settings.minBacklogBytes();
+    }
+
+    long getFirstUnsentStampMs() {
+        return context.clock.expandStamp(buffer.getFirstUnsentStamp());
+    }
+
+    /** Returns the size of the unsent messages up to {@code lastStampMs}, or {@code maxBytes} if that is less. */
+    int measureUnsentBytes(long lastStampMs, int maxBytes) {
+        return buffer.measureUnsent((int) lastStampMs, maxBytes);
+    }
+
     /** Takes this channel's turn in a batch, and returns the number of messages written. */
     int writeRuns(ByteWriter writer, AppendBatch batch, int targetBytes) {
         queuedShardId = NOT_QUEUED;
@@ -770,7 +784,7 @@ public final class SendChannel extends MailboxTracker
     private ShardSender joinQueue() {
         queuedShardId = getShardId();
         ShardSender sender = getStream(queuedShardId);
-        sender.enqueueChannel(this, isStamping ? context.clock.expandStamp(buffer.getFirstUnsentStamp()) : 0);
+        sender.enqueueChannel(this, isStamping ? getFirstUnsentStampMs() : 0);
         return sender;
     }
 

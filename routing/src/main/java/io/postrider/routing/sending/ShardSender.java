@@ -42,6 +42,7 @@ final class ShardSender {
     final int shardId;
     private final @Nullable RemoteClock remoteClock;
     private final LeaderClock leaderClock = new LeaderClock();
+    private final BacklogOrder backlogs;
 
     private ArrayDeque<SendChannel> readyChannels = new ArrayDeque<>();
     private final Map<AppendBatch, Integer> bytesByBatch = new LinkedHashMap<>();
@@ -78,6 +79,7 @@ final class ShardSender {
         this.remoteClock = remoteClock;
         this.context = context;
         this.shardId = shardId;
+        backlogs = new BacklogOrder(shardId, context.clock.settings.maxBacklogLeadMs());
     }
 
     /** {@code firstStampMs} is that of the channel's first unsent message. */
@@ -188,8 +190,10 @@ final class ShardSender {
             }
             SendChannel channel = readyChannels.removeFirst();
             if (channel.isQueuedAt(shardId)) {
-                messageCount +=
-                        channel.writeRuns(writer, batch, Math.min(MAX_RUN_BYTES, targetBytes - writer.getSize()));
+                int maxBytes = Math.min(MAX_RUN_BYTES, targetBytes - writer.getSize());
+                messageCount += channel.hasStampedBacklog()
+                        ? writeBacklog(channel, writer, batch, maxBytes)
+                        : channel.writeRuns(writer, batch, maxBytes);
             }
         }
         boolean isUrgent = urgent;
@@ -198,6 +202,7 @@ final class ShardSender {
             // Storing a reference in an old array costs a memory fence and work for the collector.
             readyChannels = new ArrayDeque<>(2 * batch.getRunCount());
             minReadyStampMs = Long.MAX_VALUE;
+            backlogs.clear();
         }
         readyBytes = readyChannels.isEmpty() ? 0 : Math.max(0, readyBytes - writer.getSize());
         if (messageCount == 0) {
@@ -254,6 +259,19 @@ final class ShardSender {
                     releaseBatch(batch);
                     batch.deliverResponse(context, response);
                 }));
+    }
+
+    /** Takes the turn of {@code channel}, and returns the number of messages written. */
+    private int writeBacklog(SendChannel channel, ByteWriter writer, AppendBatch batch, int maxBytes) {
+        int byteCount = backlogs.beginTurn(channel, maxBytes);
+        int messageCount = 0;
+        if (byteCount == 0) {
+            readyChannels.add(channel);
+        } else {
+            messageCount = channel.writeRuns(writer, batch, byteCount);
+        }
+        backlogs.endTurn(channel);
+        return messageCount;
     }
 
     private @Nullable ClientTime createBatchTime(long nowMs, List<ClientTime.Block> blocks) {

@@ -51,7 +51,9 @@ final class Devices {
                         (int) scheduler.drawLogUniform(10, 100),
                         (int) scheduler.drawLogUniform(500, 15_000),
                         scheduler.drawElement(List.of(0, 1, 128)),
-                        scheduler.drawElement(List.of(0, 25, 200)));
+                        scheduler.drawElement(List.of(0, 25, 200)),
+                        scheduler.drawElement(List.of(0, 256, 8 << 10)),
+                        scheduler.drawElement(List.of(0, 50, 1000)));
         return cluster.addClient(Role.DEVICE, settings, _ -> {});
     }
 

@@ -134,7 +134,7 @@ public final class MoveDriver {
             if (!mailbox.moves.isEmpty()) {
                 OutgoingMove next = new OutgoingMove(leadership, this, mailbox);
                 servedMoves.put(mailbox.id, next);
-                admission.enqueueMove(next);
+                next.requestAdmission();
             }
         }
     }

@@ -70,6 +70,7 @@ public final class OutgoingMove {
     private long startMs;
     private Cancellable reservation = Cancellable.NONE;
     Cancellable heapReservation = Cancellable.NONE;
+    private Cancellable catchUpWait = Cancellable.NONE;
     private Cancellable stallCheck = Cancellable.NONE;
     private @Nullable MailboxTransfer transfer;
     private long reservationId;
@@ -137,6 +138,18 @@ public final class OutgoingMove {
 
     public long getIdleMs() {
         return leadership.getMonotonicMs() - getLastProgressMs();
+    }
+
+    void requestAdmission() {
+        if (CatchUpWait.isCatchingUp(leadership, mailbox)) {
+            steps.beginStep("catch-up");
+            catchUpWait = CatchUpWait.start(leadership, mailbox, () -> {
+                steps.beginStep("queue");
+                driver.admission.enqueueMove(this);
+            });
+        } else {
+            driver.admission.enqueueMove(this);
+        }
     }
 
     void awaitTurn() {
@@ -243,7 +256,8 @@ public final class OutgoingMove {
             proposeDeparture();
         } else if ((!isRemainderSmall || (isLinkSlow() && transfer.hasOutboxOutgrownWindow()))
                 && roundCount < MAX_ROUNDS) {
-            if (++roundCount > ROUNDS_BEFORE_THROTTLING || !isConverging(remainingBytes)) {
+            // A starved timer may await the messages that throttling would refuse.
+            if ((++roundCount > ROUNDS_BEFORE_THROTTLING || !isConverging(remainingBytes)) && !awaitsTimer()) {
                 driver.throttledMailboxIds.add(mailbox.id);
             }
             roundBytes = remainingBytes;
@@ -291,7 +305,8 @@ public final class OutgoingMove {
     static boolean wouldEvacuate(Leadership leadership, MoveDriver driver, Mailbox mailbox) {
         return isSaturated(leadership)
                 && isEvacuable(leadership, mailbox, MailboxWriter.estimateCopyBytes(mailbox))
-                && !driver.scheduler.timers.isStarved(mailbox);
+                && !driver.scheduler.timers.isStarved(mailbox)
+                && !CatchUpWait.isCatchingUp(leadership, mailbox);
     }
 
     private static boolean isEvacuable(Leadership leadership, Mailbox mailbox, long remainingBytes) {
@@ -474,6 +489,7 @@ public final class OutgoingMove {
     void cancel() {
         phase = Phase.ABORTING;
         stopDraining();
+        catchUpWait.cancel();
         streamWait.cancel();
         handlerWait.releaseGroups();
         reservation.cancel();
