@@ -54,3 +54,6 @@ With 2 or 3 of 128 seeds a data shard fails over. In the one trace, its leader h
 
 A later sample of 106 seeds had 6 failures, with the same two causes. Three exceeded the limit with 753 to 791 frames, of which 474 to 524 were those of replication. Three had a failover of a data shard; in the two logs that were read, it
 followed the catalog's election, and preceded the transfer of that leadership. Neither is fixed.
+
+On 293d38f6, 11 of 128 seeds failed: 7 by frames, with up to 848, and 5 by elections. In each, the replication frames were about four times the node's lookups and relayed requests, so one confirmation round per read
+of a directory shard is the probable cause. Sharing those rounds was not tried.
