@@ -24,7 +24,7 @@ A lag that has begun on the source delays no move, because the move may be what 
 
 ## Measurements
 
-Nine machines on four cores of a busy host, whose load average varied from 35 to 110. Each cell is one run, and the changes were not measured apart.
+Nine machines on four cores of a busy host, whose load average varied from 35 to 110. Each figure is one run, and the changes were not measured apart. The generator had a heap of 1 GiB, as on the small machines.
 
 ```sh
 postrider bench failover --machines 9 --faults region-cut --region-round-trip-ms 150 --rate 52000 --hot-rate 50000 \
@@ -33,8 +33,11 @@ postrider bench failover --machines 9 --faults region-cut --region-round-trip-ms
 
 | Senders | Before | After |
 |---|---|---|
-| One client, which is cut off | Still 33 s behind after 28 s, when we stopped the run | Caught up after 14 s. No remainder took over 163 ms. |
+| One client, which is cut off | Still 33 s behind after 28 s, when we stopped the run | Caught up after 14 s, and with seed 11 after 16 and 18 s. No remainder took over 340 ms. |
 | Three clients, of which one is cut off (a temporary patch) | Caught up after 77 s, when the load had long ended. One device raised an alarm, which was not traced. | Caught up after 14 s, and exact |
+
+**The two runs with seed 11 failed the gate**, with 6 and 4 alarms of late devices; the run with seed 5 was stopped before it. With that heap, the client's buffer is full after 12 s, and blocks the generator's one thread for that site.
+We traced the 4: each device had relocated to that site meanwhile, and sent its first message there over 8 s late. So the silences were real. The gate is unchanged.
 
 [four-regions.md](../measurements/four-regions.md) has the runs on separate machines.
 

@@ -6,6 +6,7 @@ Only separate machines have a kernel that delays packets, so TCP's windows canno
 
 1. Which steps make a move across regions slow, and which its messages?
 2. Is the campaign exact through a region's cut, a site's outage, the loss of two machines of a site, and a power loss on a tenth of the machines?
+3. Does the hot mailbox [catch up](../design/catch-up.md) after a cut, on machines with one core?
 
 ## Method
 
