@@ -161,6 +161,7 @@ A regression or variant is in the file of the bug whose fix it concerns. The REA
 | N165 | Fixed | [A full stage and a control effect deadlock](logical-time-random-seeds.md) |
 | N166 | Fixed | [A first group runs retained messages unsorted](logical-time-random-seeds.md) |
 | N170 | Fixed | [An agent admitted a revoked token once more](../measurements/independent-check-of-history-and-devices.md#open). Each connection now waits up to 3 s for the check. |
+| N172 | Open | [A call with a glob can undo a concurrent deletion](../design/glob-subscriptions.md#limits) |
 | K1 | Fixed in part | [A snapshot overwrote a second history](k1-overwritten-divergence.md) |
 | K2 | Fixed in part | [A stale copy served until the reconciliation](k2-stale-copy-as-second-owner.md) |
 | K3 | Fixed | [`send --resume` skipped lines that were never saved](k3-resume-under-another-name.md) |

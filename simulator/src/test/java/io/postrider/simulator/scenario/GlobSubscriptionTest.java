@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A glob of a sink or an exclusive subscription covers later mailboxes from their first message. */
 class GlobSubscriptionTest {
@@ -129,6 +130,28 @@ class GlobSubscriptionTest {
         scenario.moveMailbox("rig/1", scenario.getMachine(1));
         cluster.await(scenario.operator.deleteSink(Selector.of("rig/1"), "pager"));
         scenario.scheduler.runFor(2000);
+        isDelayed.set(false);
+        cluster.await(creation);
+        assertThat(mailbox.state.subscriptions).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N172", withExceptions = AssertionError.class)
+    void slowCallOpensALaterMailboxOnlyOnce() {
+        int delayedShardId = ShardIds.getDirectoryShard("rig/1") == 1 ? 2 : 1;
+        AtomicBoolean isDelayed = new AtomicBoolean(true);
+        cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            RequestFrame request = type == FrameType.REQUEST ? RequestFrame.CODEC.decode(frame) : null;
+            return !(isDelayed.get()
+                    && request != null
+                    && request.shardId() == delayedShardId
+                    && request.request() instanceof ChangeGlobSubscription);
+        });
+        CompletableFuture<Void> creation = scenario.operator.createSink(RIGS, "pager", PAGER);
+        scenario.scheduler.runFor(500);
+        MailboxHistory mailbox = scenario.createMailbox("rig/1", scenario.getMachine(0));
+        cluster.waitUntil("the sink exists", () -> !mailbox.state.subscriptions.isEmpty());
+        cluster.await(scenario.operator.deleteSink(Selector.of("rig/1"), "pager"));
         isDelayed.set(false);
         cluster.await(creation);
         assertThat(mailbox.state.subscriptions).isEmpty();
