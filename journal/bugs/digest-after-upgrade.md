@@ -23,4 +23,10 @@ No test opened stored data of 0.5.0.
 
 **Fix.** `PlacementRing` keeps the earlier order until the first leader of format 4. Of 5,000 random catalog histories, 3,059 had another hash than under 0.6.0, and now none has. `Format3ReplayTest` pins 200 of them.
 
-The hash version stays raised, and `FormatSchemaTest` ties it to the format: an upgrade cannot be undone, so a difference on which all replicas agree should not stop it. The archive of format 3 therefore no longer checks the hashes of 0.6.0.
+**Other shards.** The raised version was reverted, because the hash functions are those of 0.6.0 and the comparison had found a real fault. Three checks then showed no further difference:
+
+| Check | Result |
+|---|---|
+| The logs of 171 simulator seeds of 0.6.0, replayed by both releases and hashed after each entry | Equal after 7,580 entries of catalogs, 11,503 of directories and 39,814 of data shards. None had a forced recovery. |
+| Those data shards from a snapshot of 0.6.0 and from the whole log, after the first entry of format 4 | Equal snapshots in 4,785 comparisons |
+| Five machines of 0.6.0 with 135 s of timers, relays, moves, deletes, dead letters and a failover, then killed | Each logged hash was confirmed, and all counts and alarms were exact. |

@@ -6,12 +6,12 @@ package io.postrider.protocol.cluster;
  * @param entryIndex the log entry that made all replicas compute it
  * @param recoveryCount the shard's number of forced recoveries when it was computed
  * @param isDisputed whether the leader's hash was different
- * @param hashVersion the definition of the hash, which is 0 up to release 0.5.0 and 1 in 0.6.0
+ * @param hashVersion the definition of the hash, which is 0 up to release 0.5.0
  */
 public record StateDigest(
         long entryIndex, int bucket, long hash, int recoveryCount, boolean isDisputed, int hashVersion) {
-    /** Equals the log's format version, because a new field in a hashed record changes the hash of an equal state. */
-    private static final int HASH_VERSION = 4;
+    /** Must rise in each release that hashes an equal state differently, as a new field in a hashed record does. */
+    private static final int HASH_VERSION = 1;
 
     public StateDigest(long entryIndex, int bucket, long hash, int recoveryCount, boolean isDisputed) {
         this(entryIndex, bucket, hash, recoveryCount, isDisputed, HASH_VERSION);

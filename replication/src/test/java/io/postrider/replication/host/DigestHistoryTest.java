@@ -13,8 +13,6 @@ class DigestHistoryTest {
 
         assertThat(history.verifyDigest(new StateDigest(5, 0, 222, 0, false, 0)))
                 .isTrue();
-        assertThat(history.verifyDigest(new StateDigest(5, 0, 222, 0, false, 1)))
-                .isTrue();
         assertThat(history.verifyDigest(new StateDigest(5, 0, 222, 0, false))).isFalse();
     }
 }

@@ -2,8 +2,6 @@ package io.postrider.simulator.architecture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.core.state.LogEntry;
-import io.postrider.protocol.cluster.StateDigest;
 import io.postrider.simulator.architecture.StoredSchema.Declaration;
 import io.postrider.simulator.architecture.StoredSchema.Member;
 import java.io.IOException;
@@ -54,12 +52,6 @@ class FormatSchemaTest {
                                 && normalize.apply(member.text()).equals(normalize.apply(members.get(index)));
                     });
         }
-    }
-
-    /** Otherwise a replica that replays the log of the previous release reports a divergence. */
-    @Test
-    void eachFormatHasItsOwnStateHash() {
-        assertThat(new StateDigest(1, 0, 0, 0, false).hashVersion()).isEqualTo(LogEntry.FORMAT_VERSION);
     }
 
     @Test
