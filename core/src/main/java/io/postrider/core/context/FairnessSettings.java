@@ -6,8 +6,9 @@ package io.postrider.core.context;
  * @param minRunNs the mean duration of the runs of an overfull batch from which a lane starts to estimate the cost of tasks
  * @param minBacklogNs the estimated duration from which a task waits in the fair queue
  * @param maxLagMessages the messages that may arrive while a group waits for its turn, before their senders are slowed
- * @param minTickCount the unapplied ticks that even a saturated shard may have
+ * @param minWindowCount the unapplied ticks, and the unanswered channel openings for each destination, that even a saturated shard
+ *     may have
  */
-public record FairnessSettings(int minRunNs, int minBacklogNs, int maxLagMessages, int minTickCount) {
-    public static final FairnessSettings DEFAULT = new FairnessSettings(10_000, 250_000, 128 << 10, 256);
+public record FairnessSettings(int minRunNs, int minBacklogNs, int maxLagMessages, int minWindowCount) {
+    public static final FairnessSettings DEFAULT = new FairnessSettings(10_000, 250_000, 128 << 10, 64);
 }

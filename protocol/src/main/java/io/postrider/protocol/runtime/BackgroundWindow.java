@@ -20,6 +20,7 @@ public final class BackgroundWindow {
 
     private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
     private static final int REQUESTS_PER_WINDOW = 4;
+    private static final int MIN_LIMIT_DIVISOR = 16;
 
     private final EventLoop loop;
     private final int maxRequestBytes;
@@ -61,6 +62,11 @@ public final class BackgroundWindow {
         restartMeasurement();
     }
 
+    /** Returns a window for requests that count as one each. */
+    public static BackgroundWindow withMinLimit(EventLoop loop, int minLimit) {
+        return new BackgroundWindow(loop, MIN_LIMIT_DIVISOR * minLimit);
+    }
+
     public boolean hasSpace() {
         if (usedBytes == 0 && loop.getNanoTime() - lastResponseNs > IDLE_TIMEOUT_NS) {
             restartMeasurement();
@@ -96,7 +102,7 @@ public final class BackgroundWindow {
     }
 
     private int getMinBytes() {
-        return Math.ceilDiv(maxRequestBytes, 16);
+        return Math.ceilDiv(maxRequestBytes, MIN_LIMIT_DIVISOR);
     }
 
     private void adjustLimit(long startNs, long byteCount) {

@@ -97,7 +97,7 @@ public final class RandomSpecs {
                         scheduler.drawElement(List.of(0, FairnessSettings.DEFAULT.minRunNs())),
                         scheduler.drawElement(List.of(0, FairnessSettings.DEFAULT.minBacklogNs())),
                         scheduler.drawElement(List.of(0, 8, FairnessSettings.DEFAULT.maxLagMessages())),
-                        scheduler.drawElement(List.of(1, FairnessSettings.DEFAULT.minTickCount()))));
+                        scheduler.drawElement(List.of(1, FairnessSettings.DEFAULT.minWindowCount()))));
     }
 
     /** The workload has few messages, so only a high cost for each makes a leader shed mailboxes. */

@@ -10,6 +10,7 @@ import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -18,9 +19,13 @@ import io.postrider.simulator.engine.Invocation;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SenderHistory;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,13 +43,13 @@ class FairnessTest {
         final SendStream quiet;
         final List<SendStream> busyStreams;
 
-        Fixture(int busyCount, int maxLagMessages, int minTickCount) {
+        Fixture(int busyCount, int maxLagMessages, int minWindowCount) {
             FairnessSettings defaults = FairnessSettings.DEFAULT;
             scenario = new Scenario(
                     1,
                     ClusterSpec.ofMachines(3)
                             .withShardSettings(ShardSettings.DEFAULT.withFairness(new FairnessSettings(
-                                    defaults.minRunNs(), defaults.minBacklogNs(), maxLagMessages, minTickCount))));
+                                    defaults.minRunNs(), defaults.minBacklogNs(), maxLagMessages, minWindowCount))));
             scenario.createMailbox("quiet", scenario.getMachine(0), "group");
             List<GroupSpec> groups = List.of(HandlerRuntime.defineGroup("group", "busy code"));
             Target target = Target.ofMachine(scenario.getMachine(0).getName());
@@ -128,6 +133,45 @@ class FairnessTest {
 
         assertThat(busy.getUnansweredCount()).isOne();
         fixture.scenario.finishAndCheck();
+    }
+
+    @Test
+    void aSilentDestinationGetsAWindowOfOpeningsAndDelaysNoOther() {
+        Fixture fixture = new Fixture(BUSY_COUNT, Integer.MAX_VALUE, 1);
+        Scenario scenario = fixture.scenario;
+        MailboxHistory silent = scenario.createMailbox("silent", scenario.getMachine(1), "group");
+        MailboxHistory other = scenario.createMailbox("other", scenario.getMachine(2), "group");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (isBusy(run) && run.getInvocation().message() != null) {
+                scenario.history.emitMessage(run, "silent", 20);
+                scenario.history.emitMessage(run, "other", 20);
+            }
+        });
+        long silentId = silent.state.id;
+        Set<String> openingSenders = new HashSet<>();
+        AtomicBoolean isSilent = new AtomicBoolean(true);
+        scenario.cluster.getNetwork().addFilter((_, _, type, frame, _) -> {
+            boolean hasOpening = false;
+            if (type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute) {
+                for (var group : execute.groups()) {
+                    if (group.operation() instanceof Operation.OpenChannel open
+                            && group.items().stream().anyMatch(item -> item.mailboxId() == silentId)) {
+                        hasOpening = true;
+                        openingSenders.add(open.sender().name());
+                    }
+                }
+            }
+            return !(hasOpening && isSilent.get());
+        });
+
+        fixture.sendToBusyMailboxes(1);
+        scenario.cluster.waitUntil("the other mailbox has all messages", () -> other.events.size() == BUSY_COUNT);
+
+        assertThat(openingSenders).hasSizeBetween(1, 4);
+        isSilent.set(false);
+        scenario.finishAndCheck();
+        assertThat(silent.events).hasSize(BUSY_COUNT);
     }
 
     @Test

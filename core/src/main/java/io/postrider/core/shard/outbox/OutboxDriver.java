@@ -38,6 +38,8 @@ public final class OutboxDriver {
     /** With this many probes for each new route, most routes lead to mailboxes that exist. */
     private static final int PROBES_PER_NEW_ROUTE = 2;
 
+    final ChannelOpener channels;
+
     private final Leadership leadership;
     private final ControlEffectRunner controlEffects;
     private final Long2ObjectOpenHashMap<ControlProgress> controlProgress = new Long2ObjectOpenHashMap<>();
@@ -58,6 +60,7 @@ public final class OutboxDriver {
 
     public OutboxDriver(Leadership leadership) {
         this.leadership = leadership;
+        channels = new ChannelOpener(leadership);
         controlEffects = new ControlEffectRunner(leadership);
         confirmation = new DeferredTask(leadership, 0, this::proposeConfirmations);
     }

@@ -238,8 +238,8 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
 
     private void openChannel() {
         long releasedCount = countReleasedEntries();
-        Operation open = new Operation.OpenChannel(createIdentity());
-        opening = leadership.callMailbox(route.destination, 0, RequestId.NONE, open, (destinationId, result) -> {
+        Operation.OpenChannel open = new Operation.OpenChannel(createIdentity());
+        opening = driver.channels.openChannel(route.destination, open, (destinationId, result) -> {
             if (result instanceof OperationResult.ChannelState opened) {
                 leadership.propose(new Command.BindRoute(
                         mailbox.id,

@@ -17,9 +17,6 @@ import java.util.function.Consumer;
  * them would take the time that the delayed messages need. The groups of different code take turns. See journal/design/fair-queue.md.
  */
 final class TickWindow {
-    /** The least limit of a {@link BackgroundWindow} is this part of its request size. */
-    private static final int MIN_LIMIT_DIVISOR = 16;
-
     private final Leadership leadership;
     private final Consumer<Group> examiner;
     private final BackgroundWindow window;
@@ -32,9 +29,9 @@ final class TickWindow {
     TickWindow(Leadership leadership, Consumer<Group> examiner) {
         this.leadership = leadership;
         this.examiner = examiner;
-        window = new BackgroundWindow(
+        window = BackgroundWindow.withMinLimit(
                 leadership.context.loop(),
-                MIN_LIMIT_DIVISOR * leadership.context.settings().fairness().minTickCount());
+                leadership.context.settings().fairness().minWindowCount());
     }
 
     boolean hasSpace() {
