@@ -12,7 +12,7 @@ All runs were exact and sustained, with one-core machines at the density of 500 
 | B: 75 s after 45, with two power losses | With the first four changes below | 495 | 42.6; 3.0 | 23 / 106 | 38 / **960** |
 | C: 110 s after 20, with a program that took 20% of some leaders' cores | With all, at four rates of moves | 100 | 43.7; 4.2 | 24 / 104 | 34 / 139 |
 
-Each run had other machines, so **the rows do not measure a gain.** [The runs at each site's load](../measurements/site-load-runs.md) compare two builds on the same machines.
+Each run had other machines, so **the rows do not measure a gain.** [The runs at each site's load](../measurements/site-load-runs.md) have one pair on the same machines.
 
 ## Kinds of episode
 
@@ -60,7 +60,7 @@ connections, so we chose 160. That choice was not measured.
 ## Costs
 
 - A move to a named one-core machine waits with its busy shard, which is up to 20 s longer while that machine stays above 70%. Machines with several cores are unaffected.
-- About a third of the triggers are for steal time that ends before the moves do.
+- About a third of the triggers are for steal time that ends before the moves do. On hosts with 8 to 12% of steal time, 32 sites had 13 to 27 rounds a minute. Whether those gain more than they cost was not measured.
 
 ## Not built
 
