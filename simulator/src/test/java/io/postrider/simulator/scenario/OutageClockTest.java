@@ -186,14 +186,16 @@ class OutageClockTest {
         assertThat(invocations).anyMatch(invocation -> invocation.handler() == Handler.TIMER);
     }
 
-    @Test
-    void fullStageOfANewSenderDrainsAfterTheToleranceHasDecreased() {
+    /** Responses that take over 1 s make every reading of the device's clock inexact, so only a limit can confirm the new channel. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1200})
+    void fullStageOfANewSenderDrainsAfterTheToleranceHasDecreased(int responseDelayMs) {
         scenario.cluster.await(scenario.operator.setLimits(Map.of("maxBacklogBytes", 2000L)));
         SendStream device = startDevice(run -> {
             ReceivedMessage received = run.getInvocation().message();
-            if (received != null && received.offset() == 0) {
+            if (received != null && received.sequence() == 1) {
                 run.emitEffect(new Effect.SetTimer("long", 60_000, false));
-            } else if (received != null && received.offset() == 1) {
+            } else if (received != null && received.sequence() == 2) {
                 // Reduces the tolerance from 1,000 to 50 ms, after the leader has raised the limit.
                 run.setDurationMs(400);
                 run.emitEffect(new Effect.SetTimer("short", 500, false));
@@ -204,6 +206,13 @@ class OutageClockTest {
         scenario.moveMailbox("rig", scenario.getMachine(1));
         scenario.sendMessages(device, 1);
         dropsDeviceRequest = _ -> true;
+        scenario.cluster.getNetwork().addFilter((_, destination, _, _, delivery) -> {
+            if (destination != device.sender.client.endpoint()) {
+                return true;
+            }
+            scheduler.scheduleMs(responseDelayMs, delivery);
+            return false;
+        });
 
         // The wall clock's lead makes the new channel provisional.
         scenario.cluster.getMachines().forEach(machine -> machine.getHost().setWallClockOffsetMs(60_000));
