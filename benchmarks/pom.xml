@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.postrider</groupId>
   <artifactId>postrider-benchmarks</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>Builds the comparisons together with Postrider, and keeps them out of its own build.</description>
 

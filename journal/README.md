@@ -10,6 +10,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Background work](design/background-work.md)
 - [Batch once](design/batch-once.md)
 - [Blocked time is measured per channel](design/blocked-senders.md)
+- [A hot mailbox that catches up while it hops](design/catch-up.md)
 - [Checkpoints](design/checkpoints.md)
 - [A client's own site judges whether it is alive](design/client-witnesses.md)
 - [Sending handler code once](design/code-references.md)
@@ -45,6 +46,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Heap budget](design/heap-budget.md) (superseded)
 - [Heap expansion near the peak](design/heap-expansion.md)
 - [History: files by mailbox, written when the inbox releases events](design/history-storage.md)
+- [What a hot mailbox costs a one-core machine](design/hot-mailbox-cost.md)
 - [A hot mailbox on a shared core](design/hot-mailbox.md)
 - [Copies of a message on a node with one core](design/hot-message-copies.md)
 - [HTTP and Python](design/http-and-python.md)
@@ -103,6 +105,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Sinks](design/sinks.md)
 - [The site agent keeps its exactly-once state in one local log](design/site-agent.md)
 - [Slow and flapping leaders](design/slow-leaders.md)
+- [Starved machines](design/starved-machines.md)
 - [Comparing the replicas' states](design/state-digests.md)
 - [Devices can supply their times](design/supplied-times.md)
 - [The phase of sweeps](design/sweep-phase.md)
@@ -120,13 +123,14 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 
 ## Measurements
 
-- [The agent misses its latency target, and has no reserve at 50,000 messages/s](measurements/agent-speed.md)
+- [The agent adds under 5 ms at 5,000 messages/s, and saturates its core at 50,000](measurements/agent-speed.md)
 - [Baseline](measurements/baseline.md)
 - [A census of a site's frames, entries and flushes](measurements/census.md)
 - [The Java client's cost per message](measurements/client-cost.md)
 - [Creations with their own params](measurements/creations-with-params.md)
 - [Faults on one-core machines](measurements/faults-on-small-machines.md)
 - [The campaign in four regions](measurements/four-regions.md)
+- [The floor that the hosts set](measurements/host-floor.md)
 - [Independent check of replay, the agent, templates and sinks](measurements/independent-check-of-history-and-devices.md)
 - [Independent check](measurements/independent-check.md)
 - [Latency of the campaign with timers on one large machine](measurements/large-machine-latency.md)
@@ -137,18 +141,22 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Peak throughput and overload](measurements/peak-throughput.md)
 - [Why `peer` became slower](measurements/peer-throughput.md)
 - [Performance up to release 0.4.0](measurements/performance-0.4.0.md)
+- [Performance of releases 0.5.0 and 0.6.0](measurements/performance-0.5.0.md)
 - [The latency of chains with timers](measurements/relay-chains.md)
 - [Resident memory under churn](measurements/resident-memory.md)
 - [Bottlenecks of a mass start](measurements/scale-bottlenecks.md)
 - [One-core machines, large clusters and a WAN](measurements/scale-machines.md)
 - [Runs on many machines up to release 0.4.0](measurements/scaling-history.md)
+- [Shapes under logical time](measurements/shapes-under-logical-time.md)
 - [Site faults on real processes](measurements/site-faults-on-processes.md)
+- [Six runs at each site's load](measurements/site-load-runs.md)
 - [What the slowest moves wait for](measurements/slowest-moves.md)
 - [What pages, entries and small batches cost](measurements/stream-costs.md)
 - [Tail latency of the campaign](measurements/tail-latency.md)
 - [Review of changed checks](measurements/test-review.md)
 - [The time of the test suite](measurements/test-time.md) (superseded)
 - [Where the main job's time goes in 0.6.0](measurements/time-budget-0.6.0.md)
+- [Where the main job's time goes in 0.7.0](measurements/time-budget-0.7.0.md)
 - [The main job after packing, warm nodes, pushed outputs and logical time](measurements/time-budget-by-change.md)
 - [The main job when mailboxes move for load, and leaders do not](measurements/time-budget-divisible-load.md)
 - [The main job with one timer mechanism and faster relief of saturated machines](measurements/time-budget-one-timer-mechanism.md)
@@ -355,6 +363,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [`status` was healthy while an outbox fell behind](bugs/n99-lagging-outbox.md)
 - [Five ordinary uses of modules failed](bugs/ordinary-modules.md)
 - [An overlapping HTTP retry with equal bodies got status 409](bugs/overlapping-retry.md)
+- [Overload fed on itself](bugs/overload-collapse.md)
 - [N133: A message within a raised `maxMessageBytes` halted two nodes](bugs/oversized-message.md)
 - [A failover with many distinct params halted each next leader](bugs/params-in-a-batch.md)
 - [N131: Concurrent uploads halted two of three nodes](bugs/partial-frames.md)

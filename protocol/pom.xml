@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.postrider</groupId>
     <artifactId>postrider</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>postrider-protocol</artifactId>
 

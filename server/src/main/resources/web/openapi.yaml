@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Postrider HTTP API
-  version: 0.6.0
+  version: 0.7.0
   license: { name: Apache-2.0, identifier: Apache-2.0 }
   description: >-
     Every node serves every request. A scalar member of a request body may be given as a query parameter instead.

@@ -41,7 +41,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "postrider",
         description = "Replicated mailboxes that move between machines.",
-        version = "postrider 0.6.0",
+        version = "postrider 0.7.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {
