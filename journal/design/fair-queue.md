@@ -22,12 +22,12 @@ A lane whose batches fit their time works as before. After an overfull batch who
 ## Expirations
 
 Fairness among mailboxes cannot help here, because each has one run. Instead, unapplied ticks get the window of [background work](background-work.md),
-of at least 256 (`TickWindow`). That paces all later steps. Groups of different code take turns, so a flood delays only timers of its own code.
+of at least 64 (`TickWindow`). That paces all later steps. Groups of different code take turns, so a flood delays only timers of its own code.
 A message still runs the timers that precede it, and a departure does not wait.
 
 ## Measurements
 
-Three nodes and the clients shared three cores of a busy host. Each figure is one run, and the benchmarks' runs were exact. "Before" is the same build with the
+Three nodes and the clients shared three cores of a busy host. Each figure is one run, and the benchmarks' runs were exact. The least window of ticks was 256. "Before" is the same build with the
 mechanism disabled, except for the scripts' rows.
 
 | Case | Before | After |
@@ -40,9 +40,30 @@ mechanism disabled, except for the scripts' rows.
 | A script in which five of six clients of 200,000 mailboxes lose power: p99, ms. Its generator stalled for 5 to 6 s. | 8,895 | 1,488 |
 | `bench campaign --rate 700000 --mailboxes 3000`, near saturation: thousands of messages per CPU second | 336, 349 | 350, 353 |
 
-**The watchdogs miss their target of 500 ms.** The window senses only its own shard's log. We suppose, without a profile, that the remaining queue is at the
-mailbox that gets all alarms, each through a new channel. A least window of 64 gave 828 ms in one run, but would leave a saturated shard
-about 640 ticks a second. Next, the opening of channels should get a window for each destination.
+The window senses only its own shard's log, so the queue moved to the mailbox that gets all alarms, each through a new channel. The opening of channels therefore
+has a window for each destination (`ChannelOpener`). A least window of 256 ticks also saturated a core by itself. `bench background --variant watchdogs`, with three
+one-core nodes and a core for the clients on a 32-core machine that ran six benchmarks at once; all runs were exact:
+
+| Least window of openings, and of ticks | p99 in six runs, ms | Median time until the last alarm, s |
+|---|---|---|
+| Unlimited, 256 | 1,193, 1,237, 565, 672, 753, 805 | 10.4 |
+| 64, 256 | 579, 396, 1,058, 807, 817, 483 | 10.5 |
+| Unlimited, 64 | 763, 560, 789, 826, 843, 430 | 10.0 |
+| 64, 128 | 507, 499, 515, 292, 643, 418 | 9.0 |
+| 64, 64 (kept) | 360, 404, 417, 408, 381, 400 | 11.4 |
+
+Young collections of 60 to 130 ms took a quarter of a node's time in one run on a busier host.
+
+## An independent test
+
+A model that had not written the queue ran bursts to 240 mailboxes with two groups, handlers of about 1 and 30 ms, moves, forced deletes, and in some runs two kills and aborting code,
+on three real nodes. Handlers checked the order, and a collector the outputs. Thirty quiet mailboxes had watchdogs. In eight runs no message was lost or reordered, and
+no healthy group was suspended. The seven that also checked alarms had no false or missing one.
+
+A busy group waited up to 7.8 s for a turn, and up to 15 s with the kills and aborting code. One round of slices takes 4 s of CPU time.
+
+**Open:** when moves and deletes coincide with the start of a burst, the quiet mailboxes' runs wait 2.6 to 5.9 s once, although their messages are accepted within 0.2 s. Without
+them it was 0.8 s. Afterwards the median is 10 to 50 ms. We guessed that batches with loads keep the estimates from starting, but allowing those gave 2.7 s.
 
 ## What failed
 
@@ -63,10 +84,10 @@ Fair queueing does not change `bench isolation`, whose groups leave the shared l
 | Uninterruptible | 1,307, 4,018 | 26, 1,635 |
 | Aborting | 4,694, 8,577 | 1,737, 4,039 |
 
-The slow and decoding rows should hardly depend on that priority, so a factor of two or three is noise. We did not keep it: on a busy machine it would
-delay long runs and the report of their timeouts.
+The slow and decoding rows should hardly depend on that priority, so a factor of two or three is noise. On a busy machine it would delay long runs and the report of their
+timeouts, so it now applies [only to many faulty groups](handler-isolation.md#one-loss-of-the-shared-process-instead-of-three).
 
-The lanes and incident tables remain. This design would replace them:
+The lanes and incident tables remain: the seconds came from repeated losses of the shared process, which only the first step below addresses. This design would replace them:
 
 1. **Code earns the shared pool.** A node runs unknown code in the isolated pool until some runs there were short. A process start takes over 300 ms, so no
    reaction to a crash of the shared process can meet 100 ms. The price is a spare process, and compiling the code twice. Code that fails only on a rare message still costs one restart.

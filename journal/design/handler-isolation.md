@@ -106,3 +106,36 @@ The host had become slower: right after these runs, the slow row was 105 ms at `
 
 A new isolate takes 28 to 49 ms, and loading V8 with its first isolate 306 ms without a class archive. A run that ignores its stop holds its lane for
 65 ms of CPU time before that. So a shared process cannot keep the wait below 100 ms in the last two rows.
+
+## One loss of the shared process instead of three
+
+On three cores that also ran the clients, aborting code on 3,000 mailboxes gave a p99 of 4.2 to 8.6 s. We suspected a regression, but 0.6.0 had 3.6 s there, and
+its 1.7 s came from six cores. A trace showed that each node lost its shared process three times, and took up to 2 s for each.
+
+| Cause | Change |
+|---|---|
+| A batch that was already queued ran the code again, and each shard learned by itself. | After two lost isolates in 5 s, the node evicts that code's tasks without running them (`LostIsolates`). |
+| **Followers ran the faulty messages as warm-up samples.** They are exactly the uncommitted ones. | A follower samples only code whose cursors it has seen advance (`CodeProgress`). A rare poison message can still be sampled while its code warms up. |
+| A process with one isolate, as on one core, did not announce that it needs a successor. | Only a dedicated process omits that. |
+| The abandoned thread and the restarts of two isolated processes competed with the successor. | Nice 10 for that thread, and for the quarantine and fault processes of a shard with over 32 faulty groups. `CpuPressure` counts such time as idle. |
+
+On those three cores, in one run each, the p99 was 2.9 s without the second change and 1.9 s with it. The others were not measured alone.
+
+`bench isolation --rate 30000 --duration-seconds 10 --warm-up-seconds 10 --faulty-mailboxes 3000 --server-cpus 0-5 --generator-cpus 6-7` ran alternately on a 32-core machine
+whose other cores ran other benchmarks. All runs were exact.
+
+| Handler | p99 of 0.6.0, ms | With these changes |
+|---|---|---|
+| None | 58, 23, 28 | 49, 28, 26 |
+| Slow | 145, 65, 57 | 81, 46, 66 |
+| Decoding | 91, 56, 77 | 73, 83, 94 |
+| Looping | 228, 209, 212 | 143, 95, 105 |
+| Allocating | 356, 189, 350 | 319, 169, 190 |
+| Uninterruptible | 1,145, 516, 817 | 372, 476, 619 |
+| Aborting | 2,456, 1,759, 1,713 | 626, 539, 940 |
+
+**The last four rows miss the target of 100 ms.** In the last two, the floor is one replacement of the shared process: 65 ms until the run is abandoned, about 300 ms for
+the successor, and loading all groups into cold isolates twice. The looping and allocating rows were not traced.
+
+Only a separate process for unproven code could avoid that replacement. It would add a process start to the first message of all new code, and would not help
+against code that fails later. Excluding code after one loss was rejected too: one poison message would move all healthy groups of its code to new processes.
