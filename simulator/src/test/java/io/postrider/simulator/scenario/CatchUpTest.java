@@ -75,13 +75,18 @@ class CatchUpTest implements HistoryListener {
     }
 
     @Test
-    void moveDoesNotWaitForABacklogThatHasStopped() {
+    void moveWaitsOnlyTwoSecondsForABacklogThatHasStopped() {
         moveDuringBacklog();
         scenario.cluster.getNetwork().isolateHost(client.host());
+        // The batches that the leader already has would precede the move in the log.
+        for (int previousCount = -1; previousCount != acceptedCount; scheduler.runFor(500)) {
+            previousCount = acceptedCount;
+        }
 
         CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(2));
 
-        assertThat(scheduler.runUntil(move::isDone, 3000)).isTrue();
+        assertThat(scheduler.runUntil(move::isDone, 1900)).isFalse();
+        assertThat(scheduler.runUntil(move::isDone, 500)).isTrue();
         assertThat(move).isCompleted();
         assertThat(acceptedCount).isLessThan(MESSAGE_COUNT);
         scenario.finishAndCheck();
