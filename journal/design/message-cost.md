@@ -130,6 +130,15 @@ The cause was [the cost of logical time in overload](../bugs/overload-collapse.m
 
 The sustained runs differ by 11%, most of it in the workers. One earlier pair on a quieter host had 6,146 ns for `6767f4f6` against 7,603, with a p99 of 73 ms against 128.
 
+| `peer` on 12 cores, in turn | Kafka Streams at 500 ms | `47bc3f33` | `c5a50dba` |
+|---|---|---|---|
+| Wait for the host, s | 845, 20, 24 | 102, 44, 1 | 75, 29, 0 |
+| Million messages/s sustained, in steps of 10% | 1.44, 2.31, 2.31 | 3.37, 2.88, 4.03 | 3.37, 3.63, 4.03 |
+| Thousands per CPU second | 165, 258, 249 | 314, 270, 409 | 346, 336, 380 |
+| p99 of the worst window, ms | 1,309, 685, 722 | 490, 583, 1,076 | 410, 1,135, 815 |
+
+`peer` has not improved. Without the starved round it has 1.6 and 1.7 times the rate of Kafka Streams, whose other commit intervals were not run.
+
 **One task per mailbox, and one owner for a mailbox's hot state, were not built.** In a new profile with C2 and 20,000 mailboxes, planning, sending and completing
 tasks took 1,100 of 8,800 ns, of which one task could spare only a part. No Java method had over 200 ns, and that one is the cache miss on the mailbox.
 
