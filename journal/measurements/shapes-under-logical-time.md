@@ -121,3 +121,37 @@ The budget relieves the acknowledgements, but its delays add up along the chain,
 | 0.6.0 | | 90/264 |
 
 A relay with two or more groups that send still advances by one W per batch. `bench shapes` has no such shape.
+
+## A shorter hop for staged messages, not kept
+
+Counters in seed 59, at 15,000 messages/s on three one-core nodes, showed a frontier that was 89, 207 and 321 ms old in its three stages. So the hops between relays cost more than the clients' promises.
+Two changes removed waits there. **They are not in 0.7.0, because their build failed one of 1,500 fresh seeds.**
+
+- A relay's promise stays at a send that the destination has saved, until the relay's own log has the confirmation. The first change let it pass acknowledged sends.
+- A hub's backoff grows while that send is in flight, and outlasts its arrival. With the second, a new message of the channel ended it.
+
+The table has a simulated tree of 36, 6 and 1 mailboxes with three clients and 1,000 messages/s, with watchdogs or periods of 200 ms and two seeds each. Figures are the ranges of the four runs.
+
+| Option | p50 ms with disks of 10 ms | p99 | Queries to relays per second | p50 with disks of 2 ms |
+|---|---|---|---|---|
+| Before | 206 to 212 | 251 to 616 | 3,158 to 3,647 | 39 to 40 |
+| The first change | 189 to 201 | 231 to 1,064 | 2,741 to 3,333 | 37 to 38 |
+| Both | 179 to 181 | 209 to 222 | 2,948 to 3,657 | 37 to 38 |
+| Both, and a check of each stage just before an entry | 177 to 185 | 212 to 258 | 2,905 to 3,581 | 37 to 38 |
+
+Seed 59 then ran at 10,000 messages/s, for 10 s after 20 s, in seven alternating pairs. All were exact. The host's other cores were saturated, and runs of one build differ by more than the builds do.
+
+| Build | p50/p99 ms of each pair | Medians |
+|---|---|---|
+| Before (fb8a066e) | 338/541, 247/627, 317/519, 175/301, 160/253, 160/265, 178/300 | 178/301 |
+| Both changes | 264/623, 415/920, 51/91, 127/231, 155/297, 119/214, 127/226 | 127/231 |
+
+The p50 fell in six pairs, and the p99 in four. **Two earlier pairs of a prototype at 5,000 messages/s were worse:** 405/1,584 and 277/805 against 152/284 and 215/345. Its nodes used 1.9 cores instead of 2.4,
+which suggests interference, but that was not shown. With the check before an entry, two pairs at 15,000 gave 255/350 and 427/2,191 against 256/340 and 437/626. A slower growth of the backoff added to that gave 283/763.
+
+Of the seeds 8140000 to 8141499, the build with both changes failed one, and the build before none. Seed 8140096 has a missed alarm: after a failover and a hand-over, a new sender's message overtakes a period of 6 ms
+that an earlier message of that sender has set. That mailbox has no relay among its inputs, so the changes probably only shifted the schedule onto an older bug. **Its cause is not known.**
+
+**The gap to 0.6.0 remains:** it had 47/145 at 15,000 messages/s. The nodes used about 2.4 cores at 5,000, 10,000 and 15,000 messages/s, so the polls probably take what the messages leave, and sustain the pressure that delays the entries.
+At 15,000 there were 17,000 answers of relays, 24,000 checks of stages and 9,000 raised limits a second. The three next steps above were not built. An answer that waits for the relay's promise to advance
+could replace the polls outside cycles.
