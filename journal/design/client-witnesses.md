@@ -16,7 +16,7 @@ A client also polls up to three nodes on different machines of its first sender'
 | The shard answers within 0.7 s | No witness is asked. |
 | The shard or any witness relays an answer | That answer counts. |
 | A witness reports a timeout | The client is gone: at once if all servers agree, after 1 s if another witness is silent, and after 8 s if the shard is. |
-| The shard reports a timeout, and only another node of the site responds | The client is gone, because no partition explains that. |
+| The shard reports a timeout, and only other nodes of the site respond, for 8 s | The client is gone, because no partition explains that. [One response](../bugs/timeout-after-a-partition.md) was not enough. |
 | No node of the site responds | The site may be lost or cut off. Timers wait for 10 minutes, and expire with `outage`. |
 | All witnesses have left the cluster | The shard decides. |
 
@@ -37,5 +37,5 @@ A client also polls up to three nodes on different machines of its first sender'
 
 ## Evidence
 
-`ClientWitnessTest` covers the rows in the simulator, except those of another node and of departed witnesses. With real processes, the 30 s cut gave 0 false alarms of 150 and
+`ClientWitnessTest` covers the rows in the simulator, except that of departed witnesses; `WitnessPeerTest` has that of other nodes. With real processes, the 30 s cut gave 0 false alarms of 150 and
 one alarm for each of 30 silent devices. Without the site's quorum, alarms were at most 1.4 s late, and repeating timers 0.1 s. Each is one run.

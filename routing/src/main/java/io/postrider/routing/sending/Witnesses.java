@@ -98,6 +98,9 @@ public final class Witnesses {
         private final Consumer<Response> callback;
         private final List<Cancellable> steps = new ArrayList<>();
         private final Set<Long> silentNodeIds = new LinkedHashSet<>();
+        /** For each unreachable witness, since when the other nodes of its site have responded. */
+        private final Map<Long, Long> peerResponseTimesMs = new LinkedHashMap<>();
+
         private Cancellable verdict = Cancellable.NONE;
         private @Nullable Response timeout;
         private boolean hasShardTimedOut;
@@ -185,7 +188,10 @@ public final class Witnesses {
             }));
         }
 
-        /** If another node of an unreachable witness's site responds, no partition explains the timeout that the shard has reported. */
+        /**
+         * If other nodes of a witness's site keep responding while it fails, no partition explains the timeout that the shard has
+         * reported. One response is not enough, because links return one by one after a partition.
+         */
         private void askPeer(long witnessId, CancellableSlot slot, Runnable retry) {
             NodeInfo witness = findNode(witnessId);
             List<Long> peerIds = witness == null
@@ -198,7 +204,13 @@ public final class Witnesses {
             }
             slot.setStep(callWitness(peerIds.getFirst(), client, request, response -> {
                 retry.run();
-                if (hasTimedOut(response) && !hasWitnessTimedOut) {
+                if (!hasTimedOut(response)) {
+                    peerResponseTimesMs.remove(witnessId);
+                    return;
+                }
+                long nowMs = loop.getMonotonicMs();
+                long sinceMs = peerResponseTimesMs.computeIfAbsent(witnessId, _ -> nowMs);
+                if (nowMs - sinceMs >= CALL_TIMEOUT_MS && !hasWitnessTimedOut) {
                     hasWitnessTimedOut = true;
                     scheduleVerdict();
                 }
