@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import time
 import unittest
 from pathlib import Path
 
@@ -13,6 +14,8 @@ PREVIOUS_HOME = os.environ.get("POSTRIDER_PREVIOUS_HOME")
 PREVIOUS_POSTRIDER = f"{PREVIOUS_HOME}/bin/postrider"
 SOURCES = [f"source/{index}" for index in range(24)]
 RELEASES_WITHOUT_BODY_HASHES = ("0.4.0", "0.5.0")
+# Only an older cluster has logged a hash of its state, which the new release must reproduce.
+FIRST_STATE_HASH_SECONDS = 130
 KILL_SEQUENCE = 300
 FINAL_SEQUENCE = 2000
 EXPECTED_STATE = {
@@ -73,6 +76,7 @@ class UpgradeScenario(ClusterTestCase):
     def test_data_of_a_killed_cluster_opens_whole(self):
         self.create_cluster(4, ["--allow-java-handlers"])
         self.assertEqual(self.cluster.start_nodes(PREVIOUS_POSTRIDER).wait(), 0)
+        time.sleep(FIRST_STATE_HASH_SECONDS)
         self.run_phase(PREVIOUS_POSTRIDER, "createApplication")
         release = subprocess.check_output([PREVIOUS_POSTRIDER, "--version"], text=True).split()[-1]
         self.run_phase(PREVIOUS_POSTRIDER, "createIdleState", release)
