@@ -81,5 +81,6 @@ On 21522f9e, before this fix, all 2,500 fresh seeds from 38000000 passed (51,839
 | 54000213 | A silence in an outage went unreported (part of N162). | The wall clock was set back, so it confirmed no step. | A client's lead is trusted while the wall clock is behind, and a merging mailbox keeps that error until its inputs have answered (`OutageClockTest`). A smaller change than the outage still shortens the step. |
 | 54000780 | The same | All earlier senders were gone, so the outage counted as a jump of the wall clock. A new sender's messages from it then preceded an older timer. | None |
 | 4500244, found by a tester (a model) | A marked expiration was 28 ms early. | Two outages and a relay; not traced | None |
+| 8140096, with [two changes that were not kept](../measurements/shapes-under-logical-time.md) | None: `TimerChecker` reported a missed alarm in a shadow group. | A run set a timer and sent, so the timer rightly counted from the run. The checker did not see the send, which was only recorded. We first suspected the hand-over and the failover before it. | The checker counts the recorded sends of a live run (`ShadowDeadlineTest`). |
 
 **A late group ran fewer periods**, against R1: any lateness of 250 ms stretched them to 100 ms. `TimerPace` now stretches them only after the lateness has grown over at least five successive tasks.

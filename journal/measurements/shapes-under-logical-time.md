@@ -149,8 +149,8 @@ Seed 59 then ran at 10,000 messages/s, for 10 s after 20 s, in seven alternating
 The p50 fell in six pairs, and the p99 in four. **Two earlier pairs of a prototype at 5,000 messages/s were worse:** 405/1,584 and 277/805 against 152/284 and 215/345. Its nodes used 1.9 cores instead of 2.4,
 which suggests interference, but that was not shown. With the check before an entry, two pairs at 15,000 gave 255/350 and 427/2,191 against 256/340 and 437/626. A slower growth of the backoff added to that gave 283/763.
 
-Of the seeds 8140000 to 8141499, the build with both changes failed one, and the build before none. Seed 8140096 has a missed alarm: after a failover and a hand-over, a new sender's message overtakes a period of 6 ms
-that an earlier message of that sender has set. That mailbox has no relay among its inputs, so the changes probably only shifted the schedule onto an older bug. **Its cause is not known.**
+Of the seeds 8140000 to 8141499, the build with both changes failed one, and the build before none. Seed 8140096 reported a missed alarm. Only after the decision did that turn out to be [a fault of the checker](../bugs/logical-time-random-seeds.md#after-n171),
+and the seed passes with its fix.
 
 **The gap to 0.6.0 remains:** it had 47/145 at 15,000 messages/s. The nodes used about 2.4 cores at 5,000, 10,000 and 15,000 messages/s, so the polls probably take what the messages leave, and sustain the pressure that delays the entries.
 At 15,000 there were 17,000 answers of relays, 24,000 checks of stages and 9,000 raised limits a second. The three next steps above were not built. An answer that waits for the relay's promise to advance

@@ -167,7 +167,11 @@ final class TimerChecker extends Checker {
     /** {@code times} is null if the run's timers count from the run. */
     private static void applyEffects(GroupTimers state, Run run, @Nullable Times times, long minStepMs, long runMs) {
         Set<String> deadlineNames = new HashSet<>();
-        boolean hasSend = run.getEffects().stream().anyMatch(Effect.Send.class::isInstance);
+        // A send that a shadow group only records makes a deadline too. The timers of a replayed run count from its
+        // event.
+        boolean hasSend = run.getEffects().stream().anyMatch(Effect.Send.class::isInstance)
+                || (!run.getInvocation().isReplayed()
+                        && run.getRecordedEffects().stream().anyMatch(Effect.Send.class::isInstance));
         for (Effect effect : run.getEffects()) {
             if (effect instanceof Effect.SetTimer set) {
                 if (hasSend && !state.timers.containsKey(set.name())) {

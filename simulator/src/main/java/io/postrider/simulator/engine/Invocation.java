@@ -17,4 +17,5 @@ public record Invocation(
         String timerName,
         long nowMs,
         Uncertainty uncertainty,
-        boolean hasEventTime) {}
+        boolean hasEventTime,
+        boolean isReplayed) {}

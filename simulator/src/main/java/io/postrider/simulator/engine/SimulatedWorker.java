@@ -235,7 +235,8 @@ final class SimulatedWorker implements HandlerWorker {
                 handler == Handler.TIMER ? task.timerNames.get(expirationCount) : "",
                 message == null ? task.nowMs + task.getTimerOffsetMs(expirationCount) : message.nowMs(),
                 message == null ? task.uncertainty : Uncertainty.NONE,
-                task.lastEventTimeMs != EventRecord.UNSTAMPED);
+                task.lastEventTimeMs != EventRecord.UNSTAMPED,
+                task.replayedTimeMs != 0);
     }
 
     /** Returns null if the run is preempted. */
