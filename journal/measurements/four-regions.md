@@ -52,3 +52,36 @@ Every listed rig had a device that relocated during a partition, and could not o
   device to flush on its new client first. The campaign's devices do not. `--open-all-channels` avoids the case, and is therefore an easier load. [A hand-over](../design/hand-over.md) has since replaced both.
 
 A script that should have counted these alarms and read their marks timed out.
+
+## The release's runs
+
+Five runs on the same machines, one per row, with 5 to 7% steal where it was reported. The first four ran on fbfcab60 without a restart between them, so only the first was cold.
+The last ran on fresh nodes with 0dbb7611. Both builds have [the catch-up](../design/catch-up.md) and [the earlier read of controllers](../design/controllers.md). The cluster started in 19 s.
+
+| Fault | Seed | Gate | A move | While moving | All messages |
+|---|--:|---|---|---|---|
+| None | 7 | Exact and sustained | 346 / 805 | 116 / 340 | 24 / 244 |
+| D cut off for 30 s, with the hot mailbox across the cut | 7 | **Not exact:** one false alarm | | | |
+| A site of three machines cut off for 60 s | 8 | **Not exact:** one late period | | | |
+| Eight machines without power for 15 s | 9 | Exact and sustained; one move was refused | 379 / 1,137 | 128 / 446 | 25 / 334 |
+| D cut off for 30 s, with the hot mailbox on its senders' side | 7 | Exact; not sustained, because of the cut | 341 / 30,720 | 61 / 16,794 | 25 / 15,696 |
+
+No alarm was excused in the three exact runs. The first 30 s of the two cold runs had a p99 while moving of 317 and 348 ms.
+
+**Without a fault,** the p99 while moving meets its target of 400 ms, in this one run. No leader changed.
+
+**Moves miss 300 / 600.** The source takes two round trips and about 25 ms, or three if the hot mailbox's outbox needs a copy round. A remote caller adds one for the ticket, and up to one for the call and its answer.
+The slowest hops take 745 to 816 ms, and five round trips of 150 ms are 750. Without [the ticket](../design/wan-round-trips.md#wrong-guesses-and-what-remains) and that round, the floor would be 450.
+
+**The region's cut.** The false alarm was [a timeout of a live client](../bugs/timeout-after-a-partition.md), which 0dbb7611 fixes. One exact run cannot confirm that, because the fault hit one rig in one run.
+
+**Catching up misses its 5 s.** Reports come every 10 s. The hot mailbox needed between 10 and 20 s, and its moves were normal again after 14; before the change, it never caught up.
+Its backlog is 1.5 million messages, so 5 s would need 350,000 messages/s from one core, and a client's 4 MiB in flight allow about 250,000 at 150 ms. In the last run, all messages had caught up within 9 s.
+
+**The site's outage** was a partition, since its devices run on its first machine. The other sites' p99 stayed at 195 to 346 ms per 10 s, and all had caught up within 5 s.
+A few outputs took up to 3.6 s in the first 20 s, which was not traced; the region's cuts show the same.
+
+The gate failed one rig that lay in that site while its device was outside. Its verdict and messages were right, but a period of 8.8 s ran 59.8 s late, because timers await a sender that is cut off.
+The gate allows 10 s plus twice the highest latency that the device's process has sampled, which was only 22 s. So we think that the gate is wrong for such a fault, but have not changed it, and the run counts as failed.
+
+**The power loss** hit machines without devices, in eight sites. The highest latency was 1.3 s.
