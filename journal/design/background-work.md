@@ -79,3 +79,27 @@ After a crash, repair still starts at 5 s. A replaced replica that its plan stil
 The leader adds it as a learner in that time, and it needs only what it has missed. A replica that was added again before it learned of its removal always took that path.
 
 A member gets the snapshot if its missing log is 8 MiB larger. Before, it got the log whenever the leader still had it.
+
+## Final runs
+
+`bench background` at `b31064cc`, with one core for each node and one for the clients. Seven variants ran at once on a 32-core machine. All runs were exact.
+
+| Variant | p99, ms | Duration, s | Target |
+|---|---|---|---|
+| `rotate` | 288, 284, 309 | 17.7, 18.5, 22.0 | 250 ms: missed |
+| `converge` | 282, 269, 270 | 12.8, 13.4, 14.6 | 250 ms: missed |
+| `crash` | 765, 722, 593 | 19.5, 22.3, 24.6 | |
+| `burst` | 143, 82, 98 | 41.0, 41.7, 41.9 | 250 ms: met |
+| `watchdogs` | 367, 575, 408 | 10.1, 9.6, 10.7 | 500 ms: missed once, after six earlier runs of 360 to 417 |
+| `link` | 101, 97, 91 | 41.4, 41.3, 41.5 | 500 ms: met. The third run had two elections. |
+| `restart` | 35, 32, 33 | 14.5, 15.1, 15.4 | Met: no replica was added. |
+
+In three local runs of a script, a machine that joined got its even share of 850 of 3,400 mailboxes.
+
+The link's elections were not traced, and may be transfers. Three local runs that shared their cores with another benchmark had two to eight, with a longest latency of 498 ms. The
+move's 41 s were not compared with the script's 28 s above.
+
+Six earlier runs gave 259 to 346 ms for `rotate` and 243 to 333 for `converge`, with medians of 71 to 111. The pace of moves was not changed again.
+
+The [window of openings and the smaller one of ticks](fair-queue.md#expirations) were compared with their parent commit once each. Beside 100,000 messages/s, the watchdogs' p99 fell from 824 to 409 ms, and they took 12.4
+instead of 10.1 s. A campaign of 1,000,000 messages/s on eight cores, with 15 s of warm-up, was exact but not sustained with either (medians of 9.6 and 10.4 s). Timer-heavy shapes were not compared.
