@@ -119,7 +119,28 @@ The cause was [the cost of logical time in overload](../bugs/overload-collapse.m
 
 ## Release 0.7.0
 
-[The manual](../../docs/performance.md) has three alternating runs of `bb76b5cf` and `47bc3f33`, with their commands. The host delayed nearly all of them.
+[The manual](../../docs/performance.md) has the commands, the kills, and three alternating campaigns of the final `ac5ab77b` and `47bc3f33`: 6.0 to 6.5 us against 7.5 to 7.8.
+The same sequence ran the load without timers, `bench campaign --baseline --warm-up-seconds 20 --duration-seconds 20`, against the reference `c6cc75f`. All were exact and sustained.
+The host delayed the older commit more in every pair, so the latencies favour the newer.
+
+| Figure | `ac5ab77b` | `c6cc75f` |
+|---|---|---|
+| Wait for the host, s | 31, 21, 63 | 111, 120, 173 |
+| Server CPU time per message, us | 5.3, 5.5, 5.5 | 6.4, 6.9, 6.0 |
+| p50 / p99, ms | 33 / 92, 24 / 56, 36 / 137 | 40 / 172, 28 / 139, 57 / 300 |
+| While moving | 37 / 90, 26 / 56, 48 / 163 | 59 / 198, 50 / 173, 91 / 340 |
+
+An hour earlier, the host starved one of three campaigns of `bb76b5cf`:
+
+| Figure | `bb76b5cf` | `47bc3f33` |
+|---|---|---|
+| Wait for the host, s | 160, 82, 27 | 50, 84, 68 |
+| Sustained | **no**, yes, yes | yes, no, no |
+| Server CPU time per message, us | 9.0, 6.5, 6.5 | 7.3, 8.4, 9.4 |
+| p50, ms | 3,385, 40, 38 | 38, 1,123, 248 |
+| p99, ms | 10,338, 137, 102 | 401, 6,345, 1,015 |
+| p99 while moving, ms | 12,255, 273, 151 | 635, 15,434, 1,163 |
+| Peak resident memory, GiB | 18.8, 12.3, 12.2 | 14.9, 17.6, 17.1 |
 
 | ns per campaign message | `47bc3f33` | `bb76b5cf` |
 |---|---|---|
