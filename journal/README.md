@@ -129,9 +129,11 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The Java client's cost per message](measurements/client-cost.md)
 - [Creations with their own params](measurements/creations-with-params.md)
 - [Faults on one-core machines](measurements/faults-on-small-machines.md)
+- [Final check of the promises of 0.7.0](measurements/final-check-0.7.0.md)
 - [The campaign in four regions](measurements/four-regions.md)
 - [The floor that the hosts set](measurements/host-floor.md)
 - [Independent check of replay, the agent, templates and sinks](measurements/independent-check-of-history-and-devices.md)
+- [Independent check of the last changes before 0.7.0](measurements/independent-check-of-the-release.md)
 - [Independent check](measurements/independent-check.md)
 - [Latency of the campaign with timers on one large machine](measurements/large-machine-latency.md)
 - [The floor of the main job's latency](measurements/latency-floor.md)
@@ -403,6 +405,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A node's restart made an idle device's expirations uncertain for days](bugs/stopped-gateway.md)
 - [systemd stopped a node when only a worker was killed](bugs/systemd-oom-policy.md)
 - [`defineGroup` reported a syntax error for a template literal](bugs/template-literals.md)
+- [A live client timed out when a partition ended](bugs/timeout-after-a-partition.md)
 - [Timer promises whose text is weaker than in 0.5.0](bugs/timer-promises-since-0.5.0.md)
 - [A timer waited for a message that a forced recovery had lost](bugs/timer-waits-for-lost-message.md)
 - [A move encoded all timers of a mailbox in one array](bugs/timers-in-one-array.md)
