@@ -132,6 +132,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Final check of the promises of 0.7.0](measurements/final-check-0.7.0.md)
 - [The campaign in four regions](measurements/four-regions.md)
 - [The floor that the hosts set](measurements/host-floor.md)
+- [An hour with churn, retention and crashes](measurements/hour-long-campaign.md)
 - [Independent check of replay, the agent, templates and sinks](measurements/independent-check-of-history-and-devices.md)
 - [Independent check of the last changes before 0.7.0](measurements/independent-check-of-the-release.md)
 - [Independent check](measurements/independent-check.md)
@@ -389,6 +390,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N144: A commit failed when it reused the id of a page that it had deleted](bugs/reused-page-id.md)
 - [The agent sent a rotated file twice](bugs/rotation-during-a-listing.md)
 - [A second delete of 0.4.0 hung the upgrade](bugs/second-delete-of-format-1.md)
+- [Seven failing seeds of 0.7.0 (N173)](bugs/seeds-of-the-release.md)
 - [`sendMessage` bypassed a new `allowSender` veto](bugs/send-message-veto.md)
 - [The first send to a recovered mailbox became a dead letter](bugs/send-to-recovered-destination.md)
 - [An assignment cannot shadow a property of a frozen prototype](bugs/shadowed-properties.md)

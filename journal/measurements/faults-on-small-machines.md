@@ -78,7 +78,7 @@ With 200,000 mailboxes on three nodes of an overloaded host, a move to a restart
 
 ## Timelines on 40 machines
 
-[The manual](../../docs/scaling.md#faults) has the latest runs. Three earlier ones of d3735c7 had longest waits of 194 to 261 ms after a kill, 402 to 416 after a freeze, 409 to 468 after
+The last runs, of 013bce0c, had longest waits of 133 to 356 ms after a kill, and 387 to 670 after a silent failure. Three earlier ones of d3735c7 had longest waits of 194 to 261 ms after a kill, 402 to 416 after a freeze, 409 to 468 after
 an isolation and 422 to 477 after a power loss. The following are milliseconds after six kills in one traced run of ecd567a, for the victim's own shard.
 
 | Step | Values |
