@@ -1,6 +1,7 @@
 # Seven failing seeds of 0.7.0 (N173)
 
 At ac5ab77b, `bin/simulate --seed 88100000 --count 6000` passes 5,993 seeds. The run ended after the last change to the product, so **none of these was traced**.
+All involve a `twin`, one of the deterministic groups that test replay, whose timers the checker has judged only since shortly before the release.
 Each may be [a known verdict](logical-time-random-seeds.md), a new bug, or a fault of its checker. `bin/simulate --seed N --trace` replays one on that commit.
 
 ```text
