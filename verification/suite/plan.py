@@ -10,7 +10,7 @@ from pathlib import Path
 from . import java_tests
 from .job import CACHE_DIRECTORY, ROOT, Job
 
-COMMITS_BY_RELEASE = {"0.4.0": "031e356", "0.5.0": "f5678a6e", "0.6.0": "47bc3f33"}
+COMMITS_BY_RELEASE = {"0.4.0": "031e356", "0.5.0": "f5678a6e", "0.6.0": "47bc3f33", "0.7.0": "501ad1a6"}
 LINT_COMMANDS = {
     "shellcheck": "shellcheck bin/* .ci/run packaging/*.sh verification/suite/*.sh",
     "black": "black --check --quiet --diff --line-length 120 python verification",

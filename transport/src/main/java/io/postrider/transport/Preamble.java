@@ -9,7 +9,7 @@ import io.netty.buffer.Unpooled;
  * @param loopSelector modulo the server's loop count, the index of the loop that serves the connection
  */
 record Preamble(int version, boolean tls, int loopSelector) {
-    static final int VERSION = 4;
+    static final int VERSION = 5;
     static final int BYTES = 10;
     /** Its first byte starts neither an HTTP request nor a TLS record. */
     private static final int MAGIC = 0x89505244;

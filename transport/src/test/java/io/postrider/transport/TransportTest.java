@@ -295,7 +295,7 @@ class TransportTest {
             int length = LittleEndian.getInt(socket.getInputStream().readNBytes(FrameDecoder.HEADER_BYTES), 0);
             assertThat(Handshake.CODEC.decode(Slice.of(socket.getInputStream().readNBytes(length))))
                     .isEqualTo(
-                            new Handshake.Rejected("wire format version 1 is unknown; the node has version 4", true));
+                            new Handshake.Rejected("wire format version 1 is unknown; the node has version 5", true));
         }
     }
 

@@ -14,6 +14,6 @@ import java.util.List;
  */
 public record LogEntry(
         long term, long timeMs, List<Command> commands, boolean isCheckpoint, long clockMs, int formatVersion) {
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
     public static final Codec<LogEntry> CODEC = Codec.ofStored(LogEntry.class);
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A small file that is replaced atomically and carries a format version and a checksum. All calls block. */
 public record MetadataFile(Disk disk, String name) {
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
     private static final int HEADER_BYTES = 8;
 
     /** Returns null if the file does not exist, and throws if it is damaged or has an unknown format version. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstLiveSequence the oldest segment that was still needed when this one started
  */
 record SegmentHeader(long sequence, long salt, long firstLiveSequence, int blockBytes) {
-    private static final int FORMAT_VERSION = 4;
+    private static final int FORMAT_VERSION = 5;
     private static final Codec<SegmentHeader> CODEC = Codec.ofStored(SegmentHeader.class);
 
     SegmentHeader {

@@ -137,11 +137,11 @@ class SegmentStoreTest {
     @Test
     void unknownFormatVersionIsRefusedByName() throws IOException {
         List<Slice> parts = new ArrayList<>();
-        new LogRecord(RecordType.SEGMENT_HEADER, 0, 0, 0, Slice.of(new byte[] {5, 0, 0, 0})).encode(0, parts);
+        new LogRecord(RecordType.SEGMENT_HEADER, 0, 0, 0, Slice.of(new byte[] {6, 0, 0, 0})).encode(0, parts);
         try (DiskFile file = new FileDisk(directory).openFile("segment-0")) {
             file.write(0, parts);
         }
-        assertThatThrownBy(this::openStore).hasMessageContaining("segment-0 has format version 5");
+        assertThatThrownBy(this::openStore).hasMessageContaining("segment-0 has format version 6");
     }
 
     @Test

@@ -23,15 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
  * declaration. After a deliberate change, run it with {@code -DupdateFixtures}.
  */
 class FormatSchemaTest {
-    private static final int LATEST_RELEASED_FORMAT = 3;
+    private static final int LATEST_RELEASED_FORMAT = 4;
     private static final Path RESOURCES = Path.of("src/test/resources");
-    private static final Path SCHEMA_DIRECTORY = RESOURCES.resolve("format-4");
+    private static final Path SCHEMA_DIRECTORY = RESOURCES.resolve("format-5");
     private static final Path FORMAT_1_FILE =
             Path.of("../protocol/src/main/resources/io/postrider/protocol/codec/format-1.schema");
 
     private static final List<Declaration> DECLARATIONS = StoredSchema.listDeclarations();
 
-    /** A line of a released schema, in which a member's number is its index. */
+    /** A line of a released schema, in which a member's number is its index. A skipped number is "unused". */
     private record Released(String name, String kind, List<String> members) {
         static Released parseLine(String line) {
             String members = line.substring(line.indexOf('(') + 1, line.length() - 1);
@@ -45,12 +45,12 @@ class FormatSchemaTest {
             if (kind.equals("union")) {
                 return current.members().stream().map(Member::text).toList().containsAll(members);
             }
-            return current.members().size() >= members.size()
-                    && IntStream.range(0, members.size()).allMatch(index -> {
-                        Member member = current.members().get(index);
-                        return member.number() == index
-                                && normalize.apply(member.text()).equals(normalize.apply(members.get(index)));
-                    });
+            Map<Integer, String> texts =
+                    current.members().stream().collect(Collectors.toMap(Member::number, Member::text));
+            return IntStream.range(0, members.size())
+                    .allMatch(index -> normalize
+                            .apply(texts.getOrDefault(index, "unused"))
+                            .equals(normalize.apply(members.get(index))));
         }
     }
 
@@ -69,7 +69,7 @@ class FormatSchemaTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, LATEST_RELEASED_FORMAT})
+    @ValueSource(ints = {2, 3, LATEST_RELEASED_FORMAT})
     void declarationsExtendReleasedFormat(int version) throws IOException {
         for (Released released : readDeclarations(getReleasedFile(version))) {
             assertThat(findDeclarations(released.name()))
@@ -85,7 +85,8 @@ class FormatSchemaTest {
             for (Declaration current : findDeclarations(released.name())) {
                 if (current.kind().endsWith("record") && released.isExtendedBy(current, UnaryOperator.identity())) {
                     assertThat(current.members().stream()
-                                    .skip(released.members().size()))
+                                    .filter(member -> member.number()
+                                            >= released.members().size()))
                             .as("the @Field annotations of " + current.name())
                             .allMatch(Member::hasExplicitNumber);
                 }
@@ -94,7 +95,7 @@ class FormatSchemaTest {
     }
 
     @Test
-    void declarationsMatchFormatVersion4() throws IOException {
+    void declarationsMatchFormatVersion5() throws IOException {
         Map<Path, String> expected = DECLARATIONS.stream()
                 .collect(Collectors.groupingBy(
                         declaration -> SCHEMA_DIRECTORY.resolve(
