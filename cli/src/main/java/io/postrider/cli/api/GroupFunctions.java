@@ -17,7 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.graalvm.polyglot.Value;
 
@@ -99,7 +99,7 @@ final class GroupFunctions {
     }
 
     private static <T> T installGroups(
-            Call call, Options options, BiFunction<ClusterClient, List<GroupSpec>, Future<T>> operation) {
+            Call call, Options options, BiFunction<ClusterClient, List<GroupSpec>, CompletableFuture<T>> operation) {
         Value groupOptions =
                 call.getRuntime().getValues().selectMembers(options, "params", "onError", "timeoutMs", "maxLagMs");
         List<GroupSpec> groups = call.getBridge().readGroups(call.getValue(1), groupOptions);

@@ -12,7 +12,7 @@ import io.postrider.protocol.client.EncodedValue;
 import io.postrider.protocol.codec.Slice;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.graalvm.polyglot.Value;
@@ -87,7 +87,9 @@ final class SenderFunctions {
     }
 
     private static void awaitFlush(
-            Call call, Supplier<Future<Void>> withSenderTimeout, Function<CallOptions, Future<Void>> withCallTimeout) {
+            Call call,
+            Supplier<CompletableFuture<Void>> withSenderTimeout,
+            Function<CallOptions, CompletableFuture<Void>> withCallTimeout) {
         Options options = call.getOptions(0);
         call.awaitResult(
                 options.findValue("timeoutMs") == null

@@ -13,6 +13,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.server.view.Views;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -82,15 +83,15 @@ final class SubscriptionFunctions {
     private static <T> void definePoll(
             ControlRuntime runtime,
             Namespace methods,
-            LongFunction<Future<List<T>>> poller,
+            LongFunction<CompletableFuture<List<T>>> poller,
             Function<T, Map<String, @Nullable Object>> describer) {
         // Holds the page of a poll that was interrupted before it returned.
-        AtomicReference<@Nullable Future<List<T>>> unreturnedPoll = new AtomicReference<>();
+        AtomicReference<@Nullable CompletableFuture<List<T>>> unreturnedPoll = new AtomicReference<>();
         methods.defineFunction("poll", 1, call -> {
             int timeoutMs = call.getValue(0).isNumber()
                     ? Arguments.readNonNegativeInt(call.getValue(0), "timeoutMs")
                     : call.getOptions(0).getNonNegativeInt("timeoutMs", DEFAULT_POLL_TIMEOUT_MS);
-            Future<List<T>> poll = unreturnedPoll.get();
+            CompletableFuture<List<T>> poll = unreturnedPoll.get();
             if (poll == null
                     || poll.state() != Future.State.SUCCESS
                     || poll.resultNow().isEmpty()) {

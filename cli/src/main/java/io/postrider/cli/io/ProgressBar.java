@@ -2,8 +2,8 @@ package io.postrider.cli.io;
 
 import java.util.Locale;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +33,13 @@ public final class ProgressBar {
     }
 
     /** Returns the future's result or throws its failure. An interrupt cancels the future. */
-    public <T extends @Nullable Object> T awaitResult(Future<T> future) {
+    public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
+        // A get that times out ends a poll with an empty page. One on a dependent stage leaves the call running.
+        CompletableFuture<T> completion = future.copy();
         try {
             while (true) {
                 try {
-                    return future.get(
+                    return completion.get(
                             output.isTerminal() ? TERMINAL_INTERVAL_MS : LOG_INTERVAL_MS, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException exception) {
                     drawProgress();

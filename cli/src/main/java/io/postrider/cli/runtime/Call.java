@@ -7,7 +7,7 @@ import io.postrider.protocol.client.Selector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.graalvm.polyglot.Value;
 import org.jspecify.annotations.Nullable;
@@ -70,18 +70,19 @@ public final class Call {
     }
 
     /** Runs a client operation with the call options in {@code options}, and shows its progress. */
-    public <T extends @Nullable Object> T runOperation(Options options, Function<ClusterClient, Future<T>> operation) {
+    public <T extends @Nullable Object> T runOperation(
+            Options options, Function<ClusterClient, CompletableFuture<T>> operation) {
         return runOperation(options.getCallOptions(), operation);
     }
 
     public <T extends @Nullable Object> T runOperation(
-            CallOptions options, Function<ClusterClient, Future<T>> operation) {
+            CallOptions options, Function<ClusterClient, CompletableFuture<T>> operation) {
         ProgressBar progressBar = new ProgressBar(runtime.getOutput(), functionName);
         CallOptions callOptions = options.withProgressListener(progressBar::setProgress);
         return progressBar.awaitResult(operation.apply(runtime.getClient().withOptions(callOptions)));
     }
 
-    public <T extends @Nullable Object> T awaitResult(Future<T> future) {
+    public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
         return new ProgressBar(runtime.getOutput(), functionName).awaitResult(future);
     }
 

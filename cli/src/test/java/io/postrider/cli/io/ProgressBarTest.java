@@ -8,6 +8,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class ProgressBarTest {
@@ -25,6 +27,26 @@ class ProgressBarTest {
 
         assertThat(result.join()).isEqualTo("done");
         assertThat(err.toString()).endsWith("\r\u001b[K");
+    }
+
+    @Test
+    void redrawDoesNotEndAPoll() throws InterruptedException {
+        // Like the future of a poll, which a timed-out get completes.
+        CompletableFuture<String> poll = new CompletableFuture<>() {
+            @Override
+            public String get(long timeout, TimeUnit unit) throws TimeoutException {
+                if (complete("empty")) {
+                    throw new TimeoutException();
+                }
+                return resultNow();
+            }
+        };
+        progressBar.setProgress(1, 2);
+        CompletableFuture<String> result = CompletableFuture.supplyAsync(() -> progressBar.awaitResult(poll));
+        Commands.waitForText(err::toString, "1/2");
+        poll.complete("page");
+
+        assertThat(result.join()).isEqualTo("page");
     }
 
     @Test
