@@ -3,6 +3,8 @@ package io.postrider.simulator.runner;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.environment.TraceLoggerProvider;
 import io.postrider.simulator.harness.Coverage;
+import io.postrider.simulator.harness.SeededRun;
+import io.postrider.simulator.verdict.VerdictSimulation;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +39,11 @@ public final class SeedRunner implements Callable<Integer> {
 
     @CommandLine.Option(names = "--coverage", description = "Print how often each situation occurred.")
     boolean printsCoverage;
+
+    @CommandLine.Option(
+            names = "--verdicts",
+            description = "Run devices with watchdogs, and judge each alarm by the true send times.")
+    boolean judgesVerdicts;
 
     private final AtomicLong startedCount = new AtomicLong();
     private final Coverage coverage = new Coverage();
@@ -81,7 +88,8 @@ public final class SeedRunner implements Callable<Integer> {
 
     private void runSeeds() {
         for (long index = startedCount.getAndIncrement(); index < seedCount; index = startedCount.getAndIncrement()) {
-            Simulation simulation = new Simulation(firstSeed + index);
+            SeededRun simulation =
+                    judgesVerdicts ? new VerdictSimulation(firstSeed + index, null) : new Simulation(firstSeed + index);
             if (tracing) {
                 simulation.getScheduler().setTraceOutput(System.out::println);
             }
@@ -95,7 +103,7 @@ public final class SeedRunner implements Callable<Integer> {
         }
     }
 
-    private synchronized void recordResult(long seed, Simulation simulation, @Nullable Throwable failure) {
+    private synchronized void recordResult(long seed, SeededRun simulation, @Nullable Throwable failure) {
         Scheduler scheduler = simulation.getScheduler();
         coverage.addAll(simulation.getCoverage());
         eventCount += scheduler.getEventCount();
@@ -108,7 +116,8 @@ public final class SeedRunner implements Callable<Integer> {
             return;
         }
         System.out.println("seed " + seed + " failed at " + scheduler.getNowMs() + " ms: " + failure);
-        System.out.println("  replay: bin/simulate --seed " + seed + " --trace");
+        System.out.println("  replay: bin/simulate --seed " + seed
+                + (judgesVerdicts ? " --verdicts --trace  # " + simulation : " --trace"));
         if (seedCount == 1) {
             failure.printStackTrace(System.out);
         }

@@ -5,6 +5,7 @@ import io.postrider.simulator.check.CheckedCluster;
 import io.postrider.simulator.environment.Property;
 import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.Coverage;
+import io.postrider.simulator.harness.SeededRun;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.workload.RandomFaults;
 import io.postrider.simulator.workload.RandomSpecs;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Set;
 
 /** One seed: a random cluster runs a random workload under random faults, and must then finish all work. */
-public final class Simulation {
+public final class Simulation implements SeededRun {
     /** About a hundred times the events of a typical seed. */
     private static final long MAX_EVENT_COUNT = 3_000_000;
 
@@ -34,15 +35,17 @@ public final class Simulation {
         checked.cluster().setCoresPerMachine(1 + Math.floorMod(seed, 2));
     }
 
+    @Override
     public Scheduler getScheduler() {
         return scheduler;
     }
 
+    @Override
     public Coverage getCoverage() {
         return checked.cluster().getCoverage();
     }
 
-    /** Throws a {@link Violation}, or whatever the production code throws, at the first failure. */
+    @Override
     public void run() {
         SimulatedCluster cluster = checked.cluster();
         scheduler.trace(cluster.getSpec()::toString);
