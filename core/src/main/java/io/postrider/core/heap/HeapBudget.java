@@ -23,7 +23,9 @@ public final class HeapBudget {
     /** Larger responses have their own quota, so that the slow download of a briefcase delays no subscriber. */
     private static final int MAX_ORDINARY_RESPONSE_BYTES = 16 << 20;
 
-    private static final long MIN_BACKLOG_COUNT = 16;
+    /** No shortage limits a backlog of this many events. */
+    public static final long MIN_BACKLOG_COUNT = 16;
+
     private static final long MIN_COMMIT_WINDOW_BYTES = 64 << 10;
 
     /** A replica holds a log entry, its decoded commit, and parts that are in transit or cached. */
@@ -171,6 +173,11 @@ public final class HeapBudget {
                 getFreeBytes(HeapLevel.GROWTH) + backlogs.getUsedBytes(), maxHeapBytes / 32, getMaxStateBytes());
         long limitBytes = isForOutbox ? backlogLimitBytes / 8 * 9 : backlogLimitBytes;
         return Math.max(MIN_BACKLOG_COUNT, backlogs.computeShareBytes(limitBytes) / EVENT_BYTES);
+    }
+
+    /** Returns the size up to which the staged messages of one shard count as ordinary growth. */
+    public long getMinStageBytes() {
+        return maxHeapBytes / 64;
     }
 
     /** The limit leaves space for the copies in send buffers, and for the outboxes of the shards that this node follows. */

@@ -4,6 +4,8 @@ import io.postrider.protocol.log.HeapUsage;
 
 /** The parts of a heap at which a node stops each kind of growth. See journal/design/heap-account.md. */
 public enum HeapLevel {
+    /** Growth that has an alternative, and so should cause no shortage: a long stage, and long log lines and errors. */
+    AVOIDABLE(48),
     /** New mailboxes, groups and arrivals. */
     CREATION(60),
 
@@ -15,6 +17,8 @@ public enum HeapLevel {
 
     /** The growth of existing mailboxes. */
     GROWTH(64),
+    /** Growth that drains by itself, or without which a shortage could not end. */
+    ESSENTIAL(70),
 
     /** The state together with requests, results and responses. The collector needs the rest. */
     TRANSIENT(88);

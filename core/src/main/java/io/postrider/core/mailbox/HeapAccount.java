@@ -5,6 +5,7 @@ import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.heap.HeapCharge;
 import io.postrider.core.heap.ProcessHeap;
 import io.postrider.protocol.model.GroupCode;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -30,10 +31,13 @@ public final class HeapAccount {
     /** Definitions, and through them code and params, and controllers. Each is charged once. */
     private final IdentityHashMap<Object, Integer> referenceCounts = new IdentityHashMap<>();
 
+    private final Long2LongOpenHashMap stagedBytesByMailboxId = new Long2LongOpenHashMap();
+
     /** The mailboxes of a bulk call share this array. */
     private Object @Nullable [] lastValues;
 
     private long unservedBytes;
+    private long stagedBytes;
 
     public HeapAccount(HeapBudget budget) {
         charge = new HeapCharge(budget);
@@ -42,6 +46,19 @@ public final class HeapAccount {
 
     public long getBytes() {
         return charge.getBytes();
+    }
+
+    /** Returns the part of {@link #getBytes} that the stages of the served mailboxes have. */
+    public long getStagedBytes() {
+        return stagedBytes;
+    }
+
+    private void setStagedBytes(Mailbox mailbox, long byteCount) {
+        if (byteCount > 0) {
+            stagedBytes += byteCount - stagedBytesByMailboxId.put(mailbox.id, byteCount);
+        } else if (stagedBytes > 0) {
+            stagedBytes -= stagedBytesByMailboxId.remove(mailbox.id);
+        }
     }
 
     /** Charges growth that a leader has admitted, until the next measurement of {@code mailbox}. */
@@ -61,6 +78,7 @@ public final class HeapAccount {
     /** The shard must serve {@code mailbox}. */
     public void measureMailbox(Mailbox mailbox) {
         setCharge(mailbox, MailboxSizes.measureMailbox(mailbox));
+        setStagedBytes(mailbox, mailbox.getStagedBytes());
         mailbox.isResized = false;
         List<Object> values = listSharedValues(mailbox);
         if (!areSame(mailbox.chargedValues, values)) {
@@ -80,6 +98,7 @@ public final class HeapAccount {
 
     public void removeMailbox(Mailbox mailbox) {
         setCharge(mailbox, 0);
+        setStagedBytes(mailbox, 0);
         releaseValues(mailbox);
         lastValues = null;
     }

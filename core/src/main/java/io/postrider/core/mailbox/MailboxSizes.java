@@ -21,9 +21,11 @@ public final class MailboxSizes {
     public static final int TIMER_BYTES = 256;
 
     private static final int MAILBOX_BYTES = 720;
-    private static final int OUTBOX_BYTES = 256;
-    private static final int ROUTE_BYTES = 768;
-    private static final int DIAGNOSTICS_BYTES = 256;
+    public static final int OUTBOX_BYTES = 256;
+    public static final int ROUTE_BYTES = 768;
+    public static final int DIAGNOSTICS_BYTES = 256;
+    public static final int HAND_OVER_BYTES = 128;
+    private static final int PENDING_MOVE_BYTES = 192;
 
     private MailboxSizes() {}
 
@@ -37,6 +39,8 @@ public final class MailboxSizes {
                 + mailbox.channels.getHeapBytes()
                 + mailbox.requests.getHeapBytes()
                 + mailbox.getStagedBytes()
+                + (long) HAND_OVER_BYTES * mailbox.getHandOvers().size()
+                + (long) PENDING_MOVE_BYTES * mailbox.moves.size()
                 + (mailbox.history == null ? 0 : mailbox.history.getHeapBytes());
         for (Subscription subscription : mailbox.subscriptions) {
             byteCount += measureSubscription(subscription.webhook());

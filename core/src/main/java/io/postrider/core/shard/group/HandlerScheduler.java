@@ -19,7 +19,9 @@ import io.postrider.core.shard.timer.TimerDriver;
 import io.postrider.core.shard.timer.state.TimerChange;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.cluster.StageLatency.Stage;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Uncertainty;
 import java.util.Arrays;
@@ -284,11 +286,15 @@ public final class HandlerScheduler {
                 lanePolicy.recordFailure(group, lane);
                 completePreview(group, List.of());
             }
-            case TaskResult.Committed committed
-            when !admitBriefcase(group, task, committed.briefcase()) -> rollBack(group);
             case TaskResult.Committed committed -> {
-                List<Effect> effects =
-                        completeRuns(lane, group, task, committed.completedCount(), committed.effects(), nowMs);
+                List<Effect> effects = completeRuns(
+                        lane,
+                        group,
+                        task,
+                        committed.completedCount(),
+                        committed.briefcase(),
+                        committed.effects(),
+                        nowMs);
                 if (effects != null) {
                     proposeCommit(
                             group,
@@ -336,11 +342,6 @@ public final class HandlerScheduler {
         return mayWait ? Lane.Priority.WAITING : Lane.Priority.CONTINUING;
     }
 
-    /** A detach is exempt, because its briefcase is about to leave. */
-    private boolean admitBriefcase(Group group, WorkBatch.Task task, @Nullable BriefcaseChange change) {
-        return change == null || task.handler == Handler.DETACH || leadership.heapPauses.admitBriefcase(group, change);
-    }
-
     private void completePreview(Group group, List<Effect> effects) {
         rollBack(group);
         group.awaitsDetachPreview = false;
@@ -353,14 +354,20 @@ public final class HandlerScheduler {
     }
 
     private void deferCommit(Lane lane, Group group, WorkBatch.Task task, List<Effect> timerEffects, long nowMs) {
-        if (completeRuns(lane, group, task, task.runCount, timerEffects, nowMs) != null) {
+        if (completeRuns(lane, group, task, task.runCount, null, timerEffects, nowMs) != null) {
             commitTimer.addGroup(group);
         }
     }
 
     /** Advances the group and its timers. Returns the other effects, or null if it has rolled the group back. */
     private @Nullable List<Effect> completeRuns(
-            Lane lane, Group group, WorkBatch.Task task, int runCount, List<Effect> effects, long nowMs) {
+            Lane lane,
+            Group group,
+            WorkBatch.Task task,
+            int runCount,
+            @Nullable BriefcaseChange briefcase,
+            List<Effect> effects,
+            long nowMs) {
         boolean isExpiration = task.handler == Handler.TIMER;
         List<Effect> otherEffects = List.of();
         int addedTimerCount = 0;
@@ -371,7 +378,7 @@ public final class HandlerScheduler {
                 || !(effects.isEmpty() || group.tryRepeatTimerEffect(effects, lane.batch, task))) {
             int previousTimerCount = group.getLiveTimerCount();
             TaskEffects applier = new TaskEffects(leadership, timers, group, lane.batch, task);
-            otherEffects = applier.applyEffects(runCount, effects, nowMs);
+            otherEffects = leadership.heapPauses.truncateLogLines(applier.applyEffects(runCount, effects, nowMs));
             hasCompletedTick = applier.hasCompletedTick();
             handlerRunCount -= applier.getPostponementCount();
             addedTimerCount = group.getLiveTimerCount() - previousTimerCount;
@@ -380,7 +387,8 @@ public final class HandlerScheduler {
             rollBack(group);
             return null;
         }
-        if (addedTimerCount > 0 && !admitTimers(lane, group, task, addedTimerCount)) {
+        if ((briefcase != null || !otherEffects.isEmpty() || addedTimerCount > 0)
+                && !admitRuns(lane, group, task, briefcase, otherEffects, addedTimerCount)) {
             return null;
         }
         if (isExpiration) {
@@ -399,15 +407,23 @@ public final class HandlerScheduler {
     }
 
     /** Returns false if it has rolled the group back. */
-    private boolean admitTimers(Lane lane, Group group, WorkBatch.Task task, int addedCount) {
-        String refusal = leadership.growth.checkTimerCount(group.getLiveTimerCount());
+    private boolean admitRuns(
+            Lane lane,
+            Group group,
+            WorkBatch.Task task,
+            @Nullable BriefcaseChange briefcase,
+            List<Effect> effects,
+            int addedTimerCount) {
+        String refusal = addedTimerCount > 0 ? leadership.growth.checkTimerCount(group.getLiveTimerCount()) : null;
         if (refusal != null) {
             handleFailure(lane, group, task, new TaskResult.Failed(0, task.runCount, refusal, ""));
-        } else if (leadership.heapPauses.admitTimers(group, addedCount)) {
+        } else if (leadership.heapPauses.admitRuns(group, task, briefcase, effects, addedTimerCount)) {
             return true;
         } else {
             rollBack(group);
-            leadership.state.heap.measureMailbox(group.mailbox);
+            if (addedTimerCount > 0) {
+                leadership.state.heap.measureMailbox(group.mailbox);
+            }
         }
         return false;
     }
@@ -454,7 +470,10 @@ public final class HandlerScheduler {
             } else if (leadership.growth.budget.getRefusalCount() != lane.batchStartRefusalCount) {
                 leadership.heapPauses.postponeFailure(group, failed.message());
             } else {
-                proposeFailure(group, task.handler, failed, isEncodingFailure);
+                TaskResult.Failed truncated = leadership.heapPauses.truncateFailure(failed);
+                if (leadership.heapPauses.admitFailure(group, truncated, measureFirstRecord(lane, task))) {
+                    proposeFailure(group, task.handler, truncated, isEncodingFailure);
+                }
             }
             leadership.counters.handlerFailures++;
         } else {
@@ -466,6 +485,12 @@ public final class HandlerScheduler {
         }
         lanePolicy.recordFailure(group, lane);
         rollBack(group);
+    }
+
+    private static int measureFirstRecord(Lane lane, WorkBatch.Task task) {
+        return task.handler == Handler.MESSAGE && task.runCount > 0
+                ? LittleEndian.getInt(lane.batch.records.getArray(), task.recordPosition + EventRecord.LENGTH)
+                : 0;
     }
 
     private static boolean awaitsReplacement(Group group, Handler failedHandler) {

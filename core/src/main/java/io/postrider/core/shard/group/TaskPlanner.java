@@ -74,7 +74,7 @@ final class TaskPlanner {
 
     void startBatch() {
         copiedMailbox = null;
-        outboxLimitBytes = growth.getOutboxLimitBytes();
+        outboxLimitBytes = growth.getOutputLimitBytes();
     }
 
     /** Returns null if the group has nothing to do, or must wait for a command that will schedule it again. */

@@ -38,7 +38,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +69,8 @@ public final class AppendServer {
     private final ArrayDeque<Batch> backlogBatches = new ArrayDeque<>();
 
     private long queuedBytes;
+
+    private record Run(long mailboxId, int channelId, int byteCount) {}
 
     private record Batch(
             Slice runs,
@@ -229,22 +231,18 @@ public final class AppendServer {
                 break;
             }
             addQueuedBytes(-batch.runs().length());
-            long maxBacklogCount = leadership.growth.budget.getMaxBacklogCount(isFromOutbox);
-
             if (leadership.log.isDiskFull()) {
                 proposeExcept(batch, _ -> Reason.DISK_FULL);
             } else if (moves.throttledMailboxIds.isEmpty()
                     && pauses.isEmpty()
-                    && !leadership.heapPauses.hasRefusingMailbox()
-                    && leadership.state.store.getRecordCount() <= maxBacklogCount
+                    && leadership.messages.isUnrestricted(batch.runs().length(), isFromOutbox)
                     && !hasMailbox(batch.runs(), this::hasDeparted)) {
                 proposeRuns(batch.runs(), batch, batch.responder());
             } else {
+                // The release limits decide whether a run would be staged.
+                scheduler.timers.stages.prepareRuns(batch.runs());
                 proposeExcept(
-                        batch,
-                        mailboxId -> batch.principal().role() != Role.NODE && pauses.isPaused(mailboxId)
-                                ? Reason.THROTTLED
-                                : findRefusalReason(mailboxId, maxBacklogCount));
+                        batch, run -> findRefusalReason(run, batch.principal().role() == Role.NODE));
             }
         }
         if (!outboxBatches.isEmpty() || !clientBatches.isEmpty()) {
@@ -308,15 +306,18 @@ public final class AppendServer {
         return leadership.state.findHint(mailboxId) != null && !leadership.state.reservations.containsKey(mailboxId);
     }
 
-    private @Nullable Reason findRefusalReason(long mailboxId, long maxBacklogCount) {
+    private @Nullable Reason findRefusalReason(Run run, boolean isFromOutbox) {
+        long mailboxId = run.mailboxId();
+        if (!isFromOutbox && pauses.isPaused(mailboxId)) {
+            return Reason.THROTTLED;
+        }
         if (hasDeparted(mailboxId)) {
             return Reason.NOT_HERE;
         }
         Mailbox mailbox = leadership.state.findMailbox(mailboxId);
         if (mailbox != null
                 && !mailbox.deleting
-                && (mailbox.inbox.getEventCount() > maxBacklogCount
-                        || leadership.heapPauses.refusesMessages(mailbox))) {
+                && !leadership.messages.admitMessages(mailbox, run.channelId(), run.byteCount(), isFromOutbox)) {
             reporter.onBacklogRefusal(mailbox);
             for (Group group : mailbox.groups) {
                 scheduler.requestCommit(group, mailbox.inbox.getNextOffset());
@@ -365,8 +366,8 @@ public final class AppendServer {
                 byteCount, batch.request().connectingShardIds().contains(move.destinationShardId)));
     }
 
-    /** Refuses the runs of the mailboxes for which {@code findReason} returns a reason, and proposes the others. */
-    private void proposeExcept(Batch batch, LongFunction<@Nullable Reason> findReason) {
+    /** Refuses the runs for which {@code findReason} returns a reason, and proposes the others. */
+    private void proposeExcept(Batch batch, Function<Run, @Nullable Reason> findReason) {
         byte[] array = batch.runs().array();
         int end = batch.runs().offset() + batch.runs().length();
         SplitBatch split = new SplitBatch(batch.responder());
@@ -374,7 +375,7 @@ public final class AppendServer {
             int runEnd = MessageRun.findEnd(array, position);
             long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
             int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
-            Reason reason = findReason.apply(mailboxId);
+            Reason reason = findReason.apply(new Run(mailboxId, channelId, runEnd - position));
             Mailbox mailbox = leadership.state.findMailbox(mailboxId);
             if (reason == null) {
                 split.addRun(ADMITTED_PART, runIndex, array, position, runEnd);

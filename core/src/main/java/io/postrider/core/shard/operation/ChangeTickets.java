@@ -145,8 +145,13 @@ final class ChangeTickets {
         }
     }
 
+    /** Must follow {@link #recordChange}. No transmission of {@code item} that its caller has sent so far can then be logged. */
+    void expireTicket(Item item) {
+        loggedMicros.mergeLong(hashSubject(item), decodeTime(item) + 1, Math::max);
+    }
+
     /** A handler's effect, whose session id is negative, is never abandoned. */
-    private static boolean needsTicket(Item item) {
+    static boolean needsTicket(Item item) {
         return item.operation instanceof Operation.Deduplicated
                 && item.request.requestId().sessionId() > 0;
     }

@@ -25,8 +25,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Checks the code, the heap and the controllers, and then logs each change or its refusal. The first copy of a request in
- * the log decides the result of all copies.
+ * Checks the code, the heap and the controllers, and then logs each change. The first copy of a request in the log decides the
+ * result of all copies. A client's refusal is not logged, because that would need heap: its ticket expires, so no copy can follow.
  */
 final class OperationAdmission {
     private static final int RESERVATION_CHECK_INTERVAL_MS = 10;
@@ -121,8 +121,15 @@ final class OperationAdmission {
                     // The controller of a mailbox that arrives before the entry applies would not have seen the item.
                     continue;
                 }
-                Failure failure =
-                        codeFailure != null ? codeFailure : leadership.growth.checkOperation(mailbox, operation);
+                Failure shortage = leadership.growth.reserveResult(mailbox, operation, item.request.requestId());
+                if (shortage != null && item.request.requestId().sessionId() < 0) {
+                    // A handler's effect waits, and is repeated with the same request id.
+                    item.finish(new Failure(ErrorCode.UNAVAILABLE, shortage.message(), true));
+                    continue;
+                }
+                Failure failure = codeFailure != null
+                        ? codeFailure
+                        : shortage != null ? shortage : leadership.growth.checkOperation(mailbox, operation);
                 if (failure != null && codeFailure == null && leadership.heap.isShortageUnconfirmed()) {
                     // The caller repeats an item without a verdict.
                     continue;
@@ -169,6 +176,9 @@ final class OperationAdmission {
             if (verdict instanceof Operation.Refuse refusal && !(item.operation instanceof Operation.Deduplicated)) {
                 // A channel that a late copy opens has no messages.
                 unloggedRefusals.put(item, refusal.failure());
+            } else if (verdict instanceof Operation.Refuse(Failure failure) && ChangeTickets.needsTicket(item)) {
+                tickets.expireTicket(item);
+                unloggedRefusals.put(item, failure);
             } else if (verdict instanceof Operation.Refuse(Failure failure)
                     && failure.equals(HandlerEngine.WORKER_UNAVAILABLE)
                     && item.request.requestId().sessionId() < 0) {

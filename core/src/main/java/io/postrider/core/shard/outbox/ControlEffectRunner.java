@@ -217,6 +217,9 @@ final class ControlEffectRunner {
                             && (failure.code() == ErrorCode.MOVE_ABORTED || failure.code() == ErrorCode.CANCELLED)
                             && nextId.sequence() % MAX_MOVE_ATTEMPTS != 0) {
                         attemptMove(move, targetId, nextId, slot, callback);
+                    } else if (isUndecided(result)) {
+                        slot.setStep(leadership.schedule(
+                                RETRY_DELAY_MS, () -> attemptMove(move, targetId, requestId, slot, callback)));
                     } else {
                         callback.accept(failure);
                     }
@@ -224,7 +227,11 @@ final class ControlEffectRunner {
         return slot;
     }
 
-    /** Repeats an operation whose code check or controllers could not run. */
+    private static boolean isUndecided(OperationResult result) {
+        return result instanceof Failure failure && failure.code() == ErrorCode.UNAVAILABLE && failure.pending();
+    }
+
+    /** Repeats an operation whose code check or controllers could not run, or whose result had no space. */
     private Cancellable executeUntilDecided(
             String target,
             long targetId,
@@ -238,9 +245,7 @@ final class ControlEffectRunner {
                 .execute(target, targetId, requestId, operation, new ClusterAccess.OperationCallback() {
                     @Override
                     public void onResult(long mailboxId, OperationResult result) {
-                        if (result instanceof Failure failure
-                                && failure.code() == ErrorCode.UNAVAILABLE
-                                && failure.pending()) {
+                        if (isUndecided(result)) {
                             slot.setStep(leadership.schedule(
                                     RETRY_DELAY_MS,
                                     () -> slot.setStep(

@@ -84,12 +84,16 @@ public final class OutboxDriver {
     /** Returns whether some of {@code effects} are sends within the shard, and admission would refuse or hold none of those. */
     public boolean mayDeliverLocally(Mailbox mailbox, List<Effect> effects) {
         boolean hasLocalSend = false;
+        long byteCount = 0;
         for (int index = 0; index < effects.size(); index++) {
-            Mailbox destination = leadership.state.findDestination(mailbox, effects.get(index));
-            if (destination != null) {
+            Route route = mailbox.outbox != null && effects.get(index) instanceof Effect.Send send
+                    ? mailbox.outbox.findRoute(send.mailbox())
+                    : null;
+            Mailbox destination = route == null ? null : leadership.state.findMailbox(route.destinationId);
+            if (route != null && destination != null) {
+                byteCount += OutboxEntry.measureEffect(effects.get(index));
                 if (!destination.moves.isEmpty()
-                        || leadership.heapPauses.refusesMessages(destination)
-                        || destination.inbox.getEventCount() > leadership.growth.budget.getMaxBacklogCount(true)) {
+                        || !leadership.messages.admitMessages(destination, route.channelId, byteCount, true)) {
                     return false;
                 }
                 hasLocalSend = true;

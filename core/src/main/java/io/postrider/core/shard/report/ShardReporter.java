@@ -182,9 +182,11 @@ public final class ShardReporter {
         for (Group group : pauses.getPausedGroups()) {
             problems.addProblem(Problem.Kind.HEAP_PAUSE, group.mailbox.name, "", () -> pauses.describePause(group));
         }
-        for (Mailbox mailbox : pauses.getRefusingMailboxes()) {
-            problems.addProblem(Problem.Kind.HEAP_PAUSE, mailbox.name, "", () -> pauses.describeRefusal(mailbox));
-        }
+        leadership
+                .messages
+                .listRefusingMailboxes()
+                .forEach(mailbox -> problems.addProblem(
+                        Problem.Kind.HEAP_PAUSE, mailbox.name, "", () -> leadership.messages.describeRefusal(mailbox)));
     }
 
     private boolean isUnhealthy(Mailbox mailbox) {

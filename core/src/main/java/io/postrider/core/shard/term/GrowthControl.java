@@ -9,9 +9,12 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.lifecycle.apply.DeletionRules;
+import io.postrider.core.shard.operation.state.RequestLog;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -38,6 +41,8 @@ public final class GrowthControl {
     private static final int MAX_TASKS_PER_OUTBOX = 256;
 
     private static final int PAUSE_CHECK_INTERVAL_MS = 1000;
+    /** However full the heap is, the calls that may end a shortage can use this part of a mailbox's size. */
+    private static final int MIN_RESULT_SPACE_DIVISOR = 8;
 
     public final HeapBudget budget;
 
@@ -50,6 +55,45 @@ public final class GrowthControl {
         this.leadership = leadership;
         budget = leadership.context.pages().getHeapBudget();
         pauseCheck = new DeferredTask(leadership, PAUSE_CHECK_INTERVAL_MS, this::checkPausedMailboxes);
+    }
+
+    /** Returns null unless the mailbox has no space for the result that it would keep, which even a logged refusal needs. */
+    public @Nullable Failure reserveResult(Mailbox mailbox, Operation operation, RequestId requestId) {
+        if (!(operation instanceof Operation.Deduplicated) || mailbox.requests.hasSession(requestId.sessionId())) {
+            return null;
+        }
+        long previousBytes = mailbox.requests.getEntryBytes();
+        boolean isEssential = requestId.sessionId() < 0 || mayEndShortage(mailbox, operation);
+        String reason = leadership.heap.reserveGrowth(
+                isEssential ? HeapLevel.ESSENTIAL : HeapLevel.GROWTH,
+                mailbox,
+                previousBytes + RequestLog.ENTRY_HEAP_BYTES,
+                RequestLog.ENTRY_HEAP_BYTES);
+        if (reason == null
+                || (isEssential && previousBytes <= mailbox.chargedHeapBytes / MIN_RESULT_SPACE_DIVISOR)
+                || (operation instanceof Operation.Delete delete
+                        && (delete.force() || (!mailbox.deleting && DeletionRules.findObstacle(mailbox) == null)))) {
+            return null;
+        }
+        return new Failure(
+                ErrorCode.LIMIT_EXCEEDED,
+                "mailbox '" + mailbox.name + "' keeps the results of " + mailbox.requests.getEntryCount()
+                        + " recent callers and has no space for another: " + reason);
+    }
+
+    private static boolean mayEndShortage(Mailbox mailbox, Operation operation) {
+        return switch (operation) {
+            case Operation.Delete _,
+                    Operation.DetachGroup _,
+                    Operation.DeleteSubscription _,
+                    Operation.DeleteDeadLetters _,
+                    Operation.ReplayDeadLetters _,
+                    Operation.ResumeGroup _,
+                    Operation.Move _ -> true;
+            case Operation.OpenSubscription open -> mailbox.findSubscription(open.name()) != null;
+            case Operation.SetRetention set -> set.retention() == null;
+            default -> false;
+        };
     }
 
     /** Returns null unless {@code operation} would add state for which there is no space. */
@@ -78,6 +122,14 @@ public final class GrowthControl {
                             ErrorCode.LIMIT_EXCEEDED,
                             "mailbox '" + mailbox.name + "' has " + count + " subscriptions; the limit is "
                                     + MAX_SUBSCRIPTION_COUNT);
+        }
+        if (operation instanceof Operation.HandOver) {
+            return reserveElement(mailbox, "hand-overs", mailbox.getHandOvers().size(), MailboxSizes.HAND_OVER_BYTES);
+        }
+        if (operation instanceof Operation.PromiseTime promise
+                && promise.kind() == Operation.PromiseTime.Kind.BLOCKED
+                && !leadership.messages.hasSpaceForTick(mailbox)) {
+            return new Failure(ErrorCode.BACKLOG_FULL, "the backlog of mailbox '" + mailbox.name + "' is full");
         }
         if (leadership.log.isReserveLow() && onlyAddsState(mailbox, operation)) {
             return new Failure(ErrorCode.DISK_FULL, "mailbox '" + mailbox.name + "' is on a node whose disk is full");
@@ -182,9 +234,10 @@ public final class GrowthControl {
                 && exceedsLimit(group, group.getOutboxBytes() + group.proposedEffectBytes);
     }
 
-    /** Returns the size above which the effects of one group pause it at present. */
-    public long getOutboxLimitBytes() {
-        return getLimitBytes(budget.getMaxOutboxBytes());
+    /** Returns the size of effects up to which neither the outboxes' quota nor a shortage pauses a group at present. */
+    public long getOutputLimitBytes() {
+        return getLimitBytes(
+                Math.min(budget.getMaxOutboxBytes(), leadership.heap.computeShareBytes(HeapLevel.ESSENTIAL, 0) / 2));
     }
 
     /**
@@ -282,7 +335,7 @@ public final class GrowthControl {
     }
 
     private boolean exceedsOutboxLimit(long byteCount) {
-        return byteCount > getLimitBytes(0) && byteCount > getOutboxLimitBytes();
+        return byteCount > getLimitBytes(0) && byteCount > getLimitBytes(budget.getMaxOutboxBytes());
     }
 
     /** Once a group has dead letters, each of its effects in the outbox may become one too. */
@@ -329,6 +382,8 @@ public final class GrowthControl {
     /** The rest of the mailbox does not count, so that a new sender or reader can reach a large one. */
     private @Nullable String reserveCollection(Mailbox mailbox, long totalBytes, long byteCount) {
         String reason = budget.checkCollectionSize(totalBytes);
-        return reason != null ? reason : leadership.heap.reserveGrowth(mailbox, totalBytes, byteCount);
+        return reason != null
+                ? reason
+                : leadership.heap.reserveGrowth(HeapLevel.GROWTH, mailbox, totalBytes, byteCount);
     }
 }

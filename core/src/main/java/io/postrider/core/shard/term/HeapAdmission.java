@@ -11,7 +11,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether the heaps of all replicas of a shard have space for more of its state. */
+/**
+ * Decides whether the heaps of all replicas of a shard have space for more of its state. Every proposal that can add state passes
+ * {@link #isWithinShare}: messages and ticks in {@link MessageAdmission}, the outcomes of runs in {@link HeapPauses}, and operations in
+ * {@link GrowthControl}.
+ */
 public final class HeapAdmission {
     /** After this time, an admitted creation has been installed or has failed. */
     private static final int RESERVATION_MS = 5000;
@@ -46,7 +50,7 @@ public final class HeapAdmission {
         lastTickShardBytes = getShardBytes();
         maxUnrestrictedShardBytes = Long.MAX_VALUE;
         for (HeapUsage usage : usages) {
-            long freeBytes = HeapLevel.MESSAGES.computeLimitBytes(usage.maxBytes()) - usage.usedBytes();
+            long freeBytes = HeapLevel.AVOIDABLE.computeLimitBytes(usage.maxBytes()) - usage.usedBytes();
             maxUnrestrictedShardBytes = Math.min(maxUnrestrictedShardBytes, reportedShardBytes + freeBytes);
         }
     }
@@ -54,7 +58,7 @@ public final class HeapAdmission {
     /** Returns whether every replica stays below all levels with {@code byteCount} more bytes. */
     public boolean isUnrestricted(long byteCount) {
         return getShardBytes() + byteCount <= maxUnrestrictedShardBytes
-                && byteCount <= budget.getFreeBytes(HeapLevel.MESSAGES);
+                && byteCount <= budget.getFreeBytes(HeapLevel.AVOIDABLE);
     }
 
     /** Returns whether a follower is above a level only if its report lacks the shard's latest growth. The next reports decide. */
@@ -120,12 +124,12 @@ public final class HeapAdmission {
      *
      * @param totalBytes the new size of what grows, of which the largest are refused first
      */
-    public @Nullable String reserveGrowth(Mailbox mailbox, long totalBytes, long byteCount) {
+    public @Nullable String reserveGrowth(HeapLevel level, Mailbox mailbox, long totalBytes, long byteCount) {
         if (byteCount <= 0) {
             return null;
         }
-        if (!isWithinShare(HeapLevel.GROWTH, totalBytes, byteCount)) {
-            return describeShortage(HeapLevel.GROWTH, totalBytes, byteCount);
+        if (!isWithinShare(level, totalBytes, byteCount)) {
+            return describeShortage(level, totalBytes, byteCount);
         }
         leadership.state.heap.chargeInAdvance(mailbox, byteCount);
         return null;
@@ -133,9 +137,20 @@ public final class HeapAdmission {
 
     /** Returns whether a mailbox may have {@code mailboxBytes} once the shard has grown by {@code growthBytes}. */
     boolean isWithinShare(HeapLevel level, long mailboxBytes, long growthBytes) {
-        return isUnrestricted(growthBytes)
-                || (mailboxBytes <= level.computeShareBytes(addBytes(budget.getUsage(), growthBytes))
-                        && findRefusingFollower(level, mailboxBytes, growthBytes) == null);
+        return mailboxBytes <= computeShareBytes(level, growthBytes);
+    }
+
+    /** Returns the size that every replica permits one mailbox once the shard has grown by {@code growthBytes}. */
+    long computeShareBytes(HeapLevel level, long growthBytes) {
+        if (isUnrestricted(growthBytes)) {
+            return Long.MAX_VALUE;
+        }
+        long shareBytes = level.computeShareBytes(addBytes(budget.getUsage(), growthBytes));
+        for (HeapUsage usage : followerUsages) {
+            shareBytes =
+                    Math.min(shareBytes, level.computeShareBytes(addBytes(usage, getUnreportedBytes() + growthBytes)));
+        }
+        return shareBytes;
     }
 
     /** Returns the reason for a false result of {@link #isWithinShare}. */

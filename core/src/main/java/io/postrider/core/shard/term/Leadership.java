@@ -39,6 +39,7 @@ public final class Leadership {
     public final RateTracker rates;
     public final HeapAdmission heap;
     public final HeapPauses heapPauses;
+    public final MessageAdmission messages;
     public final ShardClock clock;
 
     public final EntryBuffer entries;
@@ -74,6 +75,7 @@ public final class Leadership {
         growth = new GrowthControl(this);
         heap = new HeapAdmission(this);
         heapPauses = new HeapPauses(this);
+        messages = new MessageAdmission(this);
         entries = new EntryBuffer(this);
         pendingCommits = new PendingCommits(entries, growth.budget);
         codes = new CodeServer(context, log, state.codes, change -> propose(new Command.ChangeCodes(change)));

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.operation.state;
 
+import io.postrider.core.heap.ProcessHeap;
 import io.postrider.core.shard.group.state.Briefcase;
 import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.ErrorCode;
@@ -20,12 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The last control operation of each session, with its result, so that a retry has no second effect. */
 public final class RequestLog {
-    private static final int CLIENT_RETENTION_MINUTES = 15;
+    public static final int ENTRY_HEAP_BYTES = 128;
 
-    private static final int ENTRY_HEAP_BYTES = 128;
+    private static final int CLIENT_RETENTION_MINUTES = 15;
+    private static final int FAILURE_HEAP_BYTES = 48;
 
     /** The result of {@link #measureBriefcases}, or -1 if an entry with a briefcase has changed. */
     private long cachedBriefcaseBytes;
+
+    private long failureBytes;
 
     /** Null while empty, which it is for most mailboxes. */
     private @Nullable Map<Long, Entry> entries;
@@ -84,7 +88,8 @@ public final class RequestLog {
         if (entries == null) {
             entries = new TreeMap<>();
         }
-        entries.put(entry.requestId().sessionId(), entry);
+        failureBytes += measureFailure(entry)
+                - measureFailure(entries.put(entry.requestId().sessionId(), entry));
         if (cachedBriefcaseBytes != 0 || entry.result() instanceof OperationResult.Detached) {
             cachedBriefcaseBytes = -1;
         }
@@ -111,7 +116,23 @@ public final class RequestLog {
         if (cachedBriefcaseBytes < 0) {
             cachedBriefcaseBytes = measureBriefcases();
         }
-        return (long) ENTRY_HEAP_BYTES * getEntryCount() + cachedBriefcaseBytes;
+        return getEntryBytes() + cachedBriefcaseBytes;
+    }
+
+    /** Returns {@link #getHeapBytes} without the briefcases. */
+    public long getEntryBytes() {
+        return (long) ENTRY_HEAP_BYTES * getEntryCount() + failureBytes;
+    }
+
+    private static long measureFailure(@Nullable Entry entry) {
+        return entry != null && entry.result() instanceof Failure failure
+                ? ProcessHeap.measureArray(failure.message().length()) + FAILURE_HEAP_BYTES
+                : 0;
+    }
+
+    /** Returns whether a further request of the session would replace an entry. */
+    public boolean hasSession(long sessionId) {
+        return entries != null && entries.containsKey(sessionId);
     }
 
     /** Returns the size of the briefcases in the results. */
@@ -149,6 +170,11 @@ public final class RequestLog {
         entries.values()
                 .removeIf(entry -> entry.ageMinutes() > CLIENT_RETENTION_MINUTES
                         && (entry.requestId().sessionId() > 0 || entry.ageMinutes() > outboxRetentionMinutes));
+        failureBytes = failureBytes == 0
+                ? 0
+                : entries.values().stream()
+                        .mapToLong(RequestLog::measureFailure)
+                        .sum();
         entries = entries.isEmpty() ? null : entries;
         cachedBriefcaseBytes = cachedBriefcaseBytes == 0 ? 0 : -1;
     }

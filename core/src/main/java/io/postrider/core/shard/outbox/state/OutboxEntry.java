@@ -20,6 +20,10 @@ public record OutboxEntry(long sendIndex, long causeOffset, String group, Effect
     }
 
     public EffectTarget getTarget() {
+        return getTarget(effect);
+    }
+
+    public static EffectTarget getTarget(Effect effect) {
         return switch (effect) {
             case Effect.Send send -> new EffectTarget("send", send.mailbox());
             case Effect.MoveMailbox move -> new EffectTarget("moveMailbox", move.mailbox());

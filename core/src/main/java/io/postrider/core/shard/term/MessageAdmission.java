@@ -1,0 +1,168 @@
+package io.postrider.core.shard.term;
+
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.heap.HeapLevel;
+import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.mailbox.MailboxSizes;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.timer.apply.StageApplier;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Admits the events of a mailbox against the heap, which holds a reference to each, the staged messages, and the timers that they set. */
+public final class MessageAdmission {
+    private static final int CHECK_INTERVAL_MS = 1000;
+    /** Exceeds the retry delay of a refused sender. */
+    private static final int REFUSAL_EXPIRY_MS = 5000;
+    /** A full backlog takes this many ticks after its last message, so that a watchdog still expires. */
+    private static final int MAX_TRAILING_TICK_COUNT = 16;
+
+    private final Leadership leadership;
+    private final HeapAdmission heap;
+    private final HeapBudget budget;
+    private final DeferredTask check;
+    private final Map<Mailbox, TimerRefusal> timerRefusals = new LinkedHashMap<>();
+    private final Map<Mailbox, StageRefusal> stageRefusals = new LinkedHashMap<>();
+
+    /** The size and the time at which the timers of a mailbox made it refuse messages. */
+    private record TimerRefusal(long byteCount, long startMs) {}
+
+    /** {@code startMs} is the first refusal since the mailbox's release limit became {@code releaseLimitMs}. */
+    private record StageRefusal(long releaseLimitMs, long startMs, long lastMs) {}
+
+    MessageAdmission(Leadership leadership) {
+        this.leadership = leadership;
+        heap = leadership.heap;
+        budget = leadership.growth.budget;
+        check = new DeferredTask(leadership, CHECK_INTERVAL_MS, this::removeEndedRefusals);
+    }
+
+    /** Returns whether {@link #admitMessages} would admit {@code byteCount} bytes for any mailbox. */
+    public boolean isUnrestricted(int byteCount, boolean isFromOutbox) {
+        return timerRefusals.isEmpty()
+                && leadership.state.store.getRecordCount() <= budget.getMaxBacklogCount(isFromOutbox)
+                && heap.isUnrestricted(byteCount);
+    }
+
+    /** Returns false if the leader must refuse messages of {@code byteCount} bytes on a channel of {@code mailbox}. */
+    public boolean admitMessages(Mailbox mailbox, int channelId, long byteCount, boolean isFromOutbox) {
+        if (isBacklogFull(mailbox, isFromOutbox) || (!timerRefusals.isEmpty() && timerRefusals.containsKey(mailbox))) {
+            return false;
+        }
+        if (!mailbox.isMerging() || hasStageSpace(mailbox, channelId, byteCount)) {
+            return true;
+        }
+        long nowMs = leadership.getMonotonicMs();
+        StageRefusal previous = findStageRefusal(mailbox);
+        stageRefusals.put(
+                mailbox,
+                new StageRefusal(mailbox.releaseLimitMs, previous == null ? nowMs : previous.startMs(), nowMs));
+        check.request();
+        return false;
+    }
+
+    /** Returns false if a tick, or another event that is no message, must wait until the backlog has drained. */
+    public boolean hasSpaceForTick(Mailbox mailbox) {
+        Inbox inbox = mailbox.inbox;
+        return inbox.getNextOffset() - Math.max(inbox.getFirstOffset(), mailbox.messageEndOffset)
+                        < MAX_TRAILING_TICK_COUNT
+                || !(isBacklogFull(mailbox, false)
+                        || inbox.getByteCount()
+                                >= leadership.context.getLimits().maxBacklogBytes());
+    }
+
+    /** Returns whether the mailbox has long refused messages for the sake of staged messages or timers, which in turn wait for an input. */
+    public boolean isRefusalOverdue(Mailbox mailbox) {
+        return isStageRefusalOverdue(mailbox) || isTimerRefusalOverdue(mailbox);
+    }
+
+    /** Returns whether the mailbox has long refused messages that it would stage, and has released none meanwhile. */
+    public boolean isStageRefusalOverdue(Mailbox mailbox) {
+        StageRefusal refusal = findStageRefusal(mailbox);
+        return refusal != null && isOverdue(refusal.startMs());
+    }
+
+    /** Returns the mailboxes that refuse messages for a reason other than their backlog. */
+    public Stream<Mailbox> listRefusingMailboxes() {
+        return Stream.concat(timerRefusals.keySet().stream(), stageRefusals.keySet().stream())
+                .distinct();
+    }
+
+    public String describeRefusal(Mailbox mailbox) {
+        return timerRefusals.containsKey(mailbox)
+                ? "its timers grow, so it refuses messages: "
+                        + heap.describeShortage(HeapLevel.MESSAGES, mailbox.chargedHeapBytes, 0)
+                : "its messages wait for an input that is behind, so it refuses more: "
+                        + heap.describeShortage(getStageLevel(), mailbox.getStagedBytes(), 0);
+    }
+
+    /** Messages stop before the handlers do, so that the timers can still expire. */
+    void recordTimerGrowth(Mailbox mailbox, long growthBytes) {
+        if (!heap.isWithinShare(HeapLevel.MESSAGES, mailbox.chargedHeapBytes + growthBytes, growthBytes)) {
+            timerRefusals.putIfAbsent(mailbox, new TimerRefusal(mailbox.chargedHeapBytes, leadership.getMonotonicMs()));
+            check.request();
+        }
+    }
+
+    private boolean isBacklogFull(Mailbox mailbox, boolean isFromOutbox) {
+        long eventCount = mailbox.inbox.getEventCount();
+        return eventCount > HeapBudget.MIN_BACKLOG_COUNT
+                && (eventCount > budget.getMaxBacklogCount(isFromOutbox)
+                        || !heap.isWithinShare(HeapLevel.ESSENTIAL, HeapBudget.EVENT_BYTES * eventCount, 0));
+    }
+
+    private boolean hasStageSpace(Mailbox mailbox, int channelId, long byteCount) {
+        Channel channel = mailbox.stage == null ? null : mailbox.channels.findById(channelId);
+        if (channel != null && StageApplier.hasStagedEvent(mailbox, channel)) {
+            return heap.isWithinShare(getStageLevel(), mailbox.getStagedBytes() + byteCount, byteCount);
+        }
+        boolean mayStage = mailbox.stage != null
+                || mailbox.getExpectedLimitMs() < leadership.clock.getNowMs() + mailbox.clockOffsetMs;
+        // This may be the awaited input, so the stage does not count.
+        return !mayStage || heap.isWithinShare(HeapLevel.ESSENTIAL, byteCount, byteCount);
+    }
+
+    /** A node that other state fills must still sort some messages. */
+    private HeapLevel getStageLevel() {
+        return leadership.state.heap.getStagedBytes() < budget.getMinStageBytes()
+                ? HeapLevel.GROWTH
+                : HeapLevel.AVOIDABLE;
+    }
+
+    private @Nullable StageRefusal findStageRefusal(Mailbox mailbox) {
+        StageRefusal refusal = stageRefusals.isEmpty() ? null : stageRefusals.get(mailbox);
+        return refusal != null && refusal.releaseLimitMs() == mailbox.releaseLimitMs ? refusal : null;
+    }
+
+    private boolean isTimerRefusalOverdue(Mailbox mailbox) {
+        TimerRefusal refusal = timerRefusals.isEmpty() ? null : timerRefusals.get(mailbox);
+        if (refusal == null || !isOverdue(refusal.startMs())) {
+            return false;
+        }
+        long timerCount = Arrays.stream(mailbox.groups)
+                .mapToLong(Group::getLiveTimerCount)
+                .sum();
+        return 2 * timerCount * MailboxSizes.TIMER_BYTES > mailbox.chargedHeapBytes;
+    }
+
+    private boolean isOverdue(long startMs) {
+        return leadership.getMonotonicMs() - startMs
+                >= leadership.context.settings().time().stallTimeoutMs();
+    }
+
+    private void removeEndedRefusals() {
+        timerRefusals.entrySet().removeIf(entry -> {
+            long byteCount = entry.getKey().chargedHeapBytes;
+            return byteCount < entry.getValue().byteCount() || heap.isWithinShare(HeapLevel.MESSAGES, byteCount, 0);
+        });
+        stageRefusals.values().removeIf(refusal -> leadership.getMonotonicMs() - refusal.lastMs() > REFUSAL_EXPIRY_MS);
+        if (!timerRefusals.isEmpty() || !stageRefusals.isEmpty()) {
+            check.request();
+        }
+    }
+}
