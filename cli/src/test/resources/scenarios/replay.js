@@ -42,10 +42,12 @@ assertEqual(
   effects.map(({ type, mailbox, body, offset }) => [type, mailbox, body, offset]),
   messages.slice(0, 3).map(({ body, offset }) => ['send', params.output, body, offset]),
 );
+// A slow call blocks this sender, and the postponement before its next message takes an offset too.
+const liveOffset = messages[2].offset + 1;
 assertEqual(listGroups('replay/attach').forwarder.replay, {
   fromOffset: 0,
-  nextOffset: 4,
-  liveOffset: 4,
+  nextOffset: liveOffset,
+  liveOffset,
   finished: true,
   gaps: [],
   error: null,
@@ -69,7 +71,8 @@ assertEqual(
 params = { output: 'replay/replace/output' };
 createRig('replay/replace', [{ group: forwarder, params }]);
 replaceGroup('replay/replace', forwarder, { from: 'start', params: { ...params, badBody: 2 } });
-assertThrows(() => waitUntilHandled('replay/replace'), 'GROUP_SUSPENDED', /offset 1: .*bad reading/);
+const badOffset = readMessages('replay/replace').messages[1].offset;
+assertThrows(() => waitUntilHandled('replay/replace'), 'GROUP_SUSPENDED', new RegExp(`offset ${badOffset}: .*bad reading`));
 sendMessage('replay/replace', 4);
 waitUntil(() => readRecorded(params.output).length === 4);
 assertEqual(getBriefcase('replay/replace', forwarder), [1, 2, 3, 4]);
@@ -116,7 +119,9 @@ sendAll('replay/late', [1, 2]);
 setRetention('replay/late', retention);
 sendAll('replay/late', [3]);
 assertThrows(() => attachGroup('replay/late', forwarder, { from: 'start' }), 'MISSED_MESSAGES', /offsets 0 to 1 /);
-assertThrows(() => attachGroup('replay/late', forwarder, { from: { offset: 4 } }), 'INVALID_ARGUMENT', /is 3/);
+const endOffset = readMessages('replay/late').messages.at(-1).offset + 1;
+const attachAfterEnd = () => attachGroup('replay/late', forwarder, { from: { offset: endOffset + 1 } });
+assertThrows(attachAfterEnd, 'INVALID_ARGUMENT', new RegExp(`is ${endOffset}`));
 assertEqual(attachGroup('replay/late', forwarder, { from: 'start', force: true }), { 'replay/late': 2 });
 assertEqual(getBriefcase('replay/late', forwarder), [3]);
 assertEqual(listGroups('replay/late').forwarder.replay.gaps, [{ fromOffset: 0, beforeOffset: 2, reason: 'notRetained' }]);
