@@ -52,6 +52,7 @@ public final class HeapBudget {
     private final AtomicLong oversizedMovingBytes = new AtomicLong();
     private final AtomicLong refusalCount = new AtomicLong();
     private final AtomicLong requestBytes = new AtomicLong();
+    private final AtomicLong scanBytes = new AtomicLong();
     private final AtomicLong stateBytes = new AtomicLong();
     private final long maxHeapBytes;
     private final LongSupplier otherBytesSupplier;
@@ -132,6 +133,7 @@ public final class HeapBudget {
     private long getFreeTransientBytes() {
         return getFreeBytes(HeapLevel.TRANSIENT)
                 - requestBytes.get()
+                - scanBytes.get()
                 - queuedAppends.getUsedBytes()
                 - ordinaryResponseBytes.get()
                 - bulkResponseBytes.get();
@@ -246,6 +248,20 @@ public final class HeapBudget {
 
     private AtomicLong getResponseCounter(long byteCount) {
         return byteCount <= MAX_ORDINARY_RESPONSE_BYTES ? ordinaryResponseBytes : bulkResponseBytes;
+    }
+
+    /** Returns false if a replay's scan of the history must wait for others. */
+    public synchronized boolean tryReserveScan(long byteCount) {
+        long usedBytes = scanBytes.get();
+        if (usedBytes > 0 && (usedBytes + byteCount > maxHeapBytes / 16 || !hasTransientSpace(byteCount))) {
+            return false;
+        }
+        scanBytes.addAndGet(byteCount);
+        return true;
+    }
+
+    public void releaseScan(long byteCount) {
+        scanBytes.addAndGet(-byteCount);
     }
 
     /** Returns false if the move must wait, because a node may hold both the source's and the destination's copy. */

@@ -8,8 +8,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Selects the events of many mailboxes in one archive, which decompresses each block once for all of them. */
-public record BulkScan(List<Range> ranges) {
+/**
+ * Selects the events of many mailboxes in one archive, which decompresses each block once for all of them.
+ *
+ * @param maxBytes the size of all runs at which the scan ends, and defers its unfinished ranges
+ */
+public record BulkScan(List<Range> ranges, long maxBytes) {
     /**
      * The events of one mailbox. The ranges of a scan are in the order of their mailbox ids.
      *
@@ -29,9 +33,14 @@ public record BulkScan(List<Range> ranges) {
         }
     }
 
-    /** The runs may overlap. {@code isUncertain} means that a replica which did not answer may have more. */
-    public record Result(List<Run> runs, boolean isUncertain) {
-        public static final Result UNREACHABLE = new Result(List.of(), true);
+    /**
+     * The runs may overlap.
+     *
+     * @param isUncertain whether a replica which did not answer may have more
+     * @param deferredIndexes the ranges whose search has ended at the {@code maxBytes} of the scan, so that their missing events are no gap
+     */
+    public record Result(List<Run> runs, boolean isUncertain, List<Integer> deferredIndexes) {
+        public static final Result UNREACHABLE = new Result(List.of(), true, List.of());
     }
 
     /** Returns the indexes of the ranges that {@code runs} do not cover. */
@@ -47,15 +56,17 @@ public record BulkScan(List<Range> ranges) {
                 .toList();
     }
 
-    /** Gives each range an equal part of {@code maxBytes}, and at least one run. */
-    public BulkScan limitBytes(int maxBytes) {
-        return new BulkScan(ranges.stream()
-                .map(range -> new Range(
-                        range.mailboxId,
-                        range.offsets,
-                        range.minMs,
-                        range.maxMs,
-                        Math.clamp(maxBytes / ranges.size(), 1, range.maxBytes)))
-                .toList());
+    /** Gives each range an equal part of {@code sharedBytes}, and at least one run. */
+    public BulkScan limitRanges(int sharedBytes) {
+        return new BulkScan(
+                ranges.stream()
+                        .map(range -> new Range(
+                                range.mailboxId,
+                                range.offsets,
+                                range.minMs,
+                                range.maxMs,
+                                Math.clamp(sharedBytes / ranges.size(), 1, range.maxBytes)))
+                        .toList(),
+                maxBytes);
     }
 }

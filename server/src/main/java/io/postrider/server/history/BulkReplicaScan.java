@@ -39,6 +39,9 @@ final class BulkReplicaScan {
 
     private long stepBlockCount;
 
+    /** What is left of the scan's {@code maxBytes}. */
+    private long freeBytes;
+
     /** Joins the runs of one range. A mailbox's offsets grow from file to file. */
     private final class Collector {
         final int rangeIndex;
@@ -56,6 +59,10 @@ final class BulkReplicaScan {
         }
 
         boolean isFinished() {
+            return isComplete() || freeBytes <= 0;
+        }
+
+        boolean isComplete() {
             return nextOffset >= range.offsets().beforeOffset() || byteCount >= range.maxBytes();
         }
 
@@ -77,6 +84,7 @@ final class BulkReplicaScan {
             }
             records.writeRaw(added.array(), added.offset(), added.length());
             byteCount += added.length();
+            freeBytes -= added.length();
             nextOffset = endOffset;
         }
 
@@ -90,14 +98,14 @@ final class BulkReplicaScan {
 
     BulkReplicaScan(FileSet fileSet, BulkScan scan) {
         this.fileSet = fileSet;
+        freeBytes = scan.maxBytes();
         scan.ranges().forEach(range -> collectors.add(new Collector(collectors.size(), range)));
         minMs = scan.ranges().stream().mapToLong(BulkScan.Range::minMs).min().orElse(0);
         maxMs = scan.ranges().stream().mapToLong(BulkScan.Range::maxMs).max().orElse(0);
     }
 
-    /** Reads whole files until it has decompressed {@code maxBlockCount} blocks. Returns the runs after the last one and {@code buffer}, and otherwise null. */
-    @Nullable
-    List<BulkScan.Run> runStep(EventBuffer.View buffer, long maxBlockCount) throws IOException {
+    /** Reads whole files until it has decompressed {@code maxBlockCount} blocks. Returns the result after the last one and {@code buffer}, and otherwise null. */
+    BulkScan.@Nullable Result runStep(EventBuffer.View buffer, long maxBlockCount) throws IOException {
         stepBlockCount = 0;
         for (HistoryFile file : fileSet.streamAllFiles()
                 .filter(file -> file.maxMs() >= minMs && file.minMs() <= maxMs && !visitedNames.contains(file.name()))
@@ -116,14 +124,20 @@ final class BulkReplicaScan {
                         .add(collector));
         if (!collectorsById.isEmpty()) {
             buffer.visitMailboxes(
-                    collectorsById.keySet(),
+                    id -> freeBytes > 0 && collectorsById.containsKey(id),
                     run -> collectorsById
                             .get(run.mailboxId())
                             .forEach(
                                     collector -> collector.addRun(run.firstOffset(), run.eventCount(), run.records())));
         }
         collectors.forEach(Collector::finishRun);
-        return runs;
+        return new BulkScan.Result(
+                runs,
+                false,
+                collectors.stream()
+                        .filter(collector -> freeBytes <= 0 && !collector.isComplete())
+                        .map(collector -> collector.rangeIndex)
+                        .toList());
     }
 
     /** Returns false if the file is damaged. Its good blocks are then read under its new name. */

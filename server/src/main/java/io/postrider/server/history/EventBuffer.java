@@ -5,12 +5,12 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.OffsetRange;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -70,10 +70,10 @@ final class EventBuffer {
             }
         }
 
-        /** Visits all runs of the mailboxes with {@code ids}, in the order of their release. */
-        void visitMailboxes(LongSet ids, Consumer<HistoryFileReader.Run> visitor) {
+        /** Visits all runs of the mailboxes whose ids {@code isSelected} accepts, in the order of their release. */
+        void visitMailboxes(LongPredicate isSelected, Consumer<HistoryFileReader.Run> visitor) {
             for (int index = 0; index < runCount; index++) {
-                if (ids.contains(mailboxIds[index])) {
+                if (isSelected.test(mailboxIds[index])) {
                     ByteWriter writer = new ByteWriter(0);
                     copyRecords(locations[index], writer);
                     Slice records = writer.toSlice();

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -154,27 +155,30 @@ public final class HistoryReplica implements HistoryArchive {
                 callback.accept(local);
                 return;
             }
-            List<Integer> indexes = scan.listIncompleteRanges(local.runs());
+            List<Integer> indexes = new ArrayList<>(scan.listIncompleteRanges(local.runs()));
+            indexes.removeAll(Set.copyOf(local.deferredIndexes()));
             if (indexes.isEmpty()) {
                 callback.accept(local);
                 return;
             }
             BulkScan rest = new BulkScan(
-                            indexes.stream().map(scan.ranges()::get).toList())
-                    .limitBytes(volume.settings.stepBytes());
+                            indexes.stream().map(scan.ranges()::get).toList(), scan.maxBytes())
+                    .limitRanges(volume.settings.stepBytes());
             peers.callAll(new HistoryRequest.ScanReplicaInBulk(rest), PEER_SCAN_TIMEOUT_MS, responses -> {
                 List<BulkScan.Run> runs = new ArrayList<>(local.runs());
                 boolean isUncertain = local.isUncertain();
+                List<Integer> deferredIndexes = new ArrayList<>(local.deferredIndexes());
                 for (Response response : responses.values()) {
                     if (response instanceof DataResponse.BulkScanned(BulkScan.Result result)) {
                         result.runs()
                                 .forEach(run -> runs.add(
                                         new BulkScan.Run(indexes.get(run.rangeIndex()), run.offsets(), run.records())));
                         isUncertain |= result.isUncertain();
+                        result.deferredIndexes().forEach(index -> deferredIndexes.add(indexes.get(index)));
                     }
                     isUncertain |= response instanceof Failure;
                 }
-                callback.accept(new BulkScan.Result(runs, isUncertain));
+                callback.accept(new BulkScan.Result(runs, isUncertain, deferredIndexes));
             });
         });
     }
@@ -354,9 +358,7 @@ public final class HistoryReplica implements HistoryArchive {
         int maxBlockCount = SCAN_STEP_FACTOR * volume.settings.stepBytes() / volume.settings.blockBytes();
         volume.queue.submitQuery(
                 () -> Optional.ofNullable(scan.runStep(view, maxBlockCount)),
-                runs -> runs.ifPresentOrElse(
-                        found -> callback.accept(new BulkScan.Result(found, false)),
-                        () -> continueScan(scan, callback)),
+                result -> result.ifPresentOrElse(callback, () -> continueScan(scan, callback)),
                 exception -> {
                     LOGGER.warn("Cannot read history in {}: {}", fileSet.disk, exception.getMessage());
                     callback.accept(BulkScan.Result.UNREACHABLE);

@@ -504,7 +504,7 @@ public final class HandlerScheduler {
         if (group.isAtReleasedEvent()
                 && group.findEvents() instanceof ReplayWindow window
                 && group.executedOffset < window.getNextOffset()) {
-            byte[] record = window.readRecord(group.executedOffset);
+            byte[] record = ReplayedTasks.readDueRecord(leadership, group, window);
             leadership.propose(
                     new Command.RecordDueEvent(
                             new Command.ReplayPosition(group.mailbox.id, group.id, group.executedOffset), record),

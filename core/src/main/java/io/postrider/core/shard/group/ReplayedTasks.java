@@ -7,6 +7,7 @@ import io.postrider.core.shard.replay.state.Replay;
 import io.postrider.core.shard.replay.state.ReplayWindow;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.history.ReplayOptions;
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import java.util.Objects;
@@ -35,6 +36,15 @@ final class ReplayedTasks {
             return Long.MIN_VALUE;
         }
         return group.executedOffset < replay.liveOffset ? Long.MAX_VALUE : replay.liveTimeMs;
+    }
+
+    /** Returns the failed event for the log. A dead letter needs all of it, and is admitted as such. A suspension keeps all only in a nearly empty heap. */
+    static byte[] readDueRecord(Leadership leadership, Group group, ReplayWindow window) {
+        byte[] record = window.readRecord(group.executedOffset);
+        HeapUsage usage = leadership.growth.budget.getUsage();
+        return group.skipsFailingEvents() || usage.usedBytes() + record.length < usage.maxBytes() / 4
+                ? record
+                : Replay.limitDueRecord(record, leadership.state.getMailboxes().size());
     }
 
     /** Marks {@code task} if it is replayed. The attach handler runs at the time of the first event. */

@@ -1,7 +1,9 @@
 package io.postrider.core.shard.history;
 
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.history.state.RetainedHistory;
+import io.postrider.core.shard.history.state.ShardHistory;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.protocol.history.BulkScan;
 import io.postrider.protocol.history.Excerpt;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryServer {
     private static final int CHUNKS_PER_PAGE = 4;
     private static final int MAX_READ_COUNT = 32;
+    private static final int HEAP_RETRY_DELAY_MS = 5;
 
     /** Exceeds a failover, and the time for which the shard's leader waits for its peers. */
     private static final int SHARD_TIMEOUT_MS = 6000;
@@ -123,15 +127,7 @@ public final class HistoryServer {
 
     public void scanInBulk(int shardId, BulkScan scan, Consumer<BulkScan.Result> callback) {
         if (shardId == leadership.state.shardId) {
-            leadership
-                    .state
-                    .history
-                    .getArchive()
-                    .scanInBulk(
-                            scan,
-                            result -> leadership.execute(
-                                    () -> callback.accept(leadership.state.history.formerOwners.locateRuns(
-                                            result, leadership.context.node()))));
+            scanArchive(scan, callback);
             return;
         }
         callShard(
@@ -143,6 +139,27 @@ public final class HistoryServer {
                         response instanceof DataResponse.BulkScanned scanned
                                 ? scanned.result()
                                 : BulkScan.Result.UNREACHABLE));
+    }
+
+    /** Waits for space in the heap. The last run can exceed the scan's limit by one message, and growing buffers hold each run twice. */
+    private void scanArchive(BulkScan scan, Consumer<BulkScan.Result> callback) {
+        HeapBudget budget = leadership.growth.budget;
+        long byteCount = 2 * (scan.maxBytes() + leadership.context.getLimits().maxMessageBytes());
+        if (!budget.tryReserveScan(byteCount)) {
+            int delayMs = leadership.context.loop().getRandom().nextInt(1, 2 * HEAP_RETRY_DELAY_MS);
+            leadership.schedule(delayMs, () -> scanArchive(scan, callback));
+            return;
+        }
+        ShardHistory history = leadership.state.history;
+        history.getArchive().scanInBulk(scan, result -> {
+            // The shard's next scan must not take the space before those that wait.
+            leadership
+                    .context
+                    .loop()
+                    .schedule(HEAP_RETRY_DELAY_MS, TimeUnit.MILLISECONDS, () -> budget.releaseScan(byteCount));
+            leadership.execute(
+                    () -> callback.accept(history.formerOwners.locateRuns(result, leadership.context.node())));
+        });
     }
 
     static void callShard(

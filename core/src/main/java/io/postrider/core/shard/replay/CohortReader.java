@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -58,18 +59,21 @@ final class CohortReader {
         // Another shard answers in one frame.
         long maxBytes = shardId == leadership.state.shardId ? Long.MAX_VALUE : settings.windowBytes();
         List<WindowRead> reads = new ArrayList<>();
-        for (long byteCount = 0; !queue.isEmpty() && byteCount < maxBytes; ) {
+        long byteCount = 0;
+        while (!queue.isEmpty() && byteCount < maxBytes) {
             reads.add(queue.removeFirst());
-            byteCount += Objects.requireNonNull(reads.getLast().bytesByShardId.get(shardId));
+            byteCount += reads.getLast().getScanBytes(shardId);
         }
         reads.sort(Comparator.comparingLong(read -> read.group.mailbox.id));
         if (leadership.getMonotonicMs() < retryMsByShardId.getOrDefault(shardId, Long.MIN_VALUE)) {
             leadership.execute(() -> finishScan(shardId, reads, BulkScan.Result.UNREACHABLE));
             return;
         }
-        BulkScan scan = new BulkScan(reads.stream()
-                .map(read -> Objects.requireNonNull(read.rangesByShardId.get(shardId)))
-                .toList());
+        BulkScan scan = new BulkScan(
+                reads.stream()
+                        .map(read -> Objects.requireNonNull(read.rangesByShardId.get(shardId)))
+                        .toList(),
+                WindowRead.SIZE_MARGIN_FACTOR * byteCount);
         long startMs = leadership.getMonotonicMs();
         history.scanInBulk(shardId, scan, result -> {
             if (result.isUncertain() && result.runs().isEmpty()) {
@@ -83,8 +87,13 @@ final class CohortReader {
     private void finishScan(int shardId, List<WindowRead> reads, BulkScan.Result result) {
         Map<Integer, List<BulkScan.Run>> runsByIndex =
                 result.runs().stream().collect(Collectors.groupingBy(BulkScan.Run::rangeIndex));
+        Set<Integer> deferredIndexes = Set.copyOf(result.deferredIndexes());
         for (int index = 0; index < reads.size(); index++) {
-            if (reads.get(index).addRuns(runsByIndex.getOrDefault(index, List.of()), result.isUncertain())) {
+            if (reads.get(index)
+                    .addRuns(
+                            runsByIndex.getOrDefault(index, List.of()),
+                            result.isUncertain(),
+                            deferredIndexes.contains(index))) {
                 onRead.accept(reads.get(index));
             }
         }

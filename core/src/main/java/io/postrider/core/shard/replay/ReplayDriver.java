@@ -91,6 +91,9 @@ public final class ReplayDriver {
 
         long reservedBytes;
 
+        /** The least estimate of its next window. It doubles while scans defer that window, because its cohort was larger than estimated. */
+        long minReadBytes;
+
         /** When the last event of its previous window was accepted, or 0. Earlier files rarely have later events. */
         long minMs;
 
@@ -177,7 +180,7 @@ public final class ReplayDriver {
     /** Gaps and the last window are left to the ordinary path. */
     private void readAhead(Job job, long offset) {
         RetainedHistory.View view = createView(job);
-        WindowRead read = new WindowRead(job.group, offset, view, job.minMs, windowBytes);
+        WindowRead read = new WindowRead(job.group, offset, view, job.minMs, windowBytes, 0);
         if (!read.offsets.isEmpty() && !read.reachesInbox) {
             job.read = read;
             reader.startReads(List.of(read));
@@ -326,12 +329,16 @@ public final class ReplayDriver {
                             getPosition(job.group), new HistoryGap(offsets, HistoryGap.Reason.NOT_RETAINED)));
             return null;
         }
-        WindowRead read = new WindowRead(job.group, job.group.cursor, view, job.minMs, windowBytes);
-        long byteCount = Math.max(MIN_WINDOW_COST_BYTES, read.estimatedBytes);
-        reservedBytes += byteCount - job.reservedBytes;
-        job.reservedBytes = byteCount;
+        WindowRead read = new WindowRead(job.group, job.group.cursor, view, job.minMs, windowBytes, job.minReadBytes);
+        setReservedBytes(job, Math.max(job.minReadBytes, read.estimatedBytes));
         job.read = read;
         return read;
+    }
+
+    private void setReservedBytes(Job job, long windowByteCount) {
+        long byteCount = Math.max(MIN_WINDOW_COST_BYTES, windowByteCount);
+        reservedBytes += byteCount - job.reservedBytes;
+        job.reservedBytes = byteCount;
     }
 
     private void onRead(WindowRead read) {
@@ -355,6 +362,10 @@ public final class ReplayDriver {
         }
         ReplayWindow window = earlier == null ? new ReplayWindow(store, read.cursor) : earlier;
         runs.forEach(window::appendRun);
+        job.minReadBytes = 0;
+        if (earlier == null) {
+            setReservedBytes(job, window.getByteCount());
+        }
         job.minMs = window.readEvent(window.getNextOffset() - 1).acceptedAtMs();
         job.replay.unreachableGap = null;
         leadership.counters.replayedWindows++;
@@ -385,7 +396,11 @@ public final class ReplayDriver {
     /** Events are lost only if a search of all files finds none, and they are still retained. */
     private void handleMissingEvents(Job job, WindowRead read) {
         HistoryGap gap = read.findGap();
-        if (job.group.cursor != read.cursor
+        if (read.isDeferred()) {
+            job.minReadBytes = 2 * job.reservedBytes;
+            releaseWindow(job);
+            enqueueJob(job);
+        } else if (job.group.cursor != read.cursor
                 || job.minMs != 0
                 || read.cursor < createView(job).firstOffset()) {
             job.minMs = 0;
@@ -396,7 +411,8 @@ public final class ReplayDriver {
             postponeJob(job);
         } else if (!read.isProbe) {
             // The gap may extend beyond this window.
-            WindowRead probe = new WindowRead(job.group, read.cursor, createView(job), 0, WindowRead.PROBE);
+            WindowRead probe =
+                    new WindowRead(job.group, read.cursor, createView(job), 0, WindowRead.PROBE, job.reservedBytes);
             job.read = probe;
             reader.startReads(List.of(probe));
         } else {

@@ -12,12 +12,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The read of one group's next events, from the shards that have archived them. Its offsets are those of readers. */
 final class WindowRead {
     /** The {@code maxBytes} of a read that only asks each shard for its first run, in all the rest of the history. */
     static final int PROBE = Integer.MAX_VALUE;
+
+    /** The events of one part of a span can be larger than their mean. */
+    static final int SIZE_MARGIN_FACTOR = 2;
 
     final Group group;
 
@@ -26,6 +30,9 @@ final class WindowRead {
 
     final OffsetRange offsets;
     final long estimatedBytes;
+    /** The least size for which each scan must allow. */
+    final long minScanBytes;
+
     final boolean isProbe;
 
     /** Whether the read ends where the inbox begins. */
@@ -35,14 +42,16 @@ final class WindowRead {
     final Map<Integer, BulkScan.Range> rangesByShardId = new TreeMap<>();
 
     /** The expected size of each shard's answer. */
-    final Map<Integer, Long> bytesByShardId = new TreeMap<>();
+    private final Map<Integer, Long> bytesByShardId = new TreeMap<>();
 
     private final List<BulkScan.Run> runs = new ArrayList<>(1);
     private int pendingCount;
     private boolean isUncertain;
+    private boolean isDeferred;
 
     /** {@code cursor} must lie within {@code view}. No file is searched whose events were all accepted before {@code minMs}. */
-    WindowRead(Group group, long cursor, RetainedHistory.View view, long minMs, int maxBytes) {
+    WindowRead(Group group, long cursor, RetainedHistory.View view, long minMs, int maxBytes, long minScanBytes) {
+        this.minScanBytes = minScanBytes;
         this.group = group;
         this.cursor = cursor;
         isProbe = maxBytes == PROBE;
@@ -82,10 +91,20 @@ final class WindowRead {
     }
 
     /** Adds the answer of one shard, and returns whether it was the last. */
-    boolean addRuns(List<BulkScan.Run> added, boolean mayLackRuns) {
+    boolean addRuns(List<BulkScan.Run> added, boolean mayLackRuns, boolean wasDeferred) {
+        isDeferred |= wasDeferred;
         runs.addAll(added);
         isUncertain |= mayLackRuns;
         return --pendingCount == 0;
+    }
+
+    /** Returns whether a scan has reached its size limit before it had searched for all events of this read. */
+    boolean isDeferred() {
+        return isDeferred;
+    }
+
+    long getScanBytes(int shardId) {
+        return Math.max(minScanBytes, Objects.requireNonNull(bytesByShardId.get(shardId)));
     }
 
     /** Returns the records from the first offset up to the first one that no shard has supplied. */
@@ -130,7 +149,6 @@ final class WindowRead {
                                 range.beforeOffset()),
                         earlier == null ? minMs : Math.min(minMs, earlier.minMs()),
                         earlier == null ? maxMs : Math.max(maxMs, earlier.maxMs()),
-                        // The events of this part of a span can be larger than their mean.
-                        Math.clamp(2 * totalBytes, 1, Integer.MAX_VALUE)));
+                        Math.clamp(SIZE_MARGIN_FACTOR * totalBytes, 1, Integer.MAX_VALUE)));
     }
 }

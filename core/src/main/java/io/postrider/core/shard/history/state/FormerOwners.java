@@ -34,7 +34,7 @@ public final class FormerOwners {
     public BulkScan.Result locateRuns(BulkScan.Result result, NodeInfo currentOwner) {
         List<BulkScan.Run> located = new ArrayList<>(result.runs().size());
         result.runs().forEach(run -> splitRun(run, currentOwner, located));
-        return new BulkScan.Result(located, result.isUncertain());
+        return new BulkScan.Result(located, result.isUncertain(), result.deferredIndexes());
     }
 
     private void splitRun(BulkScan.Run run, NodeInfo currentOwner, List<BulkScan.Run> parts) {

@@ -25,7 +25,7 @@ public interface HistoryArchive {
 
         @Override
         public void scanInBulk(BulkScan scan, Consumer<BulkScan.Result> callback) {
-            callback.accept(new BulkScan.Result(List.of(), false));
+            callback.accept(new BulkScan.Result(List.of(), false, List.of()));
         }
     };
 

@@ -12,8 +12,10 @@ import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.timer.apply.TimerApplier;
 import io.postrider.core.state.LifecycleRules;
 import io.postrider.core.state.ShardState;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
@@ -332,9 +334,12 @@ public final class GroupLifecycle implements LifecycleRules {
         }
     }
 
+    /** Returns null if only the history has the whole message. */
     static byte @Nullable [] readDueMessage(Group group) {
         byte[] record = group.readDueRecord();
-        return record == null ? null : Inbox.unwrapMessage(record);
+        return record == null || record.length < LittleEndian.getInt(record, EventRecord.LENGTH)
+                ? null
+                : Inbox.unwrapMessage(record);
     }
 
     /** Keeps the message at the cursor as a dead letter. */

@@ -170,7 +170,10 @@ public final class ReplayApplier {
             replay.isSeeking = false;
             if (group.error != null && replay.isTrial() && group.cursor < mailbox.inbox.getNextOffset()) {
                 // The inbox does not wait for this group.
-                replay.dueRecord = group.readDueRecord();
+                byte[] record = Objects.requireNonNull(group.readDueRecord());
+                replay.dueRecord = state.getFormatVersion() >= 5
+                        ? Replay.limitDueRecord(record, state.getMailboxes().size())
+                        : record;
                 replay.dueOffset = group.cursor;
                 group.markResized();
             }

@@ -2,13 +2,16 @@ package io.postrider.core.shard.replay.state;
 
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.heap.HeapLevel;
+import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.OffsetRange;
 import io.postrider.protocol.history.ReplayOptions;
+import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.RecordedEffect;
 import io.postrider.protocol.model.RecordedEffects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ public final class Replay {
     private static final int HEAP_DIVISOR = 64;
     private static final long MIN_EFFECT_BYTES = 1 << 10;
     private static final long MAX_EFFECT_BYTES = 256 << 10;
+    private static final int MAX_SHARD_DUE_BYTES = 8 << 20;
+
+    private static final int MIN_DUE_BYTES = 1 << 10;
 
     public final ReplayOptions options;
 
@@ -54,7 +60,7 @@ public final class Replay {
     /** The gap at which the group is suspended. */
     public @Nullable HistoryGap blockingGap;
 
-    /** The event at the cursor, if a run has failed there. Replicas decide on it what follows. */
+    /** The event at the cursor, if a run has failed there. Replicas decide on it what follows. It may {@linkplain #limitDueRecord lack its body}. */
     public byte @Nullable [] dueRecord;
 
     /** The offset of {@link #dueRecord}. */
@@ -127,6 +133,16 @@ public final class Replay {
         return budget.getFreeBytes(HeapLevel.CREATION) < 0
                 ? effectBytes
                 : Math.clamp(shardBytes / mailboxCount, MIN_EFFECT_BYTES, MAX_EFFECT_BYTES);
+    }
+
+    /** Drops the body of a record above its mailbox's share, because faulty code can fail at a large message in each of {@code mailboxCount} mailboxes. */
+    public static byte[] limitDueRecord(byte[] record, int mailboxCount) {
+        return record.length <= Math.max(MIN_DUE_BYTES, MAX_SHARD_DUE_BYTES / mailboxCount)
+                ? record
+                : Arrays.copyOf(
+                        record,
+                        EventRecord.getSenderPosition(record, 0)
+                                + (LittleEndian.getInt(record, EventRecord.KIND) >>> 16));
     }
 
     /** Returns whether the group runs beside those that serve the mailbox, which must not wait for it. */
