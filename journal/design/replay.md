@@ -16,8 +16,8 @@ preemption, commits, moves and failovers are therefore the code that runs live g
 | Part | Invariant |
 |---|---|
 | Catching up | A replay does not hold the inbox, or a night's replay would block senders. Without any hold it could chase the inbox forever, so the leader logs one just before the last window, and ends it if that is unreachable. |
-| Boundary | Runs before `liveOffset` are replayed. An expiration before that event is replayed if it was due before the attach, so the alarm of a rig that died an hour ago is recorded and pages nobody. The replay ends only after it. |
-| Replacement | It never passes its predecessor's *committed* cursor, and takes over in the command in which it is level and inside the inbox. So exactly one of the two delivers each event's effects. A predecessor that is itself in the history is replaced at once. |
+| Boundary | Runs before `liveOffset` are replayed. An expiration before the first message from there is replayed if it was due before the attach, so the alarm of a rig that died an hour ago is recorded and pages nobody. The replay ends only after it. |
+| Replacement | It never passes its predecessor's *committed* cursor, and takes over in the command in which it is level and inside the inbox. So exactly one of the two delivers each event's effects. If the predecessor is itself in the history, being level suffices. |
 | Failure | Replicas decide on the failed event, which only the leader has. It logs that record first. |
 | Gap | An offset is lost only if no file of any replica has it, and all have answered. A probe of the remaining history then finds the gap's end. |
 | Time | A replayed run has the time of its event, also for timers that count from the run, unless [its send time is unknown](../bugs/replayed-timer-base.md). No period is skipped. |

@@ -136,6 +136,12 @@ public final class Group extends GroupExecution {
         return replay != null && replay.predecessorId != 0;
     }
 
+    /** Returns whether it runs the replayed dead letter at {@code offset}, which is addressed to {@code groupId}. */
+    public boolean receivesLetter(long groupId, long offset) {
+        return groupId == id
+                || (replay != null && offset >= replay.liveOffset && replay.inheritedGroupIds.contains((int) groupId));
+    }
+
     /** Returns whether the other groups, and the timers downstream, must wait for its sends. */
     public boolean sendsInOrder() {
         return replay == null || !(replay.isTrial() || isAtReleasedEvent());
@@ -230,7 +236,8 @@ public final class Group extends GroupExecution {
     }
 
     public boolean skipsFailingEvents() {
-        return definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER;
+        // A replacement that fails must not take over.
+        return definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER && !isSuccessor();
     }
 
     /** Records the change of the commit that is proposed next. */

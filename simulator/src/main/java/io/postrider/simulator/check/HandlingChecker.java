@@ -277,10 +277,10 @@ final class HandlingChecker extends Checker {
         long endOffset = Math.min(events.size(), group.state.getDetachOffset());
         for (int offset = Objects.requireNonNull(nextOffsets.get(group)); offset < endOffset; offset++) {
             Handler kind = events.get(offset).kind();
-            MailboxHistory.Replay replay = events.get(offset).replay();
+
             if (kind != Handler.TIMER
                     && isInScope(group, kind, offset)
-                    && (replay == null || replay.groupId() == group.state.id)
+                    && isRecipient(group, offset)
                     && group.state.definition.code().hasHandler(kind)) {
                 return offset;
             }
@@ -322,7 +322,29 @@ final class HandlingChecker extends Checker {
         require(
                 group.removedByForce || group.isSuperseded || offset < 0,
                 () -> group + " was detached before " + describeEvent(group, offset));
+        if (group.isSuperseded && !group.state.isSuccessor()) {
+            transferLetters(group);
+        }
         nextOffsets.remove(group);
+    }
+
+    private void transferLetters(GroupHistory predecessor) {
+        MailboxHistory mailbox = predecessor.mailbox;
+        int successorId = Objects.requireNonNull(mailbox.state.findGroup(predecessor.name)).id;
+        for (int offset = Objects.requireNonNull(nextOffsets.get(predecessor));
+                offset < mailbox.events.size();
+                offset++) {
+            if (mailbox.events.get(offset).replay() != null && isRecipient(predecessor, offset)) {
+                Objects.requireNonNull(mailbox.groups.get(successorId))
+                        .inheritedLetterOffsets
+                        .add(offset);
+            }
+        }
+    }
+
+    private static boolean isRecipient(GroupHistory group, int offset) {
+        MailboxHistory.Replay replay = group.mailbox.events.get(offset).replay();
+        return replay == null || replay.groupId() == group.state.id || group.inheritedLetterOffsets.contains(offset);
     }
 
     @Override

@@ -63,8 +63,13 @@ final class LifecycleChecker extends Checker {
             return;
         }
         boolean isDetachRequested = !state.detachRequests.isEmpty() || groupsWithDetachEffect.contains(group);
+        // A request waits for the timers of a replay that is still running.
+        boolean isDeferred = !state.detachRequests.isEmpty()
+                && !groupsWithDetachEffect.contains(group)
+                && state.isReplaying()
+                && state.error == null;
         require(
-                state.mailbox.deleting || state.isDetaching() == isDetachRequested,
+                state.mailbox.deleting || isDeferred || state.isDetaching() == isDetachRequested,
                 () -> group + (isDetachRequested ? " has lost a detach" : " keeps a detach that has failed"));
         require(
                 state.isDetaching() || state.isShadow() || state.mailbox.released.equals(ReleasedMessages.NONE),

@@ -5,7 +5,9 @@ import io.postrider.core.mailbox.Group;
 import io.postrider.protocol.model.Handler;
 import io.postrider.simulator.engine.Run;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The committed runs of one attachment of a group. */
@@ -26,6 +28,9 @@ public final class GroupHistory {
 
     /** Whether a replacement with a replay has taken over, or this was such a replacement and was discarded. */
     public boolean isSuperseded;
+
+    /** The replayed dead letters that the groups which it has replaced did not run. */
+    public final Set<Integer> inheritedLetterOffsets = new HashSet<>();
 
     long version = -1;
 

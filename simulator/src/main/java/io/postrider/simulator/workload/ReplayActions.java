@@ -102,6 +102,7 @@ final class ReplayActions {
                 "replaceGroup " + spec.name() + " " + options,
                 selector,
                 client.replaceGroup(Selector.of(selector), spec, options),
+                ErrorCode.GROUP_CONFLICT,
                 ErrorCode.GROUP_NOT_FOUND,
                 ErrorCode.MISSED_MESSAGES,
                 ErrorCode.INVALID_ARGUMENT);

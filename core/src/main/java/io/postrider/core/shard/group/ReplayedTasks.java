@@ -25,17 +25,16 @@ final class ReplayedTasks {
 
     /** Returns whether a task that ends at {@code endOffset} must commit, because nothing else lets the replay continue or finish. */
     static boolean isCommitDue(Group group, long endOffset) {
-        return endOffset == Objects.requireNonNull(group.replay).liveOffset
+        Replay replay = Objects.requireNonNull(group.replay);
+        return (endOffset >= replay.liveOffset && findReplayEndMs(group) != Long.MIN_VALUE)
                 || endOffset >= Objects.requireNonNull(group.findEvents()).getNextOffset();
     }
 
     /** Returns the time before which the expirations that precede the group's next event are replayed. */
     static long findReplayEndMs(Group group) {
-        Replay replay = group.replay;
-        if (replay == null || group.executedOffset > replay.liveOffset) {
-            return Long.MIN_VALUE;
-        }
-        return group.executedOffset < replay.liveOffset ? Long.MAX_VALUE : replay.liveTimeMs;
+        return group.replay == null
+                ? Long.MIN_VALUE
+                : group.replay.findReplayEndMs(group.mailbox.inbox, group.executedOffset);
     }
 
     /** Returns the failed event for the log. A dead letter needs all of it, and is admitted as such. A suspension keeps all only in a nearly empty heap. */

@@ -128,7 +128,7 @@ final class TaskPlanner {
                     return task;
                 }
             } else if (event.kind() == Handler.MESSAGE) {
-                if (event.sequence() == group.id) {
+                if (group.receivesLetter(event.sequence(), group.executedOffset)) {
                     return addReplayTask(group);
                 }
             } else if (group.definition.code().hasHandler(event.kind()) && !event.precedesGroup(group.id)) {

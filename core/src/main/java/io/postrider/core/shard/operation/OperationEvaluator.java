@@ -9,6 +9,7 @@ import io.postrider.core.shard.group.state.Diagnostics;
 import io.postrider.core.shard.history.HistoryServer;
 import io.postrider.core.shard.lifecycle.apply.DeletionRules;
 import io.postrider.core.shard.lifecycle.apply.Failures;
+import io.postrider.core.shard.lifecycle.apply.ReplayApplier;
 import io.postrider.core.shard.move.MoveDriver;
 import io.postrider.core.shard.move.OutgoingMove;
 import io.postrider.core.shard.operation.HeldRequest.Item;
@@ -300,7 +301,9 @@ public final class OperationEvaluator {
             return false;
         }
         Group predecessor = group.mailbox.findGroup(Objects.requireNonNull(group.replay).predecessorId);
-        return predecessor == null || predecessor.error == null || predecessor.cursor >= group.cursor;
+        return predecessor == null
+                || predecessor.error == null
+                || ReplayApplier.getDeliveryOffset(predecessor) >= group.cursor;
     }
 
     /** Returns null until all previews are complete. */

@@ -15,6 +15,7 @@ import io.postrider.core.shard.timer.apply.TimerApplier;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.model.BriefcaseChange;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.HandlerError;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -90,7 +91,7 @@ public final class CommitApplier {
             case Command.RecordRunTimes _ -> {}
             case Command.AdvanceReplacements _ -> groups.makeReplacementsDue(group);
             case Command.SkipMessage skip ->
-                GroupLifecycle.skipMessage(group, Failures.createError(group, skip.message(), skip.stack()));
+                groups.skipMessage(group, Failures.createError(group, skip.message(), skip.stack()));
             case Command.FailRun failure -> {
                 if (failure.handler() == null || failure.handler() == GroupLifecycle.getDueHandler(group)) {
                     applyFailure(
@@ -179,7 +180,10 @@ public final class CommitApplier {
         }
         Handler handler = GroupLifecycle.getDueHandler(group);
         boolean isSkippable = !isCommitFailure && handler != Handler.ATTACH && handler != Handler.REPLACE;
-        if ((isSkippable && group.skipsFailingEvents())
+        boolean skipsEvents = state.getFormatVersion() >= 5
+                ? group.skipsFailingEvents()
+                : group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER;
+        if ((isSkippable && skipsEvents)
                 || (handler == Handler.DETACH && group.detachFailure == DetachFailure.SKIPPED)) {
             groups.skipStep(group, error);
         } else if (groups.isMigrationDue(group) || !groups.advanceReplacements(group)) {

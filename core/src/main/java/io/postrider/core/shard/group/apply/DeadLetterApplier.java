@@ -83,8 +83,12 @@ public final class DeadLetterApplier {
         if (letter.record() == null) {
             return "has no message to replay; delete it, or pass only the other letters";
         }
+        if (letter.inDoubt() && !force) {
+            return (letter.isEffect() ? "may have been delivered" : "may have been handled by the replaced code")
+                    + ", so only force replays it";
+        }
         if (letter.isEffect()) {
-            return letter.inDoubt() && !force ? "may have been delivered, so only force replays it" : null;
+            return null;
         }
         Group group = mailbox.findGroup(letter.group());
         return group == null || group.isDetaching() ? "cannot be replayed, because the group is not attached" : null;

@@ -266,7 +266,9 @@ public final class GroupLifecycle implements LifecycleRules {
         // Earlier formats did not record the effect, but only it leaves a detach without a request.
         group.hasDetachEffect |= state.getFormatVersion() >= 3
                 && (!operation.awaitResult() || (group.isDetaching() && group.detachRequests.isEmpty()));
-        beginDetach(group);
+        if (operation.force() || !operation.awaitResult() || !replays.defersDetach(group)) {
+            beginDetach(group);
+        }
         if (operation.force()) {
             group.mailbox.removeEffectDetaches(detach -> detach.groupId() == group.id);
             OperationResult result = removeGroup(group);
@@ -342,11 +344,14 @@ public final class GroupLifecycle implements LifecycleRules {
                 : Inbox.unwrapMessage(record);
     }
 
-    /** Keeps the message at the cursor as a dead letter. */
-    public static void skipMessage(Group group, HandlerError error) {
+    /** Keeps the message at the cursor as a dead letter. It is in doubt if its replay would repeat the effects of another version. */
+    public void skipMessage(Group group, HandlerError error) {
+        boolean isInDoubt =
+                state.getFormatVersion() >= 5 && group.replay != null && group.replay.isRunByPredecessor(group.cursor);
         group.mailbox
                 .getOrCreateDiagnostics()
-                .addDeadLetter(group.getName(), Handler.MESSAGE.getFunctionName(), readDueMessage(group), error);
+                .addDeadLetter(
+                        group.getName(), Handler.MESSAGE.getFunctionName(), readDueMessage(group), error, isInDoubt);
         group.cursor++;
         group.failureCount = 0;
     }

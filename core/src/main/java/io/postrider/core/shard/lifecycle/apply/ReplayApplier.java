@@ -1,9 +1,11 @@
 package io.postrider.core.shard.lifecycle.apply;
 
+import io.postrider.core.collection.ImmutableLists;
 import io.postrider.core.handler.GroupDefinition;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.ReleasedMessages;
+import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.replay.state.Replay;
 import io.postrider.core.shard.timer.state.Timer;
 import io.postrider.core.state.Command;
@@ -12,10 +14,12 @@ import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.ReplayOptions;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated steps of a {@link Replay}: its start, its gaps, the takeover of a replacement, and its end. */
@@ -60,13 +64,21 @@ public final class ReplayApplier {
     /** Starts to build the replacement of {@code group}, unless the same one is being built. */
     public OperationResult addSuccessor(Group group, GroupSpec spec, ReplayOptions requested) {
         Mailbox mailbox = group.mailbox;
-        if (group.isDetaching() || mailbox.deleting) {
+        if (group.isDetaching() || !group.detachRequests.isEmpty() || mailbox.deleting) {
             return new Failure(
                     ErrorCode.GROUP_NOT_FOUND,
                     "group '" + group.getName() + "' of '" + mailbox.name + "' is being detached");
         }
         ReplayOptions options = requested.withShadow(group.isShadow());
         GroupDefinition definition = state.interner.define(spec, group.getLatestDefinition(), state.limits);
+        if (state.getFormatVersion() >= 5
+                && group.isReplaying()
+                && Objects.requireNonNull(group.replay).options.deliversEffects()) {
+            return new Failure(
+                    ErrorCode.GROUP_CONFLICT,
+                    "group '" + group.getName() + "' of '" + mailbox.name
+                            + "' has yet to deliver the effects of its replay; wait for it, or continue that replay with replaceGroup without 'from'");
+        }
         Group earlier = mailbox.findSuccessor(group);
         Failure failure = ReplayStart.checkOptions(state, mailbox, options);
         if (failure != null) {
@@ -181,54 +193,107 @@ public final class ReplayApplier {
         if (replay.predecessorId != 0) {
             advanceSuccessor(group, replay);
         }
+        if (state.getFormatVersion() >= 5
+                && !replay.hasCaughtUp
+                && replay.predecessorId == 0
+                && mailbox.messageEndOffset > replay.liveOffset) {
+            // The inbox may release that message before the group reaches it.
+            replay.liveMessageEndOffset = replay.findLiveMessage(mailbox.inbox) + 1;
+        }
         replay.hasCaughtUp = replay.hasCaughtUp || hasCaughtUp(group, replay);
+        if (!group.detachRequests.isEmpty() && !group.isDetaching() && !defersDetach(group)) {
+            GroupLifecycle.beginDetach(group);
+            // The leader may have run predicted messages beyond that position.
+            groups.invalidateRuns(group);
+        }
     }
 
     /** Each run is delivered by one of the two groups, because the successor never passes the committed cursor of its predecessor. */
     private void advanceSuccessor(Group group, Replay replay) {
         Group predecessor = group.mailbox.findGroup(replay.predecessorId);
-        if (predecessor == null || predecessor.isDetaching() || group.mailbox.deleting) {
+        if (predecessor == null
+                || predecessor.isDetaching()
+                || !predecessor.detachRequests.isEmpty()
+                || group.mailbox.deleting) {
             removeGroup(group);
             return;
         }
         long deliveryOffset = getDeliveryOffset(predecessor);
         boolean isAtLimit = group.briefcase != null && group.error == null && group.cursor >= replay.liveOffset;
-        // A predecessor that is still in the history has no current briefcase to serve.
+        boolean isLevel = isAtLimit && group.cursor <= deliveryOffset;
+        // A suspended predecessor never leaves the history.
         boolean takesOver = predecessor.isAtReleasedEvent()
-                || (isAtLimit && !group.isAtReleasedEvent() && group.cursor <= deliveryOffset);
+                ? isLevel || state.getFormatVersion() < 5
+                : isLevel && !group.isAtReleasedEvent();
         if (takesOver || group.isAtReleasedEvent()) {
             replay.liveOffset = Math.max(Math.max(replay.liveOffset, group.cursor), deliveryOffset);
         }
         if (takesOver) {
             replay.predecessorId = 0;
             replay.liveTimeMs = findDeliveryTimeMs(predecessor);
+            if (state.getFormatVersion() >= 5) {
+                replay.hasTakenOver = true;
+                if (predecessor.isAtReleasedEvent() && group.mailbox.messageEndOffset > replay.liveOffset) {
+                    // Only the history has that message. Too early an offset delivers an old alarm, but loses none.
+                    replay.liveMessageEndOffset = Math.max(
+                            replay.liveOffset + 1, Objects.requireNonNull(predecessor.replay).liveMessageEndOffset);
+                }
+                replay.inheritedGroupIds = listInheritedIds(predecessor);
+            }
             removeGroup(predecessor);
         }
     }
 
+    /** Returns the ids to which the pending replayed dead letters of {@code group} are addressed. The history may have such letters too. */
+    private static List<Integer> listInheritedIds(Group group) {
+        Inbox inbox = group.mailbox.inbox;
+        boolean mayHaveLetters = group.isAtReleasedEvent()
+                || LongStream.range(group.cursor, inbox.getNextOffset())
+                        .anyMatch(offset -> !group.mailbox.store.isMessage(inbox.getReference(offset))
+                                && inbox.readEvent(offset).kind() == Handler.MESSAGE);
+        return mayHaveLetters
+                ? ImmutableLists.append(group.replay == null ? List.of() : group.replay.inheritedGroupIds, group.id)
+                : List.of();
+    }
+
     /** Returns the first event for which {@code group} has yet to deliver effects. */
-    private static long getDeliveryOffset(Group group) {
+    public static long getDeliveryOffset(Group group) {
         return group.replay == null ? group.cursor : Math.max(group.cursor, group.replay.liveOffset);
     }
 
     /** Returns a time from which {@code group} has run no timer before that event. */
     private long findDeliveryTimeMs(Group group) {
         long timeMs = group.getTimers().stream().mapToLong(Timer::dueMs).reduce(getPresentMs(group.mailbox), Math::min);
-        if (group.replay == null || group.cursor > group.replay.liveOffset) {
+        if (group.replay == null) {
             return timeMs;
         }
         return group.cursor < group.replay.liveOffset
                 ? group.replay.liveTimeMs
-                : Math.max(timeMs, group.replay.liveTimeMs);
+                : Math.max(timeMs, findReplayEndMs(group, group.replay));
     }
 
-    private static boolean hasCaughtUp(Group group, Replay replay) {
-        return replay.predecessorId == 0
-                && group.briefcase != null
-                && !group.isAtReleasedEvent()
-                && (group.cursor > replay.liveOffset
-                        || (group.cursor == replay.liveOffset
-                                && group.getTimers().stream().allMatch(timer -> timer.dueMs() >= replay.liveTimeMs)));
+    private long findReplayEndMs(Group group, Replay replay) {
+        return state.getFormatVersion() < 5 && group.cursor > replay.liveOffset
+                ? Long.MIN_VALUE
+                : replay.findReplayEndMs(group.mailbox.inbox, group.cursor);
+    }
+
+    private boolean hasCaughtUp(Group group, Replay replay) {
+        if (replay.predecessorId != 0
+                || group.briefcase == null
+                || group.isAtReleasedEvent()
+                || group.cursor < replay.liveOffset) {
+            return false;
+        }
+        long endMs = findReplayEndMs(group, replay);
+        return group.getTimers().stream().allMatch(timer -> timer.dueMs() >= endMs);
+    }
+
+    /** Returns whether a detach must begin only after the replay. An expiration after the last event needs a tick before that position. */
+    boolean defersDetach(Group group) {
+        return state.getFormatVersion() >= 5
+                && group.isReplaying()
+                && group.getLatestDefinition().code().hasHandler(Handler.TIMER);
     }
 
     /** The time of a buffered device advances only with its messages, also behind a relay, whose progress is not replicated. */

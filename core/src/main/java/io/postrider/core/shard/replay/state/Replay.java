@@ -2,6 +2,8 @@ package io.postrider.core.shard.replay.state;
 
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.heap.HeapLevel;
+import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.history.HistoryGap;
 import io.postrider.protocol.history.OffsetRange;
@@ -42,11 +44,20 @@ public final class Replay {
     /** The runs of earlier events are replayed. A replacement stops here until it takes over. */
     public long liveOffset;
 
-    /** The expirations before the event at {@link #liveOffset} are replayed if they are due before this time. */
+    /** The expirations before the first message from {@link #liveOffset} are replayed if they are due before this time. */
     public long liveTimeMs;
+
+    /** The offset after that message, or 0 if it has not been recorded. */
+    public long liveMessageEndOffset;
 
     /** The id of the group that this one will replace, or 0. */
     public int predecessorId;
+
+    /** Whether it has replaced a group, which has had the events before {@link #liveOffset}. */
+    public boolean hasTakenOver;
+
+    /** The replaced groups whose replayed dead letters it must run from {@link #liveOffset} on. */
+    public List<Integer> inheritedGroupIds = List.of();
 
     /** Whether the cursor has yet to reach the time of the {@link #options}. Nothing runs until then. */
     public boolean isSeeking;
@@ -88,7 +99,10 @@ public final class Replay {
             @Nullable HistoryGap blockingGap,
             byte @Nullable [] dueRecord,
             long dueOffset,
-            RecordedEffects effects) {}
+            RecordedEffects effects,
+            @Field(13) long liveMessageEndOffset,
+            @Field(14) boolean hasTakenOver,
+            @Field(15) List<Integer> inheritedGroupIds) {}
 
     public Replay(ReplayOptions options) {
         this.options = options;
@@ -107,6 +121,9 @@ public final class Replay {
         blockingGap = image.blockingGap;
         dueRecord = image.dueRecord;
         dueOffset = image.dueOffset;
+        liveMessageEndOffset = image.liveMessageEndOffset;
+        hasTakenOver = image.hasTakenOver;
+        inheritedGroupIds = image.inheritedGroupIds;
         recordEffects(image.effects, Long.MAX_VALUE);
     }
 
@@ -124,7 +141,10 @@ public final class Replay {
                 blockingGap,
                 dueRecord,
                 dueOffset,
-                listEffects());
+                listEffects(),
+                liveMessageEndOffset,
+                hasTakenOver,
+                inheritedGroupIds);
     }
 
     /** Returns the size of the effects that the group may keep in a shard with {@code mailboxCount} mailboxes. They do not grow in a full heap. */
@@ -148,6 +168,29 @@ public final class Replay {
     /** Returns whether the group runs beside those that serve the mailbox, which must not wait for it. */
     public boolean isTrial() {
         return options.isShadow() || predecessorId != 0;
+    }
+
+    /**
+     * Returns the time before which the expirations that precede the event at {@code offset} are replayed. Arrivals and postponements run
+     * no timer, so only a live message ends that period. The timers that it sets are live, however old it is.
+     */
+    public long findReplayEndMs(Inbox inbox, long offset) {
+        if (offset <= liveOffset) {
+            return offset < liveOffset ? Long.MAX_VALUE : liveTimeMs;
+        }
+        return hasCaughtUp || offset > findLiveMessage(inbox) ? Long.MIN_VALUE : liveTimeMs;
+    }
+
+    /** Returns the offset of the first message from {@link #liveOffset}, or without one the next offset of {@code inbox}. */
+    public long findLiveMessage(Inbox inbox) {
+        return liveMessageEndOffset != 0
+                ? liveMessageEndOffset - 1
+                : inbox.findMessage(Math.max(liveOffset, inbox.getFirstOffset()));
+    }
+
+    /** Returns whether another group has had the event at {@code offset}, or will, and delivers its effects. */
+    public boolean isRunByPredecessor(long offset) {
+        return predecessorId != 0 || (hasTakenOver && offset < liveOffset);
     }
 
     /** Returns whether the effects of a run are recorded instead of delivered. */

@@ -1,0 +1,115 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.core.handler.Effect;
+import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.history.ReplayOptions;
+import io.postrider.protocol.history.Retention;
+import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.model.Handler;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.Target;
+import io.postrider.simulator.engine.HandlerRuntime;
+import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.history.GroupHistory;
+import io.postrider.simulator.history.SendStream;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A watchdog on a mailbox that has had only retention records the alarms that it would have raised live, and delivers none. */
+final class ReplayedWatchdogTest {
+    private static final String NAME = "rig";
+    private static final Selector RIG = Selector.of(NAME);
+    private static final String WATCHDOG = "watchdog";
+    private static final int TIMEOUT_MS = 1500;
+
+    private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
+
+    @BeforeEach
+    void createMailbox() {
+        Target target = Target.ofMachine(scenario.getMachine(0).getName());
+        List<GroupSpec> groups = List.of(HandlerRuntime.defineGroup("recorder", "version 1", 0, null));
+        scenario.cluster.await(scenario.operator.createMailbox(
+                new MailboxSpec(NAME, target, groups, null, Retention.ofBytes(1L << 40))));
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().definition().name().equals(WATCHDOG)) {
+                run.setDurationMs(5);
+                switch (run.getInvocation().handler()) {
+                    case MESSAGE -> run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, false));
+                    case TIMER -> run.emitEffect(new Effect.Log("run " + run.getId()));
+                    default -> {}
+                }
+            }
+        });
+    }
+
+    @Test
+    void detachDuringTheReplayFollowsTheLastAlarm() {
+        recordDeadRig();
+        GroupHistory watchdog = attachWatchdog();
+
+        scenario.cluster.await(scenario.operator.detachGroup(RIG, WATCHDOG, false));
+
+        assertRecordedAlarmCount(watchdog, 1);
+    }
+
+    @Test
+    void moveDuringTheReplayLeavesTheLastAlarmReplayed() {
+        recordDeadRig();
+        GroupHistory watchdog = attachWatchdog();
+
+        scenario.moveMailbox(NAME, scenario.getMachine(1));
+
+        assertThat(watchdog.state.isAtReleasedEvent()).isTrue();
+        assertRecordedAlarmCount(watchdog, 1);
+    }
+
+    /** The message is delayed until after the attach, and its alarm was due before that. */
+    @Test
+    void alarmOfALateLiveMessageIsDelivered() {
+        SendStream stream = scenario.openStream(NAME);
+        scenario.sendMessages(stream, 1000);
+        scenario.cluster.getNetwork().isolateHost(stream.sender.client.host());
+        stream.sendMessage(20);
+        scenario.scheduler.runFor(2 * TIMEOUT_MS);
+        GroupHistory watchdog = attachWatchdog();
+        scenario.moveMailbox(NAME, scenario.getMachine(1));
+        scenario.cluster.getNetwork().healPartitions();
+
+        scenario.scheduler.runFor(30_000);
+
+        scenario.finishAndCheck();
+        assertThat(listAlarms(watchdog))
+                .singleElement()
+                .matches(run -> run.getRecordedEffects().isEmpty());
+    }
+
+    private void recordDeadRig() {
+        scenario.sendMessages(scenario.openStream(NAME), 1000);
+        scenario.scheduler.runFor(4 * TIMEOUT_MS);
+    }
+
+    private GroupHistory attachWatchdog() {
+        scenario.cluster.await(scenario.operator.attachGroup(
+                RIG, List.of(HandlerRuntime.defineGroup(WATCHDOG, "version 1")), ReplayOptions.FROM_START));
+        return scenario.history.findMailbox(NAME).getGroup(WATCHDOG);
+    }
+
+    private void assertRecordedAlarmCount(GroupHistory watchdog, int expectedCount) {
+        if (!watchdog.removed) {
+            scenario.cluster.await(scenario.operator.getBriefcase(NAME, WATCHDOG));
+        }
+        assertThat(listAlarms(watchdog))
+                .hasSize(expectedCount)
+                .allMatch(run -> run.getRecordedEffects().size() == 1);
+        scenario.finishAndCheck();
+    }
+
+    private static List<Run> listAlarms(GroupHistory watchdog) {
+        return watchdog.runs.stream()
+                .filter(run -> run.getInvocation().handler() == Handler.TIMER)
+                .toList();
+    }
+}
