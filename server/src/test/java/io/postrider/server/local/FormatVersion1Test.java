@@ -104,10 +104,15 @@ class FormatVersion1Test {
 
     @Test
     void opensDataDirectoriesOfFormat3() throws Exception {
+        checkArchive(3, "use replaceGroup");
+    }
+
+    @Test
+    void opensDataDirectoriesOfFormat4() throws Exception {
         if (Boolean.getBoolean("updateFixtures")) {
             writeArchive(getArchivePath(LogEntry.FORMAT_VERSION));
         }
-        checkArchive(3, "use replaceGroup");
+        checkArchive(4, "use replaceGroup");
     }
 
     private static Path getArchivePath(int formatVersion) {
@@ -228,12 +233,14 @@ class FormatVersion1Test {
                     .location()
                     .shardId();
             List<Path> earlierSnapshots = listSnapshots(shardId);
-            while (listSnapshots(shardId).size() != 3
+            while (listSnapshots(shardId).size() < 3
                     || !Collections.disjoint(listSnapshots(shardId), earlierSnapshots)) {
                 client.createMailbox("filler", Target.ofSite("site-0")).join();
                 client.sendMessage("filler", new byte[1 << 20]).join();
                 client.deleteMailbox(Selector.of("filler"), true).join();
             }
+            // The shard takes another snapshot once it notices that its state has shrunk.
+            Thread.sleep(DIGEST_DELAY_MS / 2);
             List<Path> snapshots = listSnapshots(shardId);
             createContent(client, PREFIXES.getLast());
             Thread.sleep(DIGEST_DELAY_MS);
