@@ -27,6 +27,7 @@ import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.value.Values;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SenderSession;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.SimulatedDisk;
 import io.postrider.simulator.environment.SimulatedNetwork;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -122,6 +123,31 @@ class BackupRestoreTest {
     void channelIdsDoNotRepeatIfTheClocksAreBehindABlockLevelBackup() {
         restoredClockOffsetMs = -3_600_000;
         checkChannelIdsAcrossBlockLevelRestore();
+    }
+
+    @Test
+    void readerGetsAMessageThatWasStagedAtTheBackup() {
+        fixture.await(
+                fixture.getOperator().attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("watchdog", "")));
+        SendChannel buffered = SenderSession.createUnnamed(
+                        fixture.getClient().router().getSendContext(), "")
+                .openChannel("rig", ClusterFixture.createListener(_ -> {}));
+        long sentAtMs = fixture.getClient().router().getLoop().getWallClockMs() - 60_000;
+        byte[] body = Values.encode("buffered");
+        buffered.sendWithTime(sentAtMs, body, 0, body.length);
+        assertThat(fixture.await(reader.poll(60_000))).hasSize(1);
+        sendMessages(1);
+        fixture.cluster.getMachines().forEach(SimulatedMachine::kill);
+        backups = captureBackups();
+        fixture.cluster.startMachines();
+        buffered.sendWithTime(sentAtMs + 1000, body, 0, body.length);
+        long lostOffset = fixture.await(reader.poll(60_000)).getLast().offset();
+
+        restoreBackup();
+
+        assertThat(fixture.await(reader.poll(60_000)))
+                .singleElement()
+                .matches(message -> message.offset() > lostOffset);
     }
 
     private void checkReaderAcrossRestore() {
