@@ -281,17 +281,23 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A quorum on one machine](bugs/n2-quorum-on-one-machine.md)
 - [A subscription of format 1 kept messages from the first group](bugs/n20-old-subscription.md)
 - [A rollback erased an expiration](bugs/n21-rollback-erases-alarm.md)
+- [After a restore, a reader skipped a staged message (N211)](bugs/n211-staged-message-after-restore.md)
 - [The end of a silence raised another device's alarm](bugs/n22-fan-in-false-alarm.md)
 - [A blocked client got a false alarm after two sends](bugs/n23-flush-after-two-sends.md)
 - [A watchdog on a reply path raised a false alarm](bugs/n24-reply-path-false-alarm.md)
+- [N242: a script's `poll` returned `[]` after 5 s, or 200 ms on a terminal](bugs/n242-script-poll-timeout.md)
 - [The timer of a replay expired at once or never](bugs/n25-replayed-timer.md)
 - [The upgrade dropped queued expirations](bugs/n26-format-1-expirations.md)
 - [Move effects and timers waited for each other](bugs/n27-moves-and-timers-deadlock.md)
 - [Timers in a ring took 45 s](bugs/n28-timers-in-a-ring.md)
+- [`status` was healthy while a dead agent's watchdogs were overdue (N283)](bugs/n283-healthy-with-overdue-timers.md)
+- [A refused `recover --abandon-site` had already rolled the catalog back (N284)](bugs/n284-refused-abandonment.md)
+- [`/healthz` of a drained node was 200 (N285)](bugs/n285-healthz-of-a-drained-node.md)
 - [Ticks filled the backlog behind a subscription](bugs/n29-ticks-fill-backlog.md)
 - [N3: A failover gave a first HTTP attempt `ignoredCount`](bugs/n3-false-ignored-count.md)
 - [A replacement gave stored instances another class](bugs/n30-stored-classes.md)
 - [N31: a Java group read the params of another mailbox](bugs/n31-params-of-another-group.md)
+- [A transitive wait for a local pipeline times out in a cut-off site (N314)](bugs/n314-transitive-wait-in-a-cut-off-site.md)
 - [N32: a preemption in a static initializer broke a correct group](bugs/n32-preempted-initializer.md)
 - [N33: a preemption left a cache partly filled](bugs/n33-partial-cache.md)
 - [Members of a definition lost their shared objects](bugs/n34-member-aliases.md)

@@ -324,9 +324,10 @@ public final class CatalogShard implements ShardService {
     private void drainNodes(ClusterRequest.DrainNodes request, Consumer<Response> responder) {
         List<Long> nodeIds = request.nodeIds();
         Failure refusal = CatalogUpdater.checkDrain(state, nodeIds);
-        if (refusal != null) {
+        boolean hasBegun = nodeIds.stream().map(state::findNode).allMatch(node -> node != null && !node.isActive());
+        if (refusal != null && !hasBegun) {
             responder.accept(refusal);
-        } else if (nodeIds.stream().anyMatch(nodeId -> state.getNode(nodeId).isActive())) {
+        } else if (!hasBegun) {
             enqueueUpdate(request, () -> drainNodes(request, responder));
         } else {
             responder.accept(new ClusterResponse.DrainProgress(

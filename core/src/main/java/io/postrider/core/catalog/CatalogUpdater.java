@@ -6,6 +6,7 @@ import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology.NodeEntry;
@@ -15,7 +16,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,9 @@ final class CatalogUpdater {
 
     /** Returns null if three sites have active nodes. */
     static @Nullable Failure checkSiteCount(CatalogState state) {
-        int siteCount = countDomains(state, List.of(), FailureDomain.SITE);
+        int siteCount = FailureDomain.SITE
+                .selectIndependent(listActiveNodes(state, List.of()))
+                .size();
         return siteCount == Membership.REPLICA_COUNT
                 ? null
                 : new Failure(
@@ -82,25 +84,16 @@ final class CatalogUpdater {
                 return new Failure(ErrorCode.INVALID_ARGUMENT, "the catalog has no node with id " + nodeId);
             }
         }
-        int domainCount = countDomains(state, nodeIds, failureDomain);
-        if (domainCount == Membership.REPLICA_COUNT) {
-            return null;
-        }
-        String unit = failureDomain.name().toLowerCase(Locale.ROOT);
-        return new Failure(
-                ErrorCode.INVALID_ARGUMENT,
-                "removing these nodes would leave " + domainCount + " of the " + Membership.REPLICA_COUNT + " " + unit
-                        + "s that a shard needs; add a " + unit + " first");
+        return Refusals.checkRemoval(listActiveNodes(state, nodeIds), failureDomain);
     }
 
-    private static int countDomains(CatalogState state, List<Long> excludedIds, FailureDomain failureDomain) {
+    private static List<NodeInfo> listActiveNodes(CatalogState state, List<Long> excludedIds) {
         Set<Long> excluded = new HashSet<>(excludedIds);
-        List<NodeInfo> remaining = state.listNodes().stream()
+        return state.listNodes().stream()
                 .filter(node ->
                         node.isActive() && !excluded.contains(node.getInfo().id()))
                 .map(NodeRecord::getInfo)
                 .toList();
-        return failureDomain.selectIndependent(remaining).size();
     }
 
     private void initializeCatalog(CatalogCommand.Initialize initialization) {

@@ -1,5 +1,6 @@
 package io.postrider.protocol.cluster;
 
+import io.postrider.protocol.topology.FailureDomain;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeReport(
         long nodeId,
         ProcessInfo process,
+        FailureDomain failureDomain,
         List<ReplicaReport> replicas,
         List<ShardReport> shards,
         boolean isDiskStalled,
@@ -32,6 +34,7 @@ public record NodeReport(
         return new NodeReport(
                 nodeId,
                 process,
+                failureDomain,
                 replicas,
                 shards,
                 isDiskStalled,
@@ -45,6 +48,7 @@ public record NodeReport(
         return new NodeReport(
                 nodeId,
                 process,
+                failureDomain,
                 replaceItems(replicas, later.replicas, replica -> shardIds.contains(replica.shardId())),
                 replaceItems(shards, later.shards, shard -> shardIds.contains(shard.shardId())),
                 isDiskStalled,

@@ -86,7 +86,8 @@ public record ShardReport(
             HEAP_PAUSE,
             FAILING_GROUP,
             LAGGING_OUTBOX,
-            STALLED_SUBSCRIPTION
+            STALLED_SUBSCRIPTION,
+            WAITING_MESSAGES
         }
     }
 

@@ -8,7 +8,10 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Membership;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,18 @@ public final class Refusals {
                 ErrorCode.INVALID_ARGUMENT,
                 "site '" + node.site() + "' is not lost: " + node.getName() + " on " + node.machine()
                         + " responds; drain the site, or recover its shards from the machines that remain");
+    }
+
+    /** Returns null if the {@code remaining} nodes can hold all replicas of a shard. */
+    public static @Nullable Failure checkRemoval(List<NodeInfo> remaining, FailureDomain failureDomain) {
+        int domainCount = failureDomain.selectIndependent(remaining).size();
+        String unit = failureDomain.name().toLowerCase(Locale.ROOT);
+        return domainCount == Membership.REPLICA_COUNT
+                ? null
+                : new Failure(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "removing these nodes would leave " + domainCount + " of the " + Membership.REPLICA_COUNT + " "
+                                + unit + "s that a shard needs; add a " + unit + " first");
     }
 
     /** Returns null if {@code role} includes the rights of {@code requiredRole}. */

@@ -11,18 +11,22 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Request;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.protocol.topology.ControllerSet;
+import io.postrider.protocol.topology.FailureDomain;
+import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.Topology.NodeState;
 import io.postrider.protocol.topology.TopologySnapshot;
 import io.postrider.routing.access.Router;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -115,10 +119,49 @@ public final class ClusterAdmin {
                 callback.accept(
                         new Failure(ErrorCode.NO_MATCH, "no node matches the drain's target " + target.formatLabels()));
             } else {
-                pollDrain(slot, new ClusterRequest.DrainNodes(nodeIds), remainingReplicaListener, callback);
+                slot.setStep(collectReports(false, reports -> {
+                    Failure refusal = checkRespondingNodes(listActiveNodes(topology), nodeIds, reports);
+                    if (refusal == null) {
+                        pollDrain(slot, new ClusterRequest.DrainNodes(nodeIds), remainingReplicaListener, callback);
+                    } else {
+                        callback.accept(refusal);
+                    }
+                }));
             }
         });
         return slot;
+    }
+
+    /** A drain cannot be undone, and the catalog counts the machines that are down. One of such a machine takes no capacity away. */
+    private static @Nullable Failure checkRespondingNodes(
+            List<NodeInfo> activeNodes, List<Long> drainedIds, StatusBuilder reports) {
+        FailureDomain domain = reports.getFailureDomain();
+        List<NodeInfo> remaining = activeNodes.stream()
+                .filter(node -> !drainedIds.contains(node.id()))
+                .toList();
+        List<NodeInfo> responding = activeNodes.stream()
+                .filter(node -> reports.hasReport(node.id()))
+                .toList();
+        int domainCount = domain.selectIndependent(responding.stream()
+                        .filter(node -> !drainedIds.contains(node.id()))
+                        .toList())
+                .size();
+        if (domainCount == domain.selectIndependent(responding).size()
+                || Refusals.checkRemoval(remaining, domain) != null) {
+            return null;
+        }
+        return new Failure(
+                ErrorCode.NO_LIVE_NODE,
+                "the drain could not finish: only " + domainCount + " of the " + Membership.REPLICA_COUNT + " "
+                        + domain.name().toLowerCase(Locale.ROOT)
+                        + "s that a shard needs would respond; start or add one first");
+    }
+
+    static List<NodeInfo> listActiveNodes(TopologySnapshot topology) {
+        return topology.getNodes().stream()
+                .filter(node -> node.state() == NodeState.ACTIVE)
+                .map(Topology.NodeEntry::info)
+                .toList();
     }
 
     /** Runs {@code onProgress} whenever replicas have copied history since the previous period, until it is cancelled. */

@@ -81,18 +81,29 @@ final class SiteAbandonment {
         }
     }
 
+    /** Has each check of the catalog, because the recovery of that cannot be undone. */
     private boolean refuseIfInvalid(StatusBuilder reports) {
         List<NodeInfo> nodes = listSiteNodes();
         NodeInfo live = nodes.stream()
                 .filter(node -> reports.hasReport(node.id()))
                 .findFirst()
                 .orElse(null);
+        Failure refusal;
         if (nodes.isEmpty()) {
-            callback.accept(new Failure(ErrorCode.NO_MATCH, "no node is at site '" + site + "'"));
+            refusal = new Failure(ErrorCode.NO_MATCH, "no node is at site '" + site + "'");
         } else if (live != null) {
-            callback.accept(Refusals.describeLiveSite(live));
+            refusal = Refusals.describeLiveSite(live);
+        } else {
+            refusal = Refusals.checkRemoval(
+                    ClusterAdmin.listActiveNodes(getTopology()).stream()
+                            .filter(node -> !isAtSite(node))
+                            .toList(),
+                    reports.getFailureDomain());
         }
-        return nodes.isEmpty() || live != null;
+        if (refusal != null) {
+            callback.accept(refusal);
+        }
+        return refusal != null;
     }
 
     private List<NodeInfo> listSiteNodes() {
@@ -122,10 +133,8 @@ final class SiteAbandonment {
 
     /** The catalog ignores the replacement of a shard that has a member at another site. */
     private List<ClusterRequest.Replacement> chooseReplacements(StatusBuilder reports) {
-        List<NodeInfo> hosts = getTopology().getNodes().stream()
-                .filter(node -> node.state() == Topology.NodeState.ACTIVE
-                        && reports.hasReport(node.info().id()))
-                .map(Topology.NodeEntry::info)
+        List<NodeInfo> hosts = ClusterAdmin.listActiveNodes(getTopology()).stream()
+                .filter(node -> reports.hasReport(node.id()))
                 .toList();
         String region = listSiteNodes().getFirst().region();
         Map<Long, Integer> shardCounts = new HashMap<>();

@@ -8,6 +8,7 @@ import io.postrider.protocol.cluster.NodeReport.ReplicaReport;
 import io.postrider.protocol.cluster.NodeStatus;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.ShardReport;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.Topology;
 import io.postrider.protocol.topology.Topology.NodeState;
@@ -58,6 +59,14 @@ final class StatusBuilder {
 
     boolean hasReport(long nodeId) {
         return reportsByNode.containsKey(nodeId);
+    }
+
+    /** Returns the cluster's failure domain, which every node's report has. */
+    FailureDomain getFailureDomain() {
+        return reportsByNode.values().stream()
+                .map(NodeReport::failureDomain)
+                .findFirst()
+                .orElse(FailureDomain.MACHINE);
     }
 
     List<NodeStatus> listNodes() {
@@ -385,6 +394,7 @@ final class StatusBuilder {
             case STUCK_HANDLER -> "has the stuck group '" + problem.group() + "'";
             case LAGGING_OUTBOX -> "has a lagging outbox";
             case STALLED_SUBSCRIPTION -> "has a stalled subscription";
+            case WAITING_MESSAGES -> "has waiting messages";
             case HEAP_SHORTAGE -> null;
             case HEAP_PAUSE -> "waits for heap space";
             case STALLED_MOVE -> "has a stalled move";

@@ -247,6 +247,7 @@ final class NodeLoop implements HostListener, LoopContext {
         return new NodeReport(
                 config.node().id(),
                 config.process(),
+                config.failureDomain(),
                 replicas,
                 reports,
                 isDiskStalled,

@@ -76,6 +76,11 @@ public final class NodeRuntime {
         return getWaitReason().isEmpty();
     }
 
+    /** Returns whether a load balancer should send devices to this node. */
+    public boolean isReady() {
+        return isServing() && isMember();
+    }
+
     /** Returns why the node is not serving, or an empty string. */
     public String getWaitReason() {
         NodeAgent current = agent;
@@ -91,11 +96,16 @@ public final class NodeRuntime {
     /** Returns null if this node may serve {@code principal}. A node outside the cluster does not learn of revocations. */
     public @Nullable Failure checkRevocation(Principal principal) {
         NodeAgent current = agent;
-        Assignment assignment =
-                current == null ? null : current.getRegistration().getAssignment();
-        if (current == null || assignment == null || assignment.entry().state() == Topology.NodeState.RETIRED) {
+        if (current == null || !isMember()) {
             return new Failure(ErrorCode.UNAVAILABLE, "this node is not a member of the cluster");
         }
         return current.getRevocations().checkToken(principal);
+    }
+
+    private boolean isMember() {
+        NodeAgent current = agent;
+        Assignment assignment =
+                current == null ? null : current.getRegistration().getAssignment();
+        return assignment != null && assignment.entry().state() != Topology.NodeState.RETIRED;
     }
 }

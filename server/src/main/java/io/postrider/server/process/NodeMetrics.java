@@ -113,8 +113,10 @@ final class NodeMetrics {
                         / 1e3);
         addGauge(
                 "lagging_groups",
-                "Active groups that are over 10 s behind, or stuck.",
+                "Active groups that are over 10 s behind or stuck, and mailboxes whose messages are overdue.",
                 sumShards(shard -> shard.problemCounts().get(ShardReport.Problem.Kind.LAGGING_GROUP.ordinal()))
+                        + sumShards(
+                                shard -> shard.problemCounts().get(ShardReport.Problem.Kind.WAITING_MESSAGES.ordinal()))
                         + sumShards(
                                 shard -> shard.problemCounts().get(ShardReport.Problem.Kind.STUCK_HANDLER.ordinal())));
         addShardCounter(

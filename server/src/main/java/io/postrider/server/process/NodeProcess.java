@@ -135,7 +135,7 @@ final class NodeProcess implements NodeMonitor {
 
     @Override
     public boolean isServing() {
-        return runtime.isServing();
+        return runtime.isReady();
     }
 
     @Override

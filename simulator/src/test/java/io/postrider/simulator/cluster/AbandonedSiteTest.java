@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ClusterStatus;
+import io.postrider.protocol.cluster.NodeStatus;
+import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.cluster.ShardReport;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
 import io.postrider.protocol.value.Values;
+import io.postrider.server.node.NodeRuntime;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.harness.SimulatedNode;
@@ -161,6 +164,58 @@ class AbandonedSiteTest {
         assertThatThrownBy(this::abandonSite).hasMessageContaining("add a machine first");
         fixture.cluster.startMachines();
         fixture.waitUntilSettled();
+    }
+
+    @Test
+    void refusalDoesNotRecoverTheCatalog() {
+        startCluster(1, 2, 2);
+        List<SimulatedMachine> machines = fixture.cluster.getMachines();
+        String site = fixture
+                                .getClient()
+                                .router()
+                                .getTopology()
+                                .getSnapshot()
+                                .getShard(ShardIds.CATALOG)
+                                .membership()
+                                .voters()
+                                .stream()
+                                .filter(voter -> voter.site().equals(SITE))
+                                .count()
+                        > 1
+                ? SITE
+                : "site-0";
+        machines.stream().filter(machine -> machine.getSite().equals(site)).forEach(SimulatedMachine::kill);
+
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().abandonSite(site, _ -> {}, _ -> {})))
+                .hasMessageContaining("add a machine first");
+
+        fixture.cluster.startMachines();
+        fixture.waitUntilSettled();
+        assertThat(fixture.cluster.findLeader(ShardIds.CATALOG).getReplica().getRecoveryCount())
+                .isZero();
+    }
+
+    @Test
+    void drainThatCannotFinishIsRefusedBeforeItBegins() {
+        startCluster(1, 3, 1);
+        SimulatedMachine drained = fixture.getMachine(0);
+        lostMachines.forEach(SimulatedMachine::kill);
+
+        assertThatThrownBy(() -> fixture.await(fixture.getOperator().drain(Target.ofMachine(drained.getName()))))
+                .hasMessageContaining("only 2 of the 3 machines");
+
+        fixture.cluster.startMachines();
+        assertThat(fixture.waitUntilSettled().nodes()).allMatch(NodeStatus::isUp);
+    }
+
+    @Test
+    void drainedNodeIsNotReady() {
+        startCluster(1, 3, 1);
+        NodeRuntime runtime = lostMachines.getFirst().getNodes().getFirst().getRuntime();
+        fixture.cluster.waitUntil("the node is ready", runtime::isReady);
+        fixture.await(fixture.getOperator().drain(Target.ofSite(SITE)));
+        fixture.runFor(5000);
+        assertThat(runtime.isReady()).isFalse();
     }
 
     @ParameterizedTest

@@ -157,9 +157,9 @@ class BufferedDeviceTest {
         scheduler.runFor(MINUTE_MS);
 
         assertThat(alarms).containsExactly(new Alarm(3, Uncertainty.NONE), new Alarm(6, Uncertainty.NONE));
-        // A live sender's messages wait, which is a problem.
+        // The last timer is a minute overdue.
         assertThat(scenario.cluster.await(scenario.operator.getStatus()).isHealthy())
-                .isEqualTo(livePath.equals("none"));
+                .isFalse();
     }
 
     /** A slow relay sends the readings from before and after the block in one run. */

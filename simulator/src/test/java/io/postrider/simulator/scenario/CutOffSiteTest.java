@@ -7,6 +7,7 @@ import io.postrider.protocol.client.BulkException;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.WaitOptions;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Handler;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R7, with three sites. Site 2 has the mailbox "rig". */
 class CutOffSiteTest {
@@ -243,6 +245,29 @@ class CutOffSiteTest {
         assertThat(scenario.cluster.await(client.operations().getStatus()).listReasons(1))
                 .anyMatch(reason -> reason.matches(
                         "node-\\w+ on machine-[25] cannot serve shard \\d+: cannot confirm that its disk.*"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "N314", withExceptions = AssertionError.class)
+    void transitiveWaitForALocalPipelineReturns() {
+        createMailboxes(9);
+        scenario.createMailbox("summary", scenario.getMachine(5), "check");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null
+                    && run.getInvocation().mailbox().equals("rig")) {
+                scenario.history.emitMessage(run, "summary", 0);
+            }
+        });
+        SimulatedClient client = addClient();
+        sendMessages(client, "rig");
+        sendMessages(client, "summary");
+        cutOffSite(client.host());
+
+        CompletableFuture<?> wait =
+                client.operations().waitUntilHandled(Selector.of("rig"), new WaitOptions(true, false, false));
+        scenario.scheduler.runFor(20_000);
+
+        assertThat(wait).isCompleted();
     }
 
     private void startCluster(int machineCount) {

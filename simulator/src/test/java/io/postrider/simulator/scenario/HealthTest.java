@@ -2,8 +2,10 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.GroupSpec;
+import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.EngineFaults;
 import io.postrider.simulator.engine.HandlerRuntime;
@@ -107,6 +109,39 @@ class HealthTest {
         scenario.scheduler.runFor(12_000);
         assertThat(listReasons()).singleElement().asString().startsWith("mailbox 'rig' has the stuck group 'check'");
         scenario.cluster.await(attachment);
+    }
+
+    @Test
+    void timerThatAwaitsAnAbsentBufferedDeviceIsReported() {
+        scenario.createMailbox("rig", machine, "watchdog");
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().message() != null) {
+                run.emitEffect(new Effect.SetTimer("silence", 5000, false));
+            }
+        });
+        SendStream stream = scenario.openSender("gateway").getStream("rig");
+        stream.sendBufferedMessage(0);
+        scenario.scheduler.runFor(15_000);
+        assertThat(listReasons()).isEmpty();
+        scenario.scheduler.runFor(10_000);
+        assertThat(listReasons()).singleElement().asString().contains("mailbox 'rig'", "sender 'gateway'");
+        stream.promiseTime(0, Operation.PromiseTime.Kind.SILENT);
+    }
+
+    @Test
+    void stagedMessageIsReportedWhileNoGroupRuns() {
+        scenario.createMailbox("rig", machine, "watchdog");
+        scenario.cluster.getHandlers().setBehavior(run -> run.throwError("bad reading"));
+        SendStream stream = scenario.openSender("gateway").getStream("rig");
+        stream.sendBufferedMessage(0);
+        scenario.scheduler.runFor(2000);
+        scenario.openStream("rig");
+        scenario.scheduler.runFor(20_000);
+        assertThat(listReasons())
+                .anyMatch(reason -> reason.contains("has waiting messages") && reason.contains("sender 'gateway'"));
+        stream.promiseTime(0, Operation.PromiseTime.Kind.SILENT);
+        scenario.cluster.getHandlers().setBehavior(_ -> {});
+        scenario.cluster.await(scenario.operator.resumeGroup(Selector.of("rig"), "watchdog", false));
     }
 
     private int startTraffic() {

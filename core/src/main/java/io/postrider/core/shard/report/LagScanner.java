@@ -35,6 +35,8 @@ final class LagScanner {
 
     private record Lag(Group group, long durationMs, long backlog) {}
 
+    private record StageLag(Mailbox mailbox, long ageMs) {}
+
     private record Stall(String mailbox, String subject, String cause, long ageMs, long backlog) {}
 
     LagScanner(Leadership leadership, HandlerScheduler scheduler, SubscriptionServer subscriptions) {
@@ -102,8 +104,16 @@ final class LagScanner {
                     Problem.Kind.LAGGING_GROUP,
                     lag.group.mailbox.name,
                     lag.group.getName(),
-                    () -> (lag.group.mailbox.stage == null ? "a timer" : "a message or timer") + " is overdue by "
-                            + lag.durationMs + " ms; it waits for " + describeAwaitedInput(lag.group.mailbox));
+                    () -> "a timer is overdue by " + lag.durationMs + " ms; it waits for "
+                            + describeAwaitedInput(lag.group.mailbox));
+        }
+        for (StageLag lag : scan.overdueStages.listItems()) {
+            problems.addProblem(
+                    Problem.Kind.WAITING_MESSAGES,
+                    lag.mailbox.name,
+                    "",
+                    () -> "the first was sent " + lag.ageMs + " ms ago; it waits for "
+                            + describeAwaitedInput(lag.mailbox));
         }
         for (Stall stall : scan.stalls.listItems()) {
             problems.addProblem(
@@ -114,6 +124,7 @@ final class LagScanner {
                             + stall.ageMs + " ms ago");
         }
         problems.setCount(Problem.Kind.STALLED_SUBSCRIPTION, scan.stallCount);
+        problems.setCount(Problem.Kind.WAITING_MESSAGES, scan.overdueStageCount);
         problems.setCount(Problem.Kind.STUCK_HANDLER, scan.stuckCount);
         problems.setCount(Problem.Kind.LAGGING_GROUP, scan.lateCount);
     }
@@ -131,6 +142,9 @@ final class LagScanner {
         final TopList<LaggingMailbox> mailboxes =
                 new TopList<>(LAGGING_COUNT, Comparator.comparingLong(LaggingMailbox::oldestUnhandledAgeMs));
         final TopList<Stall> stalls = new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(Stall::ageMs));
+        final TopList<StageLag> overdueStages =
+                new TopList<>(ProblemList.MAX_LISTED, Comparator.comparingLong(StageLag::ageMs));
+        int overdueStageCount;
         int stallCount;
         int stuckCount;
         int lateCount;
@@ -142,23 +156,20 @@ final class LagScanner {
 
         /** Counts a group that is not lagging for another reason. */
         private void checkTimers(Group group) {
-            Stage stage = group.mailbox.stage;
-            long dueMs = Math.min(
-                    mayAwaitUpload(group) ? Long.MAX_VALUE : TimerDriver.findDueMs(group),
-                    stage == null ? Long.MAX_VALUE : stage.getFirstTimeMs() - group.mailbox.clockOffsetMs);
+            long dueMs = TimerDriver.findDueMs(group);
             if (checksTimers && group.error == null && !group.isReplaying() && dueMs < clockMs - MAX_TIMER_DELAY_MS) {
                 lateCount++;
                 overdueGroups.addItem(new Lag(group, clockMs - dueMs, 0));
             }
         }
 
-        /** The timers of a buffered device are behind by design, also after a relay. */
-        private boolean mayAwaitUpload(Group group) {
-            Mailbox mailbox = group.mailbox;
-            int defaultLagMs = leadership.context.settings().time().maxLagMs();
-            return mailbox.hasHadSuppliedTimes
-                    && (mailbox.findSuppliedChannel() != null
-                            || TimerDriver.findDueMs(group) > clockMs - mailbox.getMaxLagMs(defaultLagMs));
+        private void checkStage(Mailbox mailbox) {
+            Stage stage = mailbox.stage;
+            long ageMs = stage == null ? 0 : clockMs + mailbox.clockOffsetMs - stage.getFirstTimeMs();
+            if (checksTimers && ageMs > MAX_TIMER_DELAY_MS) {
+                overdueStageCount++;
+                overdueStages.addItem(new StageLag(mailbox, ageMs));
+            }
         }
 
         /** Counts the stalled subscriptions, and returns the one with the oldest message. A reader may acknowledge as rarely as it likes. */
@@ -190,6 +201,7 @@ final class LagScanner {
         }
 
         void addMailbox(Mailbox mailbox) {
+            checkStage(mailbox);
             if (mailbox.inbox.getEventCount() == 0 && !mailbox.hasPendingStop()) {
                 for (Group group : mailbox.groups) {
                     checkTimers(group);

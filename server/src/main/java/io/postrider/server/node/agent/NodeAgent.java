@@ -215,6 +215,7 @@ public final class NodeAgent {
         Consumer<List<NodeReport>> merge = parts -> callback.accept(new NodeReport(
                 config.node().id(),
                 config.process(),
+                config.failureDomain(),
                 parts.stream().flatMap(part -> part.replicas().stream()).toList(),
                 parts.stream().flatMap(part -> part.shards().stream()).toList(),
                 parts.stream().anyMatch(NodeReport::isDiskStalled),
