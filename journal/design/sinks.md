@@ -15,7 +15,7 @@ unread messages are therefore those of subscriptions. Only the cursor is replica
 | Order | One request per sink and mailbox at a time. A deposed leader can only repeat committed messages from an earlier cursor. | Pipelining, after which a server may process a later message first |
 | The key | A hash of mailbox id, offset, acceptance time and the sink's name | Id and offset alone, which a restore or a second cluster reuses |
 | A 4xx | Retried like any failure, and shown in `status` | A dead letter: an expired token would turn every alert into one. |
-| Fairness | A queue for each origin, with 16 requests or 1 MiB open | One limit for the shard, which a silent server would fill for 10 s at a time |
+| Fairness | A queue for each origin, with 16 requests open, and 4 of them for large messages ([N308](../bugs/n308-large-post-blocks-sinks.md)) | One limit for the shard, which a silent server would fill for 10 s at a time |
 | Secrets | Only the origin is shown, because chat services put the token in the path. | |
 
 ## Measurements

@@ -3,6 +3,8 @@ package io.postrider.core.directory;
 import io.postrider.core.context.ShardContext;
 import io.postrider.core.handler.CodePreparation;
 import io.postrider.core.handler.GroupDefinition;
+import io.postrider.core.heap.HeapBudget;
+import io.postrider.core.heap.HeapLevel;
 import io.postrider.core.mailbox.Interner;
 import io.postrider.core.policy.PolicyService;
 import io.postrider.protocol.cluster.NodeInfo;
@@ -157,6 +159,17 @@ final class CreationAdmission {
             }
             callback.accept(admittedItems);
         });
+    }
+
+    /** Returns null if the heap has space for {@code byteCount} more in a table. One node may hold the copies of all directory shards. */
+    static @Nullable Failure checkTableGrowth(HeapBudget budget, long byteCount) {
+        long totalBytes = ShardIds.DIRECTORY_COUNT * byteCount;
+        return byteCount <= 0 || totalBytes <= budget.getFreeBytes(HeapLevel.CREATION)
+                ? null
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the directory needs " + totalBytes + " more bytes, and the node's heap "
+                                + HeapBudget.describeUsage(budget.getUsage(), HeapLevel.CREATION));
     }
 
     /** Returns null if {@code subscription} is one that a mailbox would accept. */

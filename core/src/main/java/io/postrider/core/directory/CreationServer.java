@@ -114,7 +114,13 @@ final class CreationServer {
                 request.isRemoval(),
                 request.ticket());
         Response refusal = request.isRemoval() ? null : admission.checkSubscription(change.subscription());
-        refusal = refusal != null ? refusal : state.getGlobSubscriptions().checkChange(change);
+        GlobSubscriptionTable table = state.getGlobSubscriptions();
+        refusal = refusal != null ? refusal : table.checkChange(change);
+        refusal = refusal != null
+                ? refusal
+                : CreationAdmission.checkTableGrowth(
+                        context.pages().getHeapBudget(),
+                        table.applyChange(change).measureBytes() - table.measureBytes());
         if (refusal != null) {
             responder.accept(refusal);
             return;

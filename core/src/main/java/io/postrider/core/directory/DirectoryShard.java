@@ -347,7 +347,8 @@ public final class DirectoryShard implements ShardService {
         Consumer<@Nullable Failure> onChecked = failure -> {
             Failure refusal = failure != null || template == null
                     ? failure
-                    : state.getTemplates().checkAddition(template);
+                    : state.getTemplates()
+                            .checkAddition(template, context.pages().getHeapBudget());
             if (refusal != null) {
                 responder.accept(refusal);
             } else if (creations == termServer) {
@@ -402,7 +403,7 @@ public final class DirectoryShard implements ShardService {
     public void apply(long index, long term, Slice entry, @Nullable Object attachment) {
         DirectoryCommand command = DirectoryCommand.CODEC.decode(entry);
         state.applyCommand(term, command);
-        heapCharge.setBytes(state.getNames().getHeapBytes());
+        heapCharge.setBytes(state.getHeapBytes());
         if (command instanceof DirectoryCommand.CompareState comparison) {
             StateSampler sampler = new StateSampler(index);
             lastSampledName = state.sampleContent(comparison.afterName(), sampler);
@@ -475,8 +476,7 @@ public final class DirectoryShard implements ShardService {
     @Override
     public SnapshotSink beginRestore() {
         state = new DirectoryState(context.shardId());
-        return state.beginRestore()
-                .andThen(() -> heapCharge.setBytes(state.getNames().getHeapBytes()));
+        return state.beginRestore().andThen(() -> heapCharge.setBytes(state.getHeapBytes()));
     }
 
     @Override

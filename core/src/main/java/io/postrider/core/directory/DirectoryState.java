@@ -60,6 +60,7 @@ final class DirectoryState {
 
     private GlobSubscriptionTable globSubscriptions = GlobSubscriptionTable.EMPTY;
     private Response lastSubscriptionResult = Response.DONE;
+    private long tableBytes;
     private long term;
     private long counter;
 
@@ -147,6 +148,10 @@ final class DirectoryState {
         return names;
     }
 
+    long getHeapBytes() {
+        return names.getHeapBytes() + tableBytes;
+    }
+
     /** Returns the result of an {@code IncrementGeneration} command that has just been applied. */
     long getGeneration() {
         return counter;
@@ -206,11 +211,15 @@ final class DirectoryState {
             case DirectoryCommand.ReserveNames reservation -> reserveNames(reservation.mapCode(codes.createResolver()));
             case DirectoryCommand.ChangeCodes change -> codes.applyChange(change.change());
             case DirectoryCommand.ConfirmInstall confirmation -> confirmInstall(confirmation);
-            case DirectoryCommand.PutTemplate change -> templates.applyChange(change);
+            case DirectoryCommand.PutTemplate change -> {
+                templates.applyChange(change);
+                measureTables();
+            }
             case DirectoryCommand.ChangeGlobSubscription change -> {
                 Response refusal = globSubscriptions.checkChange(change);
                 globSubscriptions = refusal == null ? globSubscriptions.applyChange(change) : globSubscriptions;
                 lastSubscriptionResult = refusal == null ? Response.DONE : refusal;
+                measureTables();
             }
             case DirectoryCommand.IncrementGeneration _ -> counter++;
             case DirectoryCommand.CompareState _ -> {}
@@ -234,6 +243,10 @@ final class DirectoryState {
                 change.deleted().forEach(this::removeName);
             }
         }
+    }
+
+    private void measureTables() {
+        tableBytes = templates.measureBytes() + globSubscriptions.measureBytes();
     }
 
     private void removeName(NamedLocation entry) {
@@ -437,40 +450,41 @@ final class DirectoryState {
         CodeMapper resolver = codes.createResolver();
         Interner interner = new Interner();
         return RecordSnapshots.createSink(PART_CODEC, part -> {
-            switch (part) {
-                case Name name ->
-                    names.addName(name.entry().name(), name.entry().location());
-                case Unconfirmed(int dataShardId, Installation item) ->
-                    addUnconfirmed(
-                            dataShardId,
-                            new Installation(
-                                    item.mailboxes(),
-                                    interner.internSpecs(resolver.mapGroups(item.groups())),
-                                    interner.internController(item.controller()),
-                                    item.specHash(),
-                                    item.subscriptions()));
-                case LostName(NamedLocation entry) -> lostLocations.put(entry.name(), entry.location());
-                case Deletion deletion -> deletions.addLocation(deletion.location());
-                case CreatedByEffects(List<Long> mailboxIds, List<Long> keys) -> {
-                    for (int index = 0; index < keys.size(); index++) {
-                        effectCreations.addCreation(mailboxIds.get(index), keys.get(index));
+                    switch (part) {
+                        case Name name ->
+                            names.addName(name.entry().name(), name.entry().location());
+                        case Unconfirmed(int dataShardId, Installation item) ->
+                            addUnconfirmed(
+                                    dataShardId,
+                                    new Installation(
+                                            item.mailboxes(),
+                                            interner.internSpecs(resolver.mapGroups(item.groups())),
+                                            interner.internController(item.controller()),
+                                            item.specHash(),
+                                            item.subscriptions()));
+                        case LostName(NamedLocation entry) -> lostLocations.put(entry.name(), entry.location());
+                        case Deletion deletion -> deletions.addLocation(deletion.location());
+                        case CreatedByEffects(List<Long> mailboxIds, List<Long> keys) -> {
+                            for (int index = 0; index < keys.size(); index++) {
+                                effectCreations.addCreation(mailboxIds.get(index), keys.get(index));
+                            }
+                        }
+                        case DeletedCreations deleted -> deleted.keys().forEach(effectCreations::addDeletedKey);
+                        case Template template -> templates.applyChange(template.change());
+                        case GlobSubscriptions saved -> globSubscriptions = saved.table();
+                        case Code code -> codes.addCode(code.code());
+                        case Header header -> {
+                            term = header.term();
+                            counter = header.counter();
+                            finishedRecoveryCount = header.finishedRecoveryCount();
+                            header.recentTokens().forEach(token -> creations.restoreOutcome(token, List.of()));
+                        }
+                        case EvictedNames evicted -> tombstones.evicted.addTombstone(evicted.summary());
+                        case EvictedEffect effect -> tombstones.evictedEffects.addEffect(effect.effectId());
+                        case DeletedName name -> tombstones.addTombstone(name.tombstone());
+                        case Outcome outcome -> creations.restoreOutcome(outcome.token(), outcome.omissions());
                     }
-                }
-                case DeletedCreations deleted -> deleted.keys().forEach(effectCreations::addDeletedKey);
-                case Template template -> templates.applyChange(template.change());
-                case GlobSubscriptions saved -> globSubscriptions = saved.table();
-                case Code code -> codes.addCode(code.code());
-                case Header header -> {
-                    term = header.term();
-                    counter = header.counter();
-                    finishedRecoveryCount = header.finishedRecoveryCount();
-                    header.recentTokens().forEach(token -> creations.restoreOutcome(token, List.of()));
-                }
-                case EvictedNames evicted -> tombstones.evicted.addTombstone(evicted.summary());
-                case EvictedEffect effect -> tombstones.evictedEffects.addEffect(effect.effectId());
-                case DeletedName name -> tombstones.addTombstone(name.tombstone());
-                case Outcome outcome -> creations.restoreOutcome(outcome.token(), outcome.omissions());
-            }
-        });
+                })
+                .andThen(this::measureTables);
     }
 }

@@ -38,6 +38,10 @@ record GlobSubscriptionTable(List<GlobSubscription> subscriptions, long addition
         return Math.max(additionVersion, removalVersion);
     }
 
+    long measureBytes() {
+        return subscriptions.stream().mapToLong(GlobSubscription::measureBytes).sum();
+    }
+
     /** Returns null if {@code change} may apply, and otherwise a new ticket or a failure. */
     @Nullable
     Response checkChange(ChangeGlobSubscription change) {

@@ -1,6 +1,7 @@
 package io.postrider.core.directory;
 
 import io.postrider.core.directory.DirectoryCommand.PutTemplate;
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Glob;
@@ -71,22 +72,28 @@ final class TemplateTable {
         return changes.values();
     }
 
+    long measureBytes() {
+        return listTemplates().stream()
+                .mapToLong(TemplateTable::measureTemplate)
+                .sum();
+    }
+
     @Nullable
-    Failure checkAddition(MailboxTemplate added) {
+    Failure checkAddition(MailboxTemplate added, HeapBudget budget) {
         List<MailboxTemplate> others = listTemplates().stream()
                 .filter(template -> !template.getGlob().equals(added.getGlob()))
                 .toList();
-        long byteCount = measureBytes(added)
-                + others.stream().mapToLong(TemplateTable::measureBytes).sum();
+        long byteCount = measureTemplate(added)
+                + others.stream().mapToLong(TemplateTable::measureTemplate).sum();
         return others.size() < MAX_TEMPLATE_COUNT && byteCount <= MAX_BYTES
-                ? null
+                ? CreationAdmission.checkTableGrowth(budget, byteCount - measureBytes())
                 : new Failure(
                         ErrorCode.LIMIT_EXCEEDED,
                         "the cluster would have " + (others.size() + 1) + " templates with " + byteCount
                                 + " bytes; the limits are " + MAX_TEMPLATE_COUNT + " and " + MAX_BYTES);
     }
 
-    private static long measureBytes(MailboxTemplate template) {
+    private static long measureTemplate(MailboxTemplate template) {
         return MailboxSizes.measureSpecs(template.spec().groups())
                 + Objects.toString(template.spec().controller(), "").length();
     }

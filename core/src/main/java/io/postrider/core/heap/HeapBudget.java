@@ -46,6 +46,12 @@ public final class HeapBudget {
     /** The batches that wait for the logs of the shards that this node leads. */
     public final SharedQuota queuedAppends = new SharedQuota();
 
+    /** The messages that sinks are posting. */
+    public final OriginQuota postedMessages;
+
+    /** Their JSON trees. A post waits for one while it holds its message, so they cannot share a quota. */
+    public final OriginQuota postedTrees;
+
     private final AtomicLong ordinaryResponseBytes = new AtomicLong();
     private final AtomicLong bulkResponseBytes = new AtomicLong();
     private final AtomicLong movingBytes = new AtomicLong();
@@ -63,6 +69,8 @@ public final class HeapBudget {
     public HeapBudget(long maxHeapBytes, LongSupplier otherBytesSupplier) {
         this.maxHeapBytes = maxHeapBytes;
         this.otherBytesSupplier = otherBytesSupplier;
+        postedMessages = new OriginQuota(this, maxHeapBytes / 32, maxHeapBytes / 16);
+        postedTrees = new OriginQuota(this, maxHeapBytes / 32, maxHeapBytes / 4);
     }
 
     public static HeapBudget createUnlimited() {

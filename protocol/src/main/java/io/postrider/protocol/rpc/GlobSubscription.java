@@ -6,6 +6,7 @@ import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.runtime.DeviceToken;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ public record GlobSubscription(
         String glob,
         Operation.OpenSubscription opening,
         @Nullable DeviceToken token) {
+    private static final int ENTRY_BYTES = 384;
+    private static final int PATTERN_BYTES = 64;
+
     /** A subscription in one creation. A controller has refused it for {@code vetoedNames}. */
     public record Admitted(GlobSubscription subscription, List<String> vetoedNames) {
         public long getByteCount() {
@@ -27,6 +31,18 @@ public record GlobSubscription(
                     + (webhook == null ? 0 : webhook.getByteCount())
                     + vetoedNames.stream().mapToLong(String::length).sum();
         }
+    }
+
+    public long measureBytes() {
+        List<String> patterns = token == null
+                ? List.of()
+                : Stream.concat(token.send().stream(), token.subscribe().stream())
+                        .toList();
+        return ENTRY_BYTES
+                + new Admitted(this, List.of()).getByteCount()
+                + patterns.stream()
+                        .mapToLong(pattern -> PATTERN_BYTES + pattern.length())
+                        .sum();
     }
 
     /** Omits the webhook's secrets. */

@@ -28,7 +28,7 @@ final class ValueToJson {
     /** The elements of {@code $graph}, or null for the nested form. */
     private @Nullable List<Object> graphNodes;
 
-    /** Set for an acyclic value with references, whose repetitions then share their nodes and need no heap. */
+    /** Set for a value with references, whose repetitions then share their nodes and need no heap. */
     private @Nullable IdentityHashMap<Object, Subtree> subtrees;
 
     private int encodedBytes;
@@ -45,7 +45,7 @@ final class ValueToJson {
         Object value = decoder.readValue(0);
         reader.requireEnd();
         containerIndexes = decoder.isCyclic() ? new IdentityHashMap<>() : null;
-        subtrees = decoder.hasRepetitions() && !decoder.isCyclic() ? new IdentityHashMap<>() : null;
+        subtrees = decoder.hasRepetitions() || decoder.isCyclic() ? new IdentityHashMap<>() : null;
         return convertValue(value);
     }
 
@@ -84,7 +84,7 @@ final class ValueToJson {
             binaryBytes += content.length;
             TreeDecoder.checkExpansion(binaryBytes, encodedBytes);
         }
-        return value != null && subtrees != null && (isContainer || isBinary)
+        return value != null && subtrees != null && (isBinary || (isContainer && containerIndexes == null))
                 ? convertOnce(value, subtrees)
                 : convertContent(value);
     }

@@ -232,7 +232,7 @@ final class NodeProcess implements NodeMonitor {
                     engines.get(index),
                     scripts.createControllerEvaluator(loop, self),
                     pages,
-                    new HttpWebhookClient(loop::execute, HttpWebhookClient.DEFAULT_TIMEOUT),
+                    new HttpWebhookClient(loop::execute, ProcessHeap.BUDGET, HttpWebhookClient.DEFAULT_TIMEOUT),
                     onDone -> warmUp.warmUpNode(() -> loop.execute(onDone))));
         }
         return environments;

@@ -125,6 +125,26 @@ class SinkTest {
     }
 
     @Test
+    void unansweredLargePostsDelayNoSmallOneToTheSameServer() {
+        cluster.getWebhooks()
+                .setBehavior(
+                        post -> post.mailbox().equals(NAME) || post.message().sequence() == 1
+                                ? Outcome.ACCEPTED
+                                : Outcome.REQUEST_LOST);
+        for (int index = 0; index < 20; index++) {
+            scenario.createMailbox("archive/" + index, scenario.getMachine(0));
+            SendStream archive = scenario.openStream("archive/" + index);
+            archive.sendMessage(100_000);
+            scenario.waitUntilAnswered(archive);
+        }
+        cluster.await(createSink("archive/*", PAGER));
+        scenario.scheduler.runFor(500);
+        cluster.await(createSink(NAME, PAGER));
+        scenario.scheduler.runFor(500);
+        assertThat(posts).extracting(WebhookClient.Post::mailbox).contains(NAME);
+    }
+
+    @Test
     void drainsItsBacklogOnFullDisks() {
         cluster.getWebhooks().setBehavior(_ -> Outcome.REFUSED);
         cluster.await(createSink(NAME, PAGER));

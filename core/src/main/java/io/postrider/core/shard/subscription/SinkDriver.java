@@ -35,10 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SinkDriver {
     private static final Backoff RETRY_BACKOFF = new Backoff(100, 20_000);
-    private static final int MAX_ORIGIN_BYTES = 1 << 20;
 
-    /** The record, its JSON tree and its text. */
-    private static final long COPY_COUNT = 5;
+    /** Larger messages share a link's bandwidth and have long timeouts, so they get only a quarter of an origin's requests. */
+    private static final int MAX_SMALL_MESSAGE_BYTES = 64 << 10;
+
+    /** The thread and the buffers of a request. */
+    private static final int POST_BYTES = 32 << 10;
 
     private final Leadership leadership;
     private final SubscriptionSettings settings;
@@ -93,13 +95,29 @@ public final class SinkDriver {
         List<Origin> woken = List.copyOf(wokenOrigins);
         wokenOrigins.clear();
         for (Origin origin : woken) {
-            while (!origin.queue.isEmpty()
-                    && origin.postCount < settings.maxPostCount()
-                    && origin.byteCount < MAX_ORIGIN_BYTES) {
-                origin.queue.removeFirst().startPost(origin);
-            }
-            if (origin.queue.isEmpty() && origin.postCount == 0) {
+            startQueuedPosts(origin, origin.large, Math.max(1, settings.maxPostCount() / 4));
+            startQueuedPosts(origin, origin.small, settings.maxPostCount());
+            if (origin.large.isIdle() && origin.small.isIdle()) {
                 origins.remove(origin.name);
+            }
+        }
+    }
+
+    private void startQueuedPosts(Origin origin, PostQueue queue, int maxOpenCount) {
+        while (!queue.waiting.isEmpty()
+                && queue.openCount < maxOpenCount
+                && origin.small.openCount + origin.large.openCount < settings.maxPostCount()) {
+            int byteCount = queue.waiting.getFirst().selectMessage();
+            Cancellable reservation =
+                    leadership.growth.budget.postedMessages.tryReserve(origin.name, (long) POST_BYTES + byteCount);
+            if (reservation != null) {
+                queue.waiting.removeFirst().startPost(origin, queue, reservation);
+            } else if (queue.openCount > 0) {
+                return;
+            } else {
+                Delivery delivery = queue.waiting.removeFirst();
+                delivery.finishPost(
+                        delivery.nextOffset, "the node has no memory for a message of " + byteCount + " bytes");
             }
         }
     }
@@ -118,12 +136,20 @@ public final class SinkDriver {
     /** The sinks of one server take turns, and a slow server delays no other. */
     private static final class Origin {
         final String name;
-        final LinkedHashSet<Delivery> queue = new LinkedHashSet<>();
-        int postCount;
-        long byteCount;
+        final PostQueue small = new PostQueue();
+        final PostQueue large = new PostQueue();
 
         Origin(String name) {
             this.name = name;
+        }
+    }
+
+    private static final class PostQueue {
+        final LinkedHashSet<Delivery> waiting = new LinkedHashSet<>();
+        int openCount;
+
+        boolean isIdle() {
+            return waiting.isEmpty() && openCount == 0;
         }
     }
 
@@ -169,40 +195,45 @@ public final class SinkDriver {
                     Math.max(nextOffset, getSubscription().cursor()));
             if (step == null && nextOffset < mailbox.inbox.getNextOffset()) {
                 Origin origin = origins.computeIfAbsent(originName, Origin::new);
-                origin.queue.add(this);
+                PostQueue queue = selectMessage() > MAX_SMALL_MESSAGE_BYTES ? origin.large : origin.small;
+                queue.waiting.add(this);
                 step = () -> {
-                    origin.queue.remove(this);
+                    queue.waiting.remove(this);
                     wakeOrigin(origin);
                 };
                 wakeOrigin(origin);
             }
         }
 
-        void startPost(Origin origin) {
+        /** Skips what an operator has acknowledged meanwhile, and returns the size of the next message. */
+        int selectMessage() {
+            nextOffset = mailbox.inbox.findMessage(
+                    Math.max(nextOffset, getSubscription().cursor()));
+            return leadership.state.store.getLength(mailbox.inbox.getReference(nextOffset));
+        }
+
+        void startPost(Origin origin, PostQueue queue, Cancellable reservation) {
             long offset = nextOffset;
-            long reference = mailbox.inbox.getReference(offset);
-            int byteCount = leadership.state.store.getLength(reference);
-            if (!leadership.growth.budget.hasResponseSpace(COPY_COUNT * byteCount)) {
-                finishPost(offset, "the node has no memory for a message of " + byteCount + " bytes");
-                return;
-            }
-            origin.postCount++;
-            origin.byteCount += byteCount;
+            queue.openCount++;
             Runnable release = () -> {
-                origin.postCount--;
-                origin.byteCount -= byteCount;
+                queue.openCount--;
                 wakeOrigin(origin);
             };
-            WebhookClient.Post post = createPost(offset, reference);
-            Cancellable call = leadership.track(complete -> leadership
-                    .context
-                    .webhooks()
-                    .postMessage(
-                            post,
-                            cause -> complete.accept(() -> {
-                                release.run();
-                                finishPost(offset, cause);
-                            })));
+            WebhookClient.Post post = createPost(offset, mailbox.inbox.getReference(offset));
+            // The end of the term cancels the call, which must free the reservation too.
+            Cancellable call = leadership.track(complete -> {
+                Cancellable attempt = leadership.context.webhooks().postMessage(post, cause -> {
+                    reservation.cancel();
+                    complete.accept(() -> {
+                        release.run();
+                        finishPost(offset, cause);
+                    });
+                });
+                return () -> {
+                    attempt.cancel();
+                    reservation.cancel();
+                };
+            });
             step = () -> {
                 call.cancel();
                 release.run();
@@ -210,7 +241,7 @@ public final class SinkDriver {
         }
 
         private WebhookClient.Post createPost(long offset, long reference) {
-            ByteWriter record = new ByteWriter();
+            ByteWriter record = new ByteWriter(leadership.state.store.getLength(reference));
             leadership.state.store.copyRecord(reference, record);
             Message message =
                     Message.readRecord(mailbox.readerOffsets.toReaderOffset(offset), new ByteReader(record.toSlice()));

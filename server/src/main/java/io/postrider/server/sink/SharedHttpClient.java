@@ -1,0 +1,82 @@
+package io.postrider.server.sink;
+
+import java.net.Socket;
+import org.apache.hc.client5.http.DnsResolver;
+import org.apache.hc.client5.http.SchemePortResolver;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.config.TlsConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.DefaultHttpClientConnectionOperator;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.io.HttpClientConnectionOperator;
+import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
+
+/**
+ * The connections of all sinks, which a node without sinks never loads. It follows no redirect, which would pass the headers to another
+ * server. The JDK's client would try only one address, and fail some answers with status 204.
+ */
+final class SharedHttpClient {
+    static final CloseableHttpClient CLIENT = HttpClients.custom()
+            .useSystemProperties()
+            .setConnectionManager(new PoolBuilder()
+                    .useSystemProperties()
+                    // SinkDriver limits the requests.
+                    .setMaxConnTotal(Integer.MAX_VALUE)
+                    .setMaxConnPerRoute(Integer.MAX_VALUE)
+                    .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
+                            .http1Config(Http1Config.custom()
+                                    .setMaxLineLength(16 << 10)
+                                    .setMaxHeaderCount(128)
+                                    // Before the status line, invalid lines count as empty.
+                                    .setMaxEmptyLineCount(2)
+                                    .build())
+                            .build())
+                    .setDefaultConnectionConfig(ConnectionConfig.custom()
+                            // For each address, so that an attempt gets past those that are silent.
+                            .setConnectTimeout(Timeout.ofSeconds(3))
+                            .setSocketTimeout(Timeout.DISABLED)
+                            .setValidateAfterInactivity(TimeValue.ofMilliseconds(500))
+                            .build())
+                    .setDefaultTlsConfig(TlsConfig.custom()
+                            .setHandshakeTimeout(Timeout.of(HttpWebhookClient.DEFAULT_TIMEOUT))
+                            .build())
+                    .build())
+            .setDefaultRequestConfig(RequestConfig.custom()
+                    .setAuthenticationEnabled(false)
+                    .setProtocolUpgradeEnabled(false)
+                    .build())
+            .evictIdleConnections(TimeValue.ofSeconds(30))
+            .disableRedirectHandling()
+            .disableAutomaticRetries()
+            .disableContentCompression()
+            .disableCookieManagement()
+            .disableAuthCaching()
+            .disableConnectionState()
+            .build();
+
+    private SharedHttpClient() {}
+
+    private static final class PoolBuilder extends PoolingHttpClientConnectionManagerBuilder {
+        @Override
+        protected HttpClientConnectionOperator createConnectionOperator(
+                SchemePortResolver ports, DnsResolver resolver, TlsSocketStrategy tls) {
+            return new DefaultHttpClientConnectionOperator(
+                    _ -> new LingeringSocket(),
+                    ports,
+                    resolver,
+                    scheme -> scheme.equalsIgnoreCase("https") ? tls : null);
+        }
+    }
+
+    /** The library resets each connection that it discards, so a server that answers before it reads would lose the post. */
+    private static final class LingeringSocket extends Socket {
+        @Override
+        public void setSoLinger(boolean isEnabled, int lingerSeconds) {}
+    }
+}
