@@ -3,6 +3,7 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.handler.Effect;
+import io.postrider.core.heap.HeapBudget;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
@@ -71,8 +72,39 @@ class GrowthAdmissionTest {
         assertThat(camera.getUnansweredCount()).isPositive();
 
         scenario.scheduler.runFor(15_000);
-
         assertThat(camera.getUnansweredCount()).isZero();
+
+        // The device counts as lost from now on.
+        sendSlowly(camera, 250, 4000);
+        scenario.scheduler.runFor(1000);
+        assertThat(camera.getUnansweredCount()).isZero();
+    }
+
+    @Test
+    void ticksBehindASuspendedGroupStopAtTheBacklogLimit() {
+        MailboxHistory rig = scenario.createMailbox("rig", scenario.getMachine(0), "check");
+        cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().handler() == Handler.ATTACH) {
+                run.emitEffect(new Effect.SetTimer("sample", 10, true));
+            } else if (run.getInvocation().message() != null) {
+                run.throwError("no reading");
+            }
+        });
+        scenario.openStream("rig").sender.client.kill();
+        cluster.waitUntil("the group is suspended", () -> rig.state.findSuspendedGroup() != null);
+        cluster.await(
+                scenario.operator.attachGroup(Selector.of("rig"), HandlerRuntime.defineGroup("sampler", "version 1")));
+        // Beside this much state, backlogs get a 32nd of the heap.
+        cluster.getNodes().forEach(node -> node.setLiveHeapBytes(HEAP_BYTES / 100 * 62));
+
+        scenario.scheduler.runFor(90_000);
+
+        assertThat(rig.state.inbox.getEventCount() * HeapBudget.EVENT_BYTES)
+                .isBetween(HEAP_BYTES / 64L, HEAP_BYTES / 32L);
+        long expirationCount = rig.getGroup("sampler").countRuns(Handler.TIMER);
+        cluster.await(scenario.operator.detachGroup(Selector.of("rig"), "check", true));
+        cluster.waitUntil(
+                "the timer continues", () -> rig.getGroup("sampler").countRuns(Handler.TIMER) > expirationCount);
     }
 
     @Test
@@ -80,11 +112,12 @@ class GrowthAdmissionTest {
         List<MailboxHistory> rigs = createMailboxes(40);
         rigs.forEach(rig -> startBufferedDevice(rig.state.name));
         SenderHistory camera = scenario.openSender(null);
+        List<SendStream> streams =
+                rigs.stream().map(rig -> camera.getStream(rig.state.name)).toList();
+        cluster.waitUntil("the channels are open", () -> streams.stream().allMatch(stream -> stream.confirmedAtMs > 0));
+        scenario.scheduler.runFor(2000);
 
-        for (MailboxHistory rig : rigs) {
-            camera.getStream(rig.state.name).sendMessage(30_000);
-            scenario.scheduler.runFor(100);
-        }
+        sendOneByOne(streams, 30_000);
 
         assertThat(getMaxUsedPercent()).isBetween(60L, 80L);
     }
@@ -162,7 +195,8 @@ class GrowthAdmissionTest {
         sendOneByOne(streams, 20);
 
         assertThat(rigs).allMatch(rig -> rig.state.findSuspendedGroup() != null);
-        assertThat(getMaxUsedPercent()).isLessThan(70);
+        assertThat(getMaxUsedPercent()).isBetween(50L, 70L);
+        assertThat(rigs.getLast().state.groups[0].error.message()).endsWith("x [truncated for lack of heap]");
     }
 
     @Test

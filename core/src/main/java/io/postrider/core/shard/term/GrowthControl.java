@@ -317,6 +317,7 @@ public final class GrowthControl {
     public void onMailboxRemoved(Mailbox mailbox) {
         chargeQuotas(mailbox, 0, 0);
         pausedMailboxes.remove(mailbox.id);
+        leadership.messages.removeMailbox(mailbox);
     }
 
     private void chargeQuotas(Mailbox mailbox, long outboxBytes, long deadLetterBytes) {

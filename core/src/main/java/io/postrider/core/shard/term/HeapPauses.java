@@ -136,11 +136,6 @@ public final class HeapPauses {
         }
     }
 
-    /** Kept for the timers until they ask {@link MessageAdmission#isRefusalOverdue}. */
-    public boolean isBlockedByTimers(Mailbox mailbox) {
-        return leadership.messages.isRefusalOverdue(mailbox);
-    }
-
     private String truncateText(String text) {
         long maxLength = Math.max(MIN_TEXT_LENGTH, heap.computeShareBytes(HeapLevel.AVOIDABLE, 0));
         if (text.length() - TRUNCATION_SUFFIX.length() <= maxLength) {

@@ -8,11 +8,12 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.timer.apply.StageApplier;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Admits the events of a mailbox against the heap, which holds a reference to each, the staged messages, and the timers that they set. */
 public final class MessageAdmission {
@@ -28,6 +29,7 @@ public final class MessageAdmission {
     private final DeferredTask check;
     private final Map<Mailbox, TimerRefusal> timerRefusals = new LinkedHashMap<>();
     private final Map<Mailbox, StageRefusal> stageRefusals = new LinkedHashMap<>();
+    private final Long2LongMap abandonedTimesMs = new Long2LongOpenHashMap();
 
     /** The size and the time at which the timers of a mailbox made it refuse messages. */
     private record TimerRefusal(long byteCount, long startMs) {}
@@ -57,12 +59,7 @@ public final class MessageAdmission {
         if (!mailbox.isMerging() || hasStageSpace(mailbox, channelId, byteCount)) {
             return true;
         }
-        long nowMs = leadership.getMonotonicMs();
-        StageRefusal previous = findStageRefusal(mailbox);
-        stageRefusals.put(
-                mailbox,
-                new StageRefusal(mailbox.releaseLimitMs, previous == null ? nowMs : previous.startMs(), nowMs));
-        check.request();
+        recordStageRefusal(mailbox);
         return false;
     }
 
@@ -76,15 +73,12 @@ public final class MessageAdmission {
                                 >= leadership.context.getLimits().maxBacklogBytes());
     }
 
-    /** Returns whether the mailbox has long refused messages for the sake of staged messages or timers, which in turn wait for an input. */
-    public boolean isRefusalOverdue(Mailbox mailbox) {
-        return isStageRefusalOverdue(mailbox) || isTimerRefusalOverdue(mailbox);
-    }
-
-    /** Returns whether the mailbox has long refused messages that it would stage, and has released none meanwhile. */
-    public boolean isStageRefusalOverdue(Mailbox mailbox) {
-        StageRefusal refusal = findStageRefusal(mailbox);
-        return refusal != null && isOverdue(refusal.startMs());
+    /**
+     * Returns the event time before which an input counts as lost, or {@link Long#MIN_VALUE}. It is the end of the last stage that
+     * refused messages for {@code stallTimeoutMs} and released none meanwhile.
+     */
+    public long getAbandonedTimeMs(Mailbox mailbox) {
+        return abandonedTimesMs.isEmpty() ? Long.MIN_VALUE : abandonedTimesMs.getOrDefault(mailbox.id, Long.MIN_VALUE);
     }
 
     /** Returns the mailboxes that refuse messages for a reason other than their backlog. */
@@ -99,6 +93,12 @@ public final class MessageAdmission {
                         + heap.describeShortage(HeapLevel.MESSAGES, mailbox.chargedHeapBytes, 0)
                 : "its messages wait for an input that is behind, so it refuses more: "
                         + heap.describeShortage(getStageLevel(), mailbox.getStagedBytes(), 0);
+    }
+
+    void removeMailbox(Mailbox mailbox) {
+        if (!abandonedTimesMs.isEmpty()) {
+            abandonedTimesMs.remove(mailbox.id);
+        }
     }
 
     /** Messages stop before the handlers do, so that the timers can still expire. */
@@ -121,8 +121,7 @@ public final class MessageAdmission {
         if (channel != null && StageApplier.hasStagedEvent(mailbox, channel)) {
             return heap.isWithinShare(getStageLevel(), mailbox.getStagedBytes() + byteCount, byteCount);
         }
-        boolean mayStage = mailbox.stage != null
-                || mailbox.getExpectedLimitMs() < leadership.clock.getNowMs() + mailbox.clockOffsetMs;
+        boolean mayStage = mailbox.stage != null || mailbox.getExpectedLimitMs() < getPresentMs(mailbox);
         // This may be the awaited input, so the stage does not count.
         return !mayStage || heap.isWithinShare(HeapLevel.ESSENTIAL, byteCount, byteCount);
     }
@@ -134,12 +133,25 @@ public final class MessageAdmission {
                 : HeapLevel.AVOIDABLE;
     }
 
-    private @Nullable StageRefusal findStageRefusal(Mailbox mailbox) {
-        StageRefusal refusal = stageRefusals.isEmpty() ? null : stageRefusals.get(mailbox);
-        return refusal != null && refusal.releaseLimitMs() == mailbox.releaseLimitMs ? refusal : null;
+    private void recordStageRefusal(Mailbox mailbox) {
+        long nowMs = leadership.getMonotonicMs();
+        StageRefusal previous = stageRefusals.get(mailbox);
+        long startMs =
+                previous != null && previous.releaseLimitMs() == mailbox.releaseLimitMs ? previous.startMs() : nowMs;
+        stageRefusals.put(mailbox, new StageRefusal(mailbox.releaseLimitMs, startMs, nowMs));
+        check.request();
+        if (isOverdue(startMs)) {
+            abandonedTimesMs.put(
+                    mailbox.id, mailbox.stage == null ? getPresentMs(mailbox) : mailbox.stage.getMaxTimeMs());
+        }
     }
 
-    private boolean isTimerRefusalOverdue(Mailbox mailbox) {
+    private long getPresentMs(Mailbox mailbox) {
+        return leadership.clock.getNowMs() + mailbox.clockOffsetMs;
+    }
+
+    /** Returns whether the mailbox has long refused messages, and consists mostly of timers, which in turn wait for those messages. */
+    public boolean isTimerRefusalOverdue(Mailbox mailbox) {
         TimerRefusal refusal = timerRefusals.isEmpty() ? null : timerRefusals.get(mailbox);
         if (refusal == null || !isOverdue(refusal.startMs())) {
             return false;

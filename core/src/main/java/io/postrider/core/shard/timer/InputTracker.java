@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.apply.ClockAligner;
+import io.postrider.core.shard.timer.apply.StageApplier;
 import io.postrider.core.shard.timer.state.HandOver;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.core.state.Command;
@@ -100,7 +101,8 @@ final class InputTracker {
     private void addHandOver(Frontier frontier, Mailbox mailbox, HandOver handOver, int maxLagMs, long nowMs) {
         if (hasSuccessor(frontier, mailbox, handOver, nowMs)) {
             proposeOnce(new Command.EndHandOver(mailbox.id, handOver));
-        } else if (nowMs + mailbox.clockOffsetMs - handOver.savedAtMs() > maxLagMs) {
+        } else if (nowMs + mailbox.clockOffsetMs - handOver.savedAtMs() > maxLagMs
+                || handOver.timeMs() < leadership.messages.getAbandonedTimeMs(mailbox)) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
         } else {
             frontier.timeMs = Math.min(frontier.timeMs, handOver.timeMs());
@@ -133,7 +135,7 @@ final class InputTracker {
         }
         InputProgress progress = channel.progress;
         if ((progress != null && isLost(progress, maxLagMs, timeMs, frontier.targetMs, nowMs))
-                || (timeMs < frontier.targetMs && leadership.heapPauses.isBlockedByTimers(mailbox))) {
+                || (timeMs < frontier.targetMs && isAbandonedForHeap(mailbox, channel, timeMs))) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
         } else if (timeMs < frontier.targetMs
                 && !channel.isLink()
@@ -149,6 +151,12 @@ final class InputTracker {
                 frontier.tentativeMs = Math.min(frontier.tentativeMs, timeMs);
             }
         }
+    }
+
+    private boolean isAbandonedForHeap(Mailbox mailbox, Channel channel, long timeMs) {
+        return leadership.messages.isTimerRefusalOverdue(mailbox)
+                || (timeMs < leadership.messages.getAbandonedTimeMs(mailbox)
+                        && !StageApplier.hasStagedEvent(mailbox, channel));
     }
 
     /** Returns whether the input has needed over {@code maxLagMs} for one time, and has not caught up since. */

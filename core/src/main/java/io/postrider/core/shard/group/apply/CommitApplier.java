@@ -178,6 +178,7 @@ public final class CommitApplier {
         if (++group.failureCount < Group.MAX_ATTEMPTS) {
             return;
         }
+        group.markResized();
         Handler handler = GroupLifecycle.getDueHandler(group);
         boolean isSkippable = !isCommitFailure && handler != Handler.ATTACH && handler != Handler.REPLACE;
         boolean skipsEvents = state.getFormatVersion() >= 5
