@@ -2,16 +2,17 @@ package io.postrider.agent;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.postrider.agent.follow.FileFollower;
 import io.postrider.agent.forward.ClusterLink;
 import io.postrider.agent.forward.Forwarder;
 import io.postrider.agent.forward.SpooledChannel;
 import io.postrider.agent.mqtt.MqttServer;
+import io.postrider.agent.mqtt.TlsContexts;
 import io.postrider.agent.spool.Spool;
 import io.postrider.agent.spool.SpoolTable;
 import io.postrider.agent.support.AgentLog;
 import io.postrider.agent.support.AgentLoop;
+import io.postrider.client.PostriderClient;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
@@ -38,6 +39,7 @@ public final class Agent implements AutoCloseable {
     private static final long FIRST_CONNECTION_TIMEOUT_MS = 1500;
     private static final long DRAIN_TIMEOUT_MS = 3000;
     private static final long FILE_POLL_INTERVAL_MS = 50;
+    private static final int DESCRIPTORS_PER_FOLLOWER = 4;
 
     /** Bounds the encoding of a string beyond its bytes. */
     private static final int STRING_HEADER_BYTES = 8;
@@ -89,11 +91,17 @@ public final class Agent implements AutoCloseable {
             }
         }
         AgentOptions.Mqtt mqttOptions = options.mqtt();
-        SslContext tls = mqttOptions == null || mqttOptions.tls() == null ? null : createTlsContext(mqttOptions.tls());
+        SslContext tls = mqttOptions == null || mqttOptions.tls() == null
+                ? null
+                : TlsContexts.createServerContext(
+                        mqttOptions.tls().certificateFile(), mqttOptions.tls().keyFile());
         Spool opened = callOnLoop(() -> new Spool(options.directory(), options.spoolBytes(), loop::scheduleTask, log));
         spool = opened;
         String agentId = callOnLoop(() -> readAgentId(opened));
         connectToCluster();
+        if (!options.site().isEmpty()) {
+            reportUnknownSite();
+        }
         ChannelFuture binding = callOnLoop(() -> {
             Forwarder started = new Forwarder(loop, log, opened, link, options.site(), options.givesReceipts());
             forwarder = started;
@@ -102,7 +110,7 @@ public final class Agent implements AutoCloseable {
                 return null;
             }
             mqtt = new MqttServer(loop, log, opened, link, started, mqttOptions.routes(), tls, agentId);
-            return mqtt.startListening(mqttOptions.address());
+            return mqtt.startListening(mqttOptions.address(), DESCRIPTORS_PER_FOLLOWER * followers.size());
         });
         String listening = "";
         if (mqttOptions != null) {
@@ -151,6 +159,7 @@ public final class Agent implements AutoCloseable {
     private void startFollowing(AgentOptions.FollowedFile file, Spool opened, Forwarder started, String agentId) {
         String sender = file.path().getFileName() + "@" + agentId;
         Arguments.checkName("sender", sender, link.getLimits());
+        started.keepLastSequence(sender, file.mailbox());
         FileFollower.LineSink sink = body -> {
             SpooledChannel channel = started.getChannel(sender, file.mailbox());
             Failure refusal = channel.checkMessage(body);
@@ -184,14 +193,22 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    private static SslContext createTlsContext(AgentOptions.Tls tls) throws IOException {
-        for (var path : List.of(tls.certificateFile(), tls.keyFile())) {
-            Files.newInputStream(path).close();
-        }
-        return SslContextBuilder.forServer(
-                        tls.certificateFile().toFile(), tls.keyFile().toFile())
-                .protocols("TLSv1.3", "TLSv1.2")
-                .build();
+    /** The site only labels traffic, and may get its nodes later, so an unknown one must not keep devices from sending. */
+    private void reportUnknownSite() {
+        link.runCall(
+                PostriderClient::getTopology,
+                topology -> {
+                    List<String> sites = topology.getNodes().stream()
+                            .map(node -> node.info().site())
+                            .distinct()
+                            .sorted()
+                            .toList();
+                    if (!sites.contains(options.site())) {
+                        log.printLine("no node is at --site '" + options.site()
+                                + "', so no mailbox can be placed there; the sites are " + sites);
+                    }
+                },
+                _ -> {});
     }
 
     private long countBacklog() {

@@ -222,6 +222,20 @@ public final class Channel {
         }
     }
 
+    boolean isOpeningAwaited() {
+        return !opened && waiters != null && !waiters.isEmpty();
+    }
+
+    void cancelChannel(Failure reason) {
+        if (failure == null) {
+            boolean isInDoubt = channel != null && channel.isInDoubt();
+            if (channel != null) {
+                channel.cancel();
+            }
+            failChannel(new PostriderException(reason, isInDoubt));
+        }
+    }
+
     private SendChannel openChannel() {
         if (channel == null) {
             channel = sender.openChannel(mailbox, new Events());

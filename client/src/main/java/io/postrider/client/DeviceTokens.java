@@ -5,9 +5,11 @@ import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.calls.CallRunner;
 import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Limits;
+import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.Failure;
@@ -29,9 +31,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Issues, lists and revokes device tokens. It needs the operator role. */
+/** Issues, lists and revokes device tokens. All but {@link #confirmOwnToken} needs the operator role. */
 public final class DeviceTokens {
     private static final int BATCH_SIZE = 2048;
+    private static final long NODE_TIMEOUT_MS = 3000;
 
     private final ClusterFile cluster;
     private final Router router;
@@ -114,6 +117,43 @@ public final class DeviceTokens {
                                     tokenIds,
                                     listedCount,
                                     ((ClusterResponse.Revoked) response).unconfirmedNodes()));
+                }));
+    }
+
+    /** Completes only after a node has compared this client's token with the revocations. A handshake checks just its signature. */
+    public CompletableFuture<Void> confirmOwnToken() {
+        return runner.runCall(
+                "confirmOwnToken",
+                options,
+                call -> call.setStep(router.getLocator()
+                        .getDirectory()
+                        .allocateGeneration(
+                                "token-check",
+                                generation -> {
+                                    if (SenderIdentity.isProvisional(generation)) {
+                                        confirmAtConnectedNode(call);
+                                    } else {
+                                        call.complete(null);
+                                    }
+                                },
+                                call::finish)));
+    }
+
+    /** A site that is cut off from the directory still admits its devices. */
+    private void confirmAtConnectedNode(Call<Void> call) {
+        Failure unconfirmed = new Failure(ErrorCode.UNAVAILABLE, "no node has confirmed the token");
+        NodeInfo node = router.getTopology().chooseWatchedNode();
+        if (node == null) {
+            call.finish(unconfirmed);
+            return;
+        }
+        call.setStep(router.callNode(
+                node, ShardIds.CATALOG, new ClusterRequest.CheckToken(), NODE_TIMEOUT_MS, response -> {
+                    if (response.equals(Response.DONE)) {
+                        call.complete(null);
+                    } else {
+                        call.finish(response instanceof Failure failure ? failure : unconfirmed);
+                    }
                 }));
     }
 

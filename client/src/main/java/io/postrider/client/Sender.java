@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sender {
     private static final Failure CLOSED = new Failure(ErrorCode.CANCELLED, "the sender is closed");
+    private static final Failure ABANDONED = new Failure(ErrorCode.CANCELLED, "the channel was abandoned");
     private static final Failure DISCARDED =
             new Failure(ErrorCode.CANCELLED, "the sender was closed before its messages were acknowledged");
 
@@ -160,6 +161,19 @@ public final class Sender {
         });
     }
 
+    /**
+     * For a gateway that has its own copy of the messages: forgets {@code channel} with its failure and its unacknowledged messages, so
+     * that the next use opens a new one. It fences nothing, so the channel's mailbox must have been deleted.
+     */
+    public CompletableFuture<Void> abandonChannel(Channel channel) {
+        return services.runner().runCall("abandonChannel", options, call -> {
+            queue.drainSegments();
+            channel.cancelChannel(ABANDONED);
+            discardChannel(channel);
+            call.complete(null);
+        });
+    }
+
     /** Completes when all earlier messages are acknowledged. After a timeout they stay buffered and are still retried. */
     public CompletableFuture<Void> flush() {
         return flush(options);
@@ -225,6 +239,7 @@ public final class Sender {
                 services.openSenders().trackClosure(result);
                 Runnable onFlushed = () -> {
                     call.cancelTimeout();
+                    cancelAwaitedChannels();
                     Cancellable release = session.close(() -> reportFailures(call, result, flushing));
                     call.setStep(() -> {
                         release.cancel();
@@ -241,8 +256,17 @@ public final class Sender {
 
     private void discardMessages(List<Channel> unflushed) {
         unflushed.forEach(channel -> channel.discardMessages(DISCARDED));
+        cancelAwaitedChannels();
         session.close(() -> {});
         services.openSenders().removeSender(this);
+    }
+
+    /** Ends the calls that wait for a channel without messages to open, which the closed session would never report. */
+    private void cancelAwaitedChannels() {
+        channels.values().stream()
+                .filter(Channel::isOpeningAwaited)
+                .toList()
+                .forEach(channel -> channel.cancelChannel(CLOSED));
     }
 
     /** The caller of a cancelled close receives no failure, so the client's close must report it. */

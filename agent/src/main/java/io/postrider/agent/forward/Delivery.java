@@ -6,6 +6,7 @@ import io.postrider.client.Channel;
 import io.postrider.client.Sender;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation.PromiseTime.Kind;
@@ -34,6 +35,7 @@ final class Delivery implements AcknowledgementListener {
 
     private final AtomicBoolean isAcknowledgementScheduled = new AtomicBoolean();
     private volatile long acknowledgedSequence;
+    private volatile boolean isInDoubt;
     private int unacknowledgedBytes;
     private long lastSentTimeMs;
     private boolean isPromising;
@@ -67,6 +69,12 @@ final class Delivery implements AcknowledgementListener {
                 return false;
             }
             Item item = Item.decode(queue.readItem(cursor.index + sentCount));
+            if (item.isLost()) {
+                if (isIdle()) {
+                    owner.skipLostItem();
+                }
+                return false;
+            }
             if (!item.isMessage()) {
                 if (isIdle()) {
                     skipInterval(item);
@@ -95,10 +103,14 @@ final class Delivery implements AcknowledgementListener {
         isPromising = true;
         var _ = promise.whenComplete((_, exception) -> forwarder.loop.execute(() -> {
             isPromising = false;
-            if (exception != null) {
-                endDelivery(ClusterLink.describeFailure(exception));
-            } else if (!hasEnded) {
-                onSaved.run();
+            Failure failure = exception == null ? null : ClusterLink.describeFailure(exception);
+            if (failure == null) {
+                if (!hasEnded) {
+                    onSaved.run();
+                }
+            } else if (failure.code() != ErrorCode.MAILBOX_NOT_FOUND || unacknowledged.isEmpty()) {
+                // With later messages, the channel reports the deletion after their acknowledgements.
+                endDelivery(failure);
             }
         }));
     }
@@ -113,6 +125,7 @@ final class Delivery implements AcknowledgementListener {
 
     @Override
     public void onFailed(PostriderException exception) {
+        isInDoubt = exception.getOutcome() == PostriderException.Outcome.UNKNOWN;
         forwarder.loop.execute(() -> endDelivery(ClusterLink.describeFailure(exception)));
     }
 
@@ -172,7 +185,13 @@ final class Delivery implements AcknowledgementListener {
         if (!hasEnded) {
             advanceCursor();
             hasEnded = true;
-            forwarder.senders.discardSender(sender);
+            if (failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
+                // A deleted mailbox needs no fence, and a new instance would lose the other channels' acknowledgements.
+                forwarder.link.runCall(_ -> sender.abandonChannel(channel), _ -> {}, _ -> {});
+                owner.onMailboxDeleted(isInDoubt ? unacknowledged.size() / 2 : 0);
+            } else {
+                forwarder.senders.discardSender(sender);
+            }
             owner.onDeliveryFailed(failure);
         }
     }

@@ -7,8 +7,10 @@ import io.postrider.agent.support.AgentLoop;
 import io.postrider.protocol.codec.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,8 @@ public final class Forwarder {
     final boolean givesReceipts;
 
     private final SpoolTable<Heartbeat> heartbeats;
+    private final SpoolTable<LastSequence> lastSequences;
+    private final Set<Key> permanentKeys = new HashSet<>();
     private final Map<Key, SpooledChannel> channels = new HashMap<>();
     private final ArrayDeque<SpooledChannel> readyChannels = new ArrayDeque<>();
     private boolean isTurnScheduled;
@@ -56,7 +60,13 @@ public final class Forwarder {
     private long lastCheckpointMs;
     private long lastStallReportMs;
 
-    private record Key(String sender, String mailbox) {}
+    private record Key(String sender, String mailbox) {
+        String formatKey() {
+            return sender + "\0" + mailbox;
+        }
+    }
+
+    private record LastSequence(long sequence) {}
 
     private record Heartbeat(long timeMs) {}
 
@@ -69,6 +79,7 @@ public final class Forwarder {
         senders = new SenderPool(link, site);
         states = spool.openTable(SpoolTable.Id.CHANNELS, ChannelState.class);
         heartbeats = spool.openTable(SpoolTable.Id.CLOCK, Heartbeat.class);
+        lastSequences = spool.openTable(SpoolTable.Id.LAST_SEQUENCES, LastSequence.class);
         states.copyEntries().values().forEach(this::addChannel);
         Heartbeat heartbeat = heartbeats.get("");
         lastTickMs = System.currentTimeMillis();
@@ -83,11 +94,18 @@ public final class Forwarder {
         SpooledChannel channel = findChannel(sender, mailbox);
         if (channel == null) {
             long queueId = spool.createQueue().getId();
-            channel =
-                    addChannel(new ChannelState(queueId, sender, mailbox, givesReceipts, false, 0, 0, readTimeMs(), 0));
+            LastSequence last = lastSequences.get(new Key(sender, mailbox).formatKey());
+            long sequence = last == null ? 0 : last.sequence();
+            channel = addChannel(
+                    new ChannelState(queueId, sender, mailbox, givesReceipts, false, sequence, 0, readTimeMs(), 0));
             channel.saveState();
         }
         return channel;
+    }
+
+    /** Keeps the last sequence of the pair after its idle channel is removed, so that a restore of the mailbox is still noticed. */
+    public void keepLastSequence(String sender, String mailbox) {
+        permanentKeys.add(new Key(sender, mailbox));
     }
 
     public @Nullable SpooledChannel findChannel(String sender, String mailbox) {
@@ -124,8 +142,12 @@ public final class Forwarder {
                 : givesReceipts ? SPOOLED_IDLE_TIMEOUT_MS : LIVE_IDLE_TIMEOUT_MS;
     }
 
-    void removeChannel(String sender, String mailbox) {
-        channels.remove(new Key(sender, mailbox));
+    void removeChannel(String sender, String mailbox, long lastSequence) {
+        Key key = new Key(sender, mailbox);
+        channels.remove(key);
+        if (permanentKeys.contains(key)) {
+            lastSequences.put(key.formatKey(), new LastSequence(lastSequence));
+        }
         senders.removeChannel(sender);
     }
 

@@ -12,7 +12,12 @@ import io.postrider.protocol.model.MessageHash;
  * @param blockedMs the length of the interval, or 0 for a message
  */
 record Item(long timeMs, long blockedMs, Slice body) {
+    private static final Item LOST = new Item(0, -1, Slice.EMPTY);
+
     static Item decode(Slice bytes) {
+        if (bytes.length() == 0) {
+            return LOST;
+        }
         ByteReader reader = new ByteReader(bytes);
         return new Item(reader.readVarLong(), reader.readVarLong(), reader.readRemaining());
     }
@@ -24,6 +29,11 @@ record Item(long timeMs, long blockedMs, Slice body) {
         writer.writeVarLong(blockedMs);
         writer.writeRaw(body.array(), body.offset(), body.length());
         return new Slice(writer.getArray(), 0, writer.getSize());
+    }
+
+    /** Returns whether the spool's copy was damaged. */
+    boolean isLost() {
+        return blockedMs < 0;
     }
 
     boolean isMessage() {

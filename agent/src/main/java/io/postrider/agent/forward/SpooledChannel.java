@@ -72,6 +72,7 @@ public final class SpooledChannel {
     private boolean isOpening;
     private boolean isReady;
     private boolean isRemoved;
+    private boolean wasMailboxDeleted;
 
     /** Learns whether a message may be acknowledged to its device. */
     public interface SettlementListener {
@@ -221,6 +222,27 @@ public final class SpooledChannel {
         requestTurn();
     }
 
+    /** A device that still waits for the item's answer gets a refusal. */
+    void skipLostItem() {
+        long index = cursor.index++;
+        forwarder.log.printLine("lost a message of '" + sender + "' to '" + mailbox + "' after sequence "
+                + cursor.sequence + ", because its record in the spool is damaged");
+        List<Waiter> refused =
+                waiters.stream().filter(waiter -> waiter.index() == index).toList();
+        waiters.removeAll(refused);
+        Failure failure = new Failure(ErrorCode.INTERNAL, "the message was damaged in the agent's spool");
+        refused.forEach(waiter -> waiter.listener().onSettled(failure));
+        onCursorAdvanced();
+    }
+
+    void onMailboxDeleted(int doubtfulCount) {
+        wasMailboxDeleted = true;
+        if (doubtfulCount > 0) {
+            forwarder.log.printLine("'" + mailbox + "' was deleted before it answered " + doubtfulCount
+                    + " messages of '" + sender + "', so they may be handled twice");
+        }
+    }
+
     void onDeliveryFailed(Failure failure) {
         delivery = null;
         nextOpenMs = failure.code().isRetryable() ? forwarder.readTimeMs() + RETRY_DELAY_MS : 0;
@@ -331,7 +353,7 @@ public final class SpooledChannel {
         return instance.getSavedDigest(mailbox)
                 .thenCompose(saved -> saved.digest() == digest
                         ? openChannel(instance)
-                        : CompletableFuture.completedFuture(new Opening(null, 0, 0)));
+                        : CompletableFuture.completedFuture(new Opening(null, saved.messageCount(), 0)));
     }
 
     private CompletableFuture<Opening> openChannel(Sender instance) {
@@ -347,12 +369,15 @@ public final class SpooledChannel {
         if (instance == null) {
             isOpening = false;
             if (getBacklog() == 0) {
+                reportMissingMessages(opening.sequence(), cursor.sequence);
+                cursor.sequence = Math.min(cursor.sequence, opening.sequence());
                 removeChannel();
             }
             return;
         }
         long expectedSequence = cursor.sequence;
         boolean isMatch = cursor.adoptState(queue, isBound ? syncedIndex : 0, opening.sequence(), opening.digest());
+        reportMissingMessages(opening.sequence(), expectedSequence);
         if (isBound && !isMatch && opening.sequence() > expectedSequence) {
             forwarder.log.printLine("another process has sent as '" + sender + "' to '" + mailbox
                     + "', so unacknowledged messages may arrive twice");
@@ -368,6 +393,18 @@ public final class SpooledChannel {
             delivery = new Delivery(forwarder, this, queue, cursor, instance);
             onCursorAdvanced();
         });
+    }
+
+    private void reportMissingMessages(long savedSequence, long expectedSequence) {
+        if (savedSequence < expectedSequence && !wasMailboxDeleted) {
+            forwarder.log.printLine("mailbox '" + mailbox + "' lacks the acknowledged messages " + (savedSequence + 1)
+                    + " to "
+                    + expectedSequence + " of '" + sender
+                    + "', which are not sent again; it was restored from a backup or"
+                    + " created again"
+                    + (isBound && getBacklog() > 0 ? ", and unacknowledged messages may be handled twice" : ""));
+        }
+        wasMailboxDeleted = false;
     }
 
     private void onOpeningFailed(Failure failure) {
@@ -399,6 +436,6 @@ public final class SpooledChannel {
         }
         queue.deleteQueue();
         forwarder.states.remove(Long.toString(queue.getId()));
-        forwarder.removeChannel(sender, mailbox);
+        forwarder.removeChannel(sender, mailbox, cursor.sequence);
     }
 }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the tokens of devices. The agent lacks the key that signs them, so it presents each to the cluster. It stores the hashes
- * of the valid ones, which admits their devices while the cluster is unreachable.
+ * of the confirmed ones, which admits their devices while the cluster is unreachable, and of the revoked ones, which a node that
+ * has missed the revocation would confirm.
  */
 final class Authenticator implements AutoCloseable {
     private static final long RECHECK_INTERVAL_MS = 60_000;
@@ -45,20 +47,26 @@ final class Authenticator implements AutoCloseable {
     private final AgentLoop loop;
     private final ClusterFile cluster;
     private final SpoolTable<DeviceToken> validTokens;
+    private final SpoolTable<Failure> revokedTokens;
     private final BiConsumer<DeviceToken, Failure> onRevoked;
     private final Map<String, CompletableFuture<Verdict>> pendingChecks = new HashMap<>();
     private final Map<String, Long> lastCheckTimes = new HashMap<>();
     private final ExecutorService threads =
             Executors.newFixedThreadPool(THREAD_COUNT, AgentLoop.createThreadFactory("agent-tokens"));
 
-    /** Exactly one component is null. */
-    record Verdict(@Nullable DeviceToken token, @Nullable Failure refusal) {}
+    /** Either {@code token} or {@code refusal} is null. */
+    record Verdict(@Nullable DeviceToken token, @Nullable Failure refusal, boolean isRevoked) {
+        Verdict(@Nullable DeviceToken token, @Nullable Failure refusal) {
+            this(token, refusal, false);
+        }
+    }
 
     Authenticator(AgentLoop loop, Spool spool, ClusterFile cluster, BiConsumer<DeviceToken, Failure> onRevoked) {
         this.loop = loop;
         this.cluster = cluster;
         this.onRevoked = onRevoked;
         validTokens = spool.openTable(SpoolTable.Id.TOKENS, DeviceToken.class);
+        revokedTokens = spool.openTable(SpoolTable.Id.REVOKED_TOKENS, Failure.class);
     }
 
     /** Asks the cluster for each new connection. If that gives no answer in time, a known token is admitted. The result completes on the loop. */
@@ -90,6 +98,10 @@ final class Authenticator implements AutoCloseable {
         if (secret.isEmpty() || secret.length() > TokenSigner.MAX_TOKEN_LENGTH) {
             return refuseToken(ErrorCode.UNAUTHORIZED, "the password is not a device token");
         }
+        Failure revocation = revokedTokens.get(hash);
+        if (revocation != null) {
+            return refuseToken(revocation.code(), revocation.message());
+        }
         if (pendingChecks.size() >= MAX_PENDING_COUNT) {
             return refuseToken(ErrorCode.UNAVAILABLE, MAX_PENDING_COUNT + " tokens are waiting for the cluster");
         }
@@ -107,6 +119,9 @@ final class Authenticator implements AutoCloseable {
         pendingChecks.remove(hash);
         DeviceToken knownToken = validTokens.get(hash);
         Failure refusal = verdict.refusal();
+        if (verdict.isRevoked() && refusal != null) {
+            revokedTokens.put(hash, refusal);
+        }
         if (verdict.token() != null && knownToken == null) {
             validTokens.put(hash, verdict.token());
         } else if (knownToken != null && refusal != null && refusal.code() == ErrorCode.UNAUTHORIZED) {
@@ -117,16 +132,19 @@ final class Authenticator implements AutoCloseable {
         return verdict;
     }
 
-    /** The handshake checks the signature, and a request the revocations. Opening a sender changes no mailbox. */
+    /** The handshake checks the signature, so a later {@code UNAUTHORIZED} is a revocation. */
     private Verdict askCluster(String secret) {
         try {
             PostriderClient client = PostriderClient.connect(cluster.withDeviceToken(secret), CONNECT_TIMEOUT_MS);
             try {
-                client.openSender("token-check").join();
+                client.getTokens().confirmOwnToken().join();
+                return new Verdict(TokenSigner.readUnverifiedToken(secret), null);
+            } catch (CompletionException exception) {
+                Failure refusal = ClusterLink.describeFailure(exception);
+                return new Verdict(null, refusal, refusal.code() == ErrorCode.UNAUTHORIZED);
             } finally {
                 client.abort();
             }
-            return new Verdict(TokenSigner.readUnverifiedToken(secret), null);
         } catch (RuntimeException exception) {
             return new Verdict(null, ClusterLink.describeFailure(exception));
         }

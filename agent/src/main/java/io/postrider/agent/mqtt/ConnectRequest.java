@@ -12,6 +12,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Refusals;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +94,7 @@ record ConnectRequest(
         MqttProperties properties = packet.payload().willProperties();
         return packet.variableHeader().isWillFlag()
                 ? new Session.Will(
-                        origin,
+                        Objects.requireNonNull(origin.principal().token()),
                         packet.payload().willTopic(),
                         packet.payload().willMessageInBytes(),
                         Packets.getContentType(properties),

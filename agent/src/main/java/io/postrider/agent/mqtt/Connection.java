@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.mqtt.MqttConnectMessage;
@@ -56,6 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private Publisher.@Nullable Origin origin;
     private long lastReadNs = System.nanoTime();
     private long lastTokenCheckNs = lastReadNs;
+    private long unwrittenBytes;
     private boolean hasReadPacket;
     private boolean isClosing;
     private boolean awaitsSpool;
@@ -138,7 +140,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             }
             return;
         }
-        if (hasReadPacket || (!channel.config().isAutoRead() && channel.isWritable())) {
+        // While the agent does not read, only a client that does not read either can count as silent.
+        if (hasReadPacket || (!channel.config().isAutoRead() && (channel.isWritable() || checkWriteProgress()))) {
             hasReadPacket = false;
             lastReadNs = nowNs;
         }
@@ -150,6 +153,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
             lastTokenCheckNs = nowNs;
             server.authenticator.recheckToken(request.password());
         }
+    }
+
+    /** Returns whether the socket has taken bytes since the last call. */
+    private boolean checkWriteProgress() {
+        ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+        long previousBytes = unwrittenBytes;
+        unwrittenBytes = buffer == null ? 0 : buffer.totalPendingWriteBytes() - buffer.currentProgress();
+        return unwrittenBytes != previousBytes;
     }
 
     void revokeToken(DeviceToken token, Failure refusal) {
@@ -282,7 +293,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     closeConnection(
                             Packets.SUBSCRIPTION_IDENTIFIERS_NOT_SUPPORTED, "SUBSCRIBE has a Subscription Identifier");
                 } else {
-                    new SubscribeCall(server, current, client.principal(), request.isVersion5(), replies.addReply())
+                    new SubscribeCall(
+                                    server,
+                                    current,
+                                    client.principal(),
+                                    request.isVersion5(),
+                                    replies.addUnorderedReply())
                             .subscribeTopics(subscribe);
                 }
             }
@@ -422,10 +438,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         // A closing connection discards its input until the client closes too.
         channel.config()
                 .setAutoRead(isClosing
-                        || (!isAuthenticating
-                                && !awaitsSpool
-                                && channel.isWritable()
-                                && replies.getSize() <= MAX_PENDING_REPLY_COUNT));
+                        || (!isAuthenticating && !awaitsSpool && replies.getSize() <= MAX_PENDING_REPLY_COUNT));
     }
 
     private void refuseConnection(int reasonCode, String reason) {

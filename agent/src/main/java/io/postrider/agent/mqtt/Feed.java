@@ -6,9 +6,9 @@ import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
-import io.postrider.agent.support.Payloads;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
@@ -16,6 +16,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
     private static final long POLL_TIMEOUT_MS = 30_000;
 
-    /** A subscription is then granted, and opened when the cluster is reachable. */
-    private static final long OPEN_TIMEOUT_MS = 2000;
+    /** The largest Remaining Length that MQTT can encode. */
+    private static final int MAX_PACKET_BYTES = (1 << 28) - 1;
 
     /** The fixed header, the length of the topic, the packet id and the length of the properties. */
     private static final int MAX_PACKET_OVERHEAD_BYTES = 10;
@@ -44,7 +46,14 @@ final class Feed {
     private int qos;
     private boolean skipsOwnMessages;
     private boolean needsDeletion;
+    private boolean isCreated;
     private Publication last;
+
+    /** Completing it cancels the pending opening. */
+    private CompletableFuture<Void> openingAbort = new CompletableFuture<>();
+
+    /** Whether the first message needs more heap than the agent has. */
+    private boolean isStalled;
 
     /** Whether the current connection has had a packet of the publication in flight. */
     private boolean isSent;
@@ -54,7 +63,10 @@ final class Feed {
     private boolean awaitsRetry;
     private boolean hasReportedFailure;
 
-    /** {@code needsDeletion} means that the durable subscription belongs to an earlier MQTT subscription. */
+    /**
+     * @param needsDeletion whether the durable subscription belongs to an earlier MQTT subscription
+     * @param isCreated whether the cluster has confirmed the durable subscription
+     */
     record State(
             String clientId,
             String topic,
@@ -63,9 +75,10 @@ final class Feed {
             boolean needsDeletion,
             int qos,
             boolean skipsOwnMessages,
-            Publication last) {
+            Publication last,
+            @Field(8) boolean isCreated) {
         static State create(String clientId, String topic, String mailbox) {
-            return new State(clientId, topic, mailbox, false, false, 0, false, Publication.NONE);
+            return new State(clientId, topic, mailbox, false, false, 0, false, Publication.NONE, false);
         }
 
         String getKey() {
@@ -74,16 +87,29 @@ final class Feed {
     }
 
     /**
-     * The last message that was sent. {@code acceptedAtMs} distinguishes it from those of a later mailbox of the same name.
+     * The last message that was sent.
      *
      * @param packetId 0 once the client has acknowledged it
      * @param isReleased whether the client has answered it with PUBREC
+     * @param mailboxId distinguishes it from the messages of a later mailbox of the same name. Release 0.7.0 stored only {@code acceptedAtMs} for that.
      */
-    record Publication(long offset, long acceptedAtMs, int qos, int packetId, boolean isReleased) {
-        static final Publication NONE = new Publication(-1, 0, 0, 0, false);
+    record Publication(
+            long offset,
+            long acceptedAtMs,
+            int qos,
+            int packetId,
+            boolean isReleased,
+            @Field(5) long mailboxId) {
+        static final Publication NONE = new Publication(-1, 0, 0, 0, false, 0);
+
+        /** Returns whether {@code message} is this one or an earlier one. */
+        boolean coversMessage(Subscription source, Message message) {
+            return message.offset() <= offset
+                    && (mailboxId == 0 ? message.acceptedAtMs() <= acceptedAtMs : mailboxId == source.getMailboxId());
+        }
 
         Publication withProgress(int newPacketId, boolean newIsReleased) {
-            return new Publication(offset, acceptedAtMs, qos, newPacketId, newIsReleased);
+            return new Publication(offset, acceptedAtMs, qos, newPacketId, newIsReleased, mailboxId);
         }
     }
 
@@ -96,6 +122,7 @@ final class Feed {
         qos = state.qos();
         skipsOwnMessages = state.skipsOwnMessages();
         needsDeletion = state.needsDeletion();
+        isCreated = state.isCreated();
         last = state.last();
     }
 
@@ -124,32 +151,36 @@ final class Feed {
         qos = newQos;
         skipsOwnMessages = newSkipsOwnMessages;
         saveState();
-        if (subscription != null) {
+        if (isCreated) {
             onOpened.accept(null);
-            return;
+        } else {
+            openingListeners.add(onOpened);
         }
-        openingListeners.add(onOpened);
-        var _ = server.loop.schedule(OPEN_TIMEOUT_MS, () -> {
-            if (openingListeners.remove(onOpened)) {
-                onOpened.accept(null);
-            }
-        });
         awaitsRetry = false;
         advance();
     }
 
     void endFeed() {
-        closeSubscription();
         notifyListeners(null);
+        detachConnection();
         session = null;
         needsDeletion = true;
+        isCreated = false;
         last = Publication.NONE;
         saveState();
         advance();
     }
 
+    /** A late opening would take the durable subscription from the agent to which the device has moved. */
+    void detachConnection() {
+        openingAbort.complete(null);
+        openingListeners.clear();
+        closeSubscription();
+    }
+
     /** Stops reading, and keeps the cursor. */
-    void closeSubscription() {
+    private void closeSubscription() {
+        isStalled = false;
         Subscription closing = subscription;
         if (closing != null) {
             server.spool.runAfterSync(() -> server.link.runCall(_ -> closing.close(), _ -> {}, _ -> {}));
@@ -200,23 +231,25 @@ final class Feed {
 
     private void sendMessages(Session owner, Connection connection, Subscription source) {
         long handledOffset = -1;
-        while (!messages.isEmpty()) {
+        while (!messages.isEmpty() && !isStalled) {
             Message message = messages.getFirst();
-            boolean isLast = message.offset() == last.offset() && message.acceptedAtMs() == last.acceptedAtMs();
+            boolean wasSent = last.coversMessage(source, message);
+            boolean isLast =
+                    wasSent && message.offset() == last.offset() && message.acceptedAtMs() == last.acceptedAtMs();
             if (isLast && last.packetId() != 0 && !last.isReleased()) {
                 if (!isSent && connection.canPublish()) {
-                    sendPublication(connection, message, true);
+                    sendPublication(connection, message, last, true);
                 }
                 break;
             }
-            boolean wasSent = message.offset() <= last.offset() && message.acceptedAtMs() <= last.acceptedAtMs();
             if (!wasSent && !(skipsOwnMessages && message.sender().equals(owner.getSender()))) {
                 if (isSent || !connection.canPublish()) {
                     break;
                 }
                 int packetId = qos == 0 ? 0 : owner.allocatePacketId();
-                last = new Publication(message.offset(), message.acceptedAtMs(), qos, packetId, false);
-                sendPublication(connection, message, false);
+                Publication next = new Publication(
+                        message.offset(), message.acceptedAtMs(), qos, packetId, false, source.getMailboxId());
+                sendPublication(connection, message, next, false);
             } else {
                 handledOffset = messages.removeFirst().offset();
             }
@@ -234,21 +267,28 @@ final class Feed {
         }
     }
 
-    private void sendPublication(Connection connection, Message message, boolean isDuplicate) {
+    private void sendPublication(Connection connection, Message message, Publication publication, boolean isDuplicate) {
+        long maxPacketBytes = Math.min(connection.getMaxPacketBytes(), MAX_PACKET_BYTES);
         byte[] payload;
         try {
-            payload = Payloads.decodeBody(message.body().bytes());
+            payload = PayloadWriter.writePayload(
+                    message.body().bytes(),
+                    maxPacketBytes - MAX_PACKET_OVERHEAD_BYTES - topic.getBytes(StandardCharsets.UTF_8).length);
+        } catch (PayloadWriter.HeapShortageException exception) {
+            isStalled = true;
+            server.log.printLine("client '" + clientId + "' waits at offset " + message.offset() + " of '" + mailbox
+                    + "': " + exception.getMessage());
+            return;
         } catch (MalformedDataException exception) {
-            skipMessage(message, String.valueOf(exception.getMessage()));
+            skipMessage(publication, String.valueOf(exception.getMessage()));
             return;
         }
-        long packetBytes =
-                (long) MAX_PACKET_OVERHEAD_BYTES + topic.getBytes(StandardCharsets.UTF_8).length + payload.length;
-        if (packetBytes > connection.getMaxPacketBytes()) {
+        if (payload == null) {
             // MQTT-3.1.2-25
-            skipMessage(message, "it exceeds the client's Maximum Packet Size of " + connection.getMaxPacketBytes());
+            skipMessage(publication, "it exceeds the client's Maximum Packet Size of " + maxPacketBytes);
             return;
         }
+        last = publication;
         MqttPublishMessage packet = new MqttPublishMessage(
                 new MqttFixedHeader(MqttMessageType.PUBLISH, isDuplicate, MqttQoS.valueOf(last.qos()), false, 0),
                 new MqttPublishVariableHeader(topic, last.packetId()),
@@ -260,8 +300,9 @@ final class Feed {
         connection.sendDelivery(packet);
     }
 
-    private void skipMessage(Message message, String reason) {
-        server.log.printLine("skipped offset " + message.offset() + " of '" + mailbox + "' for client '" + clientId
+    private void skipMessage(Publication publication, String reason) {
+        last = publication;
+        server.log.printLine("skipped offset " + publication.offset() + " of '" + mailbox + "' for client '" + clientId
                 + "': " + reason);
         completePublication();
     }
@@ -298,8 +339,18 @@ final class Feed {
     /** The state is durable first, so that a restart deletes the subscription of a clean session. */
     private void openSubscription() {
         isCalling = true;
+        CompletableFuture<Void> abort = new CompletableFuture<>();
+        openingAbort = abort;
         server.spool.runAfterSync(() -> server.link.runCall(
-                client -> client.openSubscription(mailbox, getSubscriptionName()),
+                client -> {
+                    if (abort.isDone()) {
+                        return CompletableFuture.<Subscription>failedFuture(new CancellationException());
+                    }
+                    CompletableFuture<Subscription> opening =
+                            client.openHeldSubscription(mailbox, getSubscriptionName(), server.holderId);
+                    var _ = abort.thenRun(() -> opening.cancel(false));
+                    return opening;
+                },
                 opened -> {
                     isCalling = false;
                     hasReportedFailure = false;
@@ -307,14 +358,18 @@ final class Feed {
                     if (needsDeletion || session == null || session.getConnection() == null) {
                         closeSubscription();
                     }
-                    if (!needsDeletion) {
+                    if (!needsDeletion && !isCreated) {
+                        isCreated = true;
+                        saveState();
                         notifyListeners(null);
                     }
                     advance();
                 },
                 failure -> {
                     isCalling = false;
-                    if (failure.code().isRetryable() || openingListeners.isEmpty() || session == null) {
+                    if (abort.isDone()) {
+                        advance();
+                    } else if (failure.code().isRetryable() || openingListeners.isEmpty() || session == null) {
                         reportFailure(failure);
                     } else {
                         notifyListeners(failure);
@@ -326,8 +381,7 @@ final class Feed {
     private void deleteSubscription() {
         isCalling = true;
         server.spool.runAfterSync(() -> server.link.runCall(
-                client ->
-                        client.openSubscription(mailbox, getSubscriptionName()).thenCompose(Subscription::delete),
+                client -> client.deleteHeldSubscription(mailbox, getSubscriptionName(), server.holderId),
                 _ -> finishDeletion(),
                 failure -> {
                     if (failure.code().isRetryable() || failure.code() == ErrorCode.CANCELLED) {
@@ -372,6 +426,16 @@ final class Feed {
 
     private void saveState() {
         server.sessions.feedStates.put(
-                key, new State(clientId, topic, mailbox, session != null, needsDeletion, qos, skipsOwnMessages, last));
+                key,
+                new State(
+                        clientId,
+                        topic,
+                        mailbox,
+                        session != null,
+                        needsDeletion,
+                        qos,
+                        skipsOwnMessages,
+                        last,
+                        isCreated));
     }
 }

@@ -38,6 +38,9 @@ public final class MqttServer implements AutoCloseable {
     final Authenticator authenticator;
     final Set<Connection> connections = new LinkedHashSet<>();
 
+    /** Distinguishes this agent from the others that open the durable subscriptions of a device. */
+    final long holderId;
+
     /** With TLS, every client needs a token. */
     final @Nullable SslContext tls;
 
@@ -59,13 +62,12 @@ public final class MqttServer implements AutoCloseable {
         this.link = link;
         this.tls = tls;
         publisher = new Publisher(forwarder, link, routes);
-        authenticator = new Authenticator(
-                loop,
-                spool,
-                link.getClusterFile(),
-                (token, refusal) ->
-                        List.copyOf(connections).forEach(connection -> connection.revokeToken(token, refusal)));
+        holderId = Long.parseLong(agentId, 16) + 1;
         sessions = new SessionTable(this, "anonymous@" + agentId);
+        authenticator = new Authenticator(loop, spool, link.getClusterFile(), (token, refusal) -> {
+            sessions.discardWills(token);
+            List.copyOf(connections).forEach(connection -> connection.revokeToken(token, refusal));
+        });
         sessions.restoreSessions(forwarder);
         loop.schedulePeriodically(TICK_INTERVAL_MS, () -> {
             List.copyOf(connections).forEach(Connection::runTick);
@@ -73,11 +75,13 @@ public final class MqttServer implements AutoCloseable {
         });
     }
 
-    public ChannelFuture startListening(InetSocketAddress address) {
+    /** Connections leave {@code reservedDescriptorCount} file descriptors to the caller, beyond those of the spool and the client. */
+    public ChannelFuture startListening(InetSocketAddress address, int reservedDescriptorCount) {
         ChannelFuture binding = new ServerBootstrap()
                 .group(loop.getEventLoop())
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new ConnectionLimiter(log, reservedDescriptorCount))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {

@@ -7,6 +7,7 @@ import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.ssl.SslHandler;
 import io.postrider.agent.support.AgentLoop;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the packets of one connection in the order of their causes (MQTT 4.6), although they become ready in any order. */
@@ -17,6 +18,11 @@ final class ReplyQueue {
     private final Channel channel;
     private final Runnable onFlushed;
     private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+    private int unorderedCount;
+
+    /** The packets that were written since the channel was last writable. */
+    private int queuedCount;
+
     private boolean isFlushScheduled;
     private boolean hasSentPacket;
     private boolean hasEnded;
@@ -62,14 +68,31 @@ final class ReplyQueue {
     /** Sends {@code packet} ahead of the queue, but never ahead of CONNACK or after DISCONNECT. */
     void sendEarly(MqttMessage packet) {
         if (hasSentPacket && !hasEnded) {
-            var _ = channel.writeAndFlush(packet, channel.voidPromise());
+            writePacket(packet);
+            channel.flush();
         } else {
             addReply().complete(packet);
         }
     }
 
+    /** Returns the consumer of a reply that delays no other, and waits for none. */
+    Consumer<MqttMessage> addUnorderedReply() {
+        unorderedCount++;
+        return packet -> loop.execute(() -> {
+            unorderedCount--;
+            sendEarly(packet);
+            onFlushed.run();
+        });
+    }
+
+    /** Returns the number of replies that are not ready, or wait behind data that the client has not read. */
     int getSize() {
-        return replies.size();
+        return replies.size() + unorderedCount + (channel.isWritable() ? 0 : queuedCount);
+    }
+
+    private void writePacket(MqttMessage packet) {
+        queuedCount = channel.isWritable() ? 0 : queuedCount + 1;
+        var _ = channel.write(packet, channel.voidPromise());
     }
 
     /** Closing a socket that has unread input would reset it, which can discard the last packets. */
@@ -85,7 +108,7 @@ final class ReplyQueue {
             Reply reply = replies.removeFirst();
             if (reply.packet != null) {
                 hasSentPacket = true;
-                var _ = channel.write(reply.packet, channel.voidPromise());
+                writePacket(reply.packet);
             }
             if (reply.closesConnection) {
                 hasEnded = true;

@@ -3,7 +3,9 @@ package io.postrider.agent.mqtt;
 import io.postrider.agent.forward.SpooledChannel;
 import io.postrider.protocol.rpc.DeviceAccess;
 import io.postrider.protocol.rpc.Failure;
+import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
+import io.postrider.protocol.runtime.Role;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,7 +38,8 @@ final class Session {
     /** A QoS 2 publication that its client has not released. It is stored in the same frame as its message. */
     record ReceivedPacket(String clientId, int packetId, int contentHash, String mailbox, long channelId, long index) {}
 
-    record Will(Publisher.Origin origin, String topic, byte[] payload, String contentType, long delaySeconds) {}
+    /** It is in the spool while its delay runs. */
+    record Will(DeviceToken token, String topic, byte[] payload, String contentType, long delaySeconds) {}
 
     private record Reception(int contentHash, CompletableFuture<@Nullable Failure> settlement) {}
 
@@ -89,14 +92,29 @@ final class Session {
     void attachConnection(Connection newConnection, @Nullable Will newWill) {
         connection = newConnection;
         will = newWill;
+        server.sessions.pendingWills.remove(clientId);
     }
 
     void detachConnection(boolean publishesWill) {
         connection = null;
         disconnectedAtNs = System.nanoTime();
         will = publishesWill ? will : null;
-        feedsByTopic.values().forEach(Feed::closeSubscription);
+        feedsByTopic.values().forEach(Feed::detachConnection);
         runTick();
+        if (will != null) {
+            server.sessions.pendingWills.put(clientId, will);
+        }
+    }
+
+    void restoreWill(Will pendingWill) {
+        will = pendingWill;
+    }
+
+    void discardWill(DeviceToken revokedToken) {
+        if (will != null && will.token().equals(revokedToken)) {
+            will = null;
+            server.sessions.pendingWills.remove(clientId);
+        }
     }
 
     void runTick() {
@@ -217,6 +235,8 @@ final class Session {
         Will published = will;
         will = null;
         if (published != null) {
+            server.sessions.pendingWills.remove(clientId);
+            Publisher.Origin origin = new Publisher.Origin(getSender(), new Principal(Role.DEVICE, published.token()));
             SpooledChannel.SettlementListener listener = refusal -> {
                 if (refusal != null) {
                     server.log.printLine("refused the will of client '" + clientId + "' to topic '" + published.topic()
@@ -224,7 +244,7 @@ final class Session {
                 }
             };
             switch (server.publisher.appendPublication(
-                    published.origin(), published.topic(), published.payload(), published.contentType())) {
+                    origin, published.topic(), published.payload(), published.contentType())) {
                 case Publisher.Appended message -> message.channel().awaitSettlement(message.index(), listener);
                 case Publisher.Refused refused -> listener.onSettled(refused.failure());
             }

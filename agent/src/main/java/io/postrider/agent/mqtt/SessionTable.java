@@ -2,9 +2,11 @@ package io.postrider.agent.mqtt;
 
 import io.postrider.agent.forward.Forwarder;
 import io.postrider.agent.spool.SpoolTable;
+import io.postrider.protocol.runtime.DeviceToken;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The MQTT sessions, and their tables in the spool. */
@@ -12,6 +14,7 @@ final class SessionTable {
     final SpoolTable<Session.State> sessionStates;
     final SpoolTable<Session.ReceivedPacket> receivedPackets;
     final SpoolTable<Feed.State> feedStates;
+    final SpoolTable<Session.Will> pendingWills;
 
     /** Includes the feeds of ended sessions, until their subscriptions are deleted. */
     final Map<String, Feed> feeds = new HashMap<>();
@@ -26,13 +29,18 @@ final class SessionTable {
         sessionStates = server.spool.openTable(SpoolTable.Id.SESSIONS, Session.State.class);
         receivedPackets = server.spool.openTable(SpoolTable.Id.RECEIVED_PACKETS, Session.ReceivedPacket.class);
         feedStates = server.spool.openTable(SpoolTable.Id.SUBSCRIPTIONS, Feed.State.class);
+        pendingWills = server.spool.openTable(SpoolTable.Id.WILLS, Session.Will.class);
     }
 
-    /** The expiry interval of each session starts again. */
+    /** The expiry interval of each session, and the delay of its will, start again. */
     void restoreSessions(Forwarder forwarder) {
         sessionStates
                 .copyEntries()
                 .forEach((clientId, state) -> sessions.put(clientId, new Session(server, clientId, state)));
+        pendingWills
+                .copyEntries()
+                .forEach((clientId, will) ->
+                        Objects.requireNonNull(sessions.get(clientId)).restoreWill(will));
         receivedPackets.copyEntries().forEach((key, packet) -> {
             Session session = sessions.get(packet.clientId());
             if (session == null) {
@@ -68,6 +76,10 @@ final class SessionTable {
 
     void removeSession(Session session) {
         sessions.remove(session.getClientId(), session);
+    }
+
+    void discardWills(DeviceToken revokedToken) {
+        sessions.values().forEach(session -> session.discardWill(revokedToken));
     }
 
     void runTick() {

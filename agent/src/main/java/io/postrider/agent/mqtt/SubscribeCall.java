@@ -1,5 +1,6 @@
 package io.postrider.agent.mqtt;
 
+import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageIdVariableHeader;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttSubAckMessage;
@@ -11,10 +12,11 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.Principal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
-/** Answers one SUBSCRIBE. */
+/** Answers one SUBSCRIBE, once its durable subscriptions exist. That can take as long as an outage. */
 record SubscribeCall(
-        MqttServer server, Session session, Principal principal, boolean isVersion5, ReplyQueue.Reply reply) {
+        MqttServer server, Session session, Principal principal, boolean isVersion5, Consumer<MqttMessage> reply) {
     private static final int MAX_SUBSCRIPTION_COUNT = 1024;
 
     void subscribeTopics(MqttSubscribeMessage packet) {
@@ -23,7 +25,7 @@ record SubscribeCall(
                 .map(this::subscribeTopic)
                 .toList();
         var _ = CompletableFuture.allOf(codes.toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> server.spool.runAfterSync(() -> reply.complete(new MqttSubAckMessage(
+                .thenRun(() -> server.spool.runAfterSync(() -> reply.accept(new MqttSubAckMessage(
                         Packets.createHeader(MqttMessageType.SUBACK),
                         MqttMessageIdVariableHeader.from(packetId),
                         new MqttSubAckPayload(

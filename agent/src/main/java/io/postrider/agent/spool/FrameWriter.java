@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that changes the spool's files. It repeats a failed write until it succeeds. The first failure releases a reserve
@@ -25,7 +26,7 @@ final class FrameWriter implements AutoCloseable {
     private final Path directory;
     private final Path reserveFile;
     private final int reserveBytes;
-    private volatile boolean isDiskFull;
+    private volatile @Nullable String writeFailure;
 
     FrameWriter(Path directory, int reserveBytes, AgentLog log) {
         this.directory = directory;
@@ -37,7 +38,13 @@ final class FrameWriter implements AutoCloseable {
 
     /** Returns whether the reserve is missing. */
     boolean isDiskFull() {
-        return isDiskFull;
+        return writeFailure != null;
+    }
+
+    /** Returns why the reserve is missing, or null. */
+    @Nullable
+    String getWriteFailure() {
+        return writeFailure;
     }
 
     void writeFrame(Segment segment, int offset, byte[] frame, int length, Runnable onSynced) {
@@ -65,7 +72,7 @@ final class FrameWriter implements AutoCloseable {
     }
 
     void restoreReserve() {
-        if (isDiskFull && isReserveRequested.compareAndSet(false, true)) {
+        if (isDiskFull() && isReserveRequested.compareAndSet(false, true)) {
             thread.execute(() -> {
                 isReserveRequested.set(false);
                 createReserve();
@@ -92,8 +99,8 @@ final class FrameWriter implements AutoCloseable {
                 }
                 Files.write(reserveFile, new byte[reserveBytes]);
             }
-            if (isDiskFull) {
-                isDiskFull = false;
+            if (isDiskFull()) {
+                writeFailure = null;
                 log.printLine(directory + " has free space again");
             }
         } catch (IOException exception) {
@@ -102,8 +109,10 @@ final class FrameWriter implements AutoCloseable {
     }
 
     private void releaseReserve(String reason) {
-        if (!isDiskFull) {
-            isDiskFull = true;
+        if (!isDiskFull()) {
+            writeFailure = directory.toFile().getUsableSpace() < 2L * reserveBytes
+                    ? "the disk of " + directory + " is full"
+                    : directory + " is not writable: " + reason;
             log.printLine("refusing new messages, because " + directory + " is not writable: " + reason);
         }
         var _ = reserveFile.toFile().delete();

@@ -3,7 +3,6 @@ package io.postrider.agent.spool;
 import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -31,10 +30,23 @@ final class Segment {
     /** The size of the records whose items are still in a queue. */
     long liveBytes;
 
+    /** Whether a read has found damage. Its items are then moved, since a restart would refuse the file. */
+    boolean isDamaged;
+
     private @Nullable FileChannel file;
 
+    /** Damage that no crash explains. */
+    static final class CorruptionException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        CorruptionException(String message) {
+            super(message);
+        }
+    }
+
     interface RecordVisitor {
-        void visitRecord(SpoolRecord record, int offset, int length);
+        /** The offset of {@code bytes} is that of the record in the file. */
+        void visitRecord(SpoolRecord record, Slice bytes);
     }
 
     Segment(Path directory, int id) {
@@ -59,14 +71,16 @@ final class Segment {
         }
     }
 
-    Slice readBytes(int offset, int length) throws IOException {
+    /** Returns null unless the file has the bytes with {@code checksum}. */
+    @Nullable
+    Slice readBytes(int offset, int length, int checksum) throws IOException {
         ByteBuffer buffer = ByteBuffer.allocate(length);
         while (buffer.hasRemaining()) {
             if (openFile().read(buffer, (long) offset + buffer.position()) < 0) {
-                throw new EOFException("the file ends before offset " + (offset + length));
+                return null;
             }
         }
-        return Slice.of(buffer.array());
+        return computeChecksum(buffer.array(), 0, length) == checksum ? Slice.of(buffer.array()) : null;
     }
 
     /** Visits the records and returns the size of the complete frames. It throws for damage that no crash explains. */
@@ -79,13 +93,13 @@ final class Segment {
             while (reader.hasRemaining()) {
                 int start = reader.getPosition();
                 SpoolRecord record = SpoolRecord.CODEC.read(reader);
-                visitor.visitRecord(record, start, reader.getPosition() - start);
+                visitor.visitRecord(record, new Slice(bytes, start, reader.getPosition() - start));
             }
             offset += length;
         }
         for (int later = offset + 1; later < bytes.length; later++) {
             if (measureFrame(bytes, later) > 0) {
-                throw new IOException(path + " is corrupt from offset " + offset + " to " + later);
+                throw new CorruptionException(path + " is corrupt from offset " + offset + " to " + later);
             }
         }
         return offset;
@@ -96,9 +110,11 @@ final class Segment {
         openFile().truncate(newSize).force(true);
     }
 
+    /** The next use opens the file again. */
     synchronized void closeFile() throws IOException {
         if (file != null) {
             file.close();
+            file = null;
         }
     }
 
@@ -120,7 +136,7 @@ final class Segment {
         return isValid ? FRAME_HEADER_BYTES + length : 0;
     }
 
-    private static int computeChecksum(byte[] bytes, int offset, int length) {
+    static int computeChecksum(byte[] bytes, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes, offset, length);
         return (int) checksum.getValue();

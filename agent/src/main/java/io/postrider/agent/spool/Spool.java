@@ -45,6 +45,7 @@ public final class Spool implements AutoCloseable {
     private final long capacityBytes;
     private final int segmentBytes;
     private final Scheduler loop;
+    private final AgentLog log;
     private final FileChannel lockFile;
     private final FrameWriter writer;
     private final Int2ObjectLinkedOpenHashMap<Segment> segments = new Int2ObjectLinkedOpenHashMap<>();
@@ -94,6 +95,7 @@ public final class Spool implements AutoCloseable {
         this.directory = directory;
         this.capacityBytes = capacityBytes;
         this.loop = loop;
+        this.log = log;
         segmentBytes = Math.clamp(capacityBytes / SEGMENTS_PER_CAPACITY, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         Files.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -128,8 +130,9 @@ public final class Spool implements AutoCloseable {
 
     /** Returns why {@code queue} cannot take an item, or null. The last eighth is for short queues, so that a stalled one stops no other. */
     public @Nullable String checkSpace(SpoolQueue queue, int itemBytes) {
-        if (writer.isDiskFull()) {
-            return "the disk of " + directory + " is full";
+        String writeFailure = writer.getWriteFailure();
+        if (writeFailure != null) {
+            return writeFailure;
         }
         long limitBytes = queue.getByteCount() > capacityBytes / 256 ? capacityBytes / 8 * 7 : capacityBytes;
         return liveBytes + itemBytes <= limitBytes
@@ -171,9 +174,14 @@ public final class Spool implements AutoCloseable {
                     .ifPresent(this::relocateItems);
         }
         for (Segment segment : sealed) {
+            if (segment.isDamaged) {
+                salvageItems(segment);
+            }
             if (segment.liveBytes == 0) {
                 segments.remove(segment.id);
                 runAfterSync(() -> writer.deleteSegment(segment));
+            } else {
+                releaseDescriptor(segment);
             }
         }
     }
@@ -186,29 +194,39 @@ public final class Spool implements AutoCloseable {
     void writeItem(SpoolQueue queue, SpoolRecord.Append record) {
         int start = openFrame.bytes.getSize();
         writeRecord(record);
+        int length = openFrame.bytes.getSize() - start;
         queue.setAddress(
                 record.index(),
                 createAddress(openFrame.segment, openFrame.offset + start),
-                openFrame.bytes.getSize() - start);
+                length,
+                Segment.computeChecksum(openFrame.bytes.getArray(), start, length));
     }
 
-    Slice readItem(long address, int length) {
+    /** Returns null if the record is damaged. */
+    @Nullable
+    Slice readItem(long address, int length, int checksum) {
         Segment segment = segments.get((int) (address >>> Integer.SIZE));
         int offset = (int) address;
         try {
-            return ((SpoolRecord.Append) SpoolRecord.CODEC.decode(readRecord(segment, offset, length))).item();
+            Slice record = readRecord(segment, offset, length, checksum);
+            if (record == null) {
+                segment.isDamaged = true;
+                log.printLine(segment.path + " is corrupt in the record at offset " + offset + ", whose item is lost");
+                return null;
+            }
+            return ((SpoolRecord.Append) SpoolRecord.CODEC.decode(record)).item();
         } catch (IOException exception) {
             throw FileErrors.createReadError(segment.path, exception);
         }
     }
 
-    private Slice readRecord(Segment segment, int offset, int length) throws IOException {
+    private @Nullable Slice readRecord(Segment segment, int offset, int length, int checksum) throws IOException {
         for (Frame frame : recentFrames) {
             if (frame.containsRecord(segment, offset)) {
                 return new Slice(frame.bytes.getArray(), offset - frame.offset, length);
             }
         }
-        return segment.readBytes(offset, length);
+        return segment.readBytes(offset, length, checksum);
     }
 
     void deleteQueue(SpoolQueue queue) {
@@ -251,7 +269,8 @@ public final class Spool implements AutoCloseable {
         frame.segment.size += frame.bytes.getSize();
         // Only a segment that has ended can be deleted.
         int limitBytes = 2 * snapshotBytes + (writer.isDiskFull() ? MIN_SEGMENT_BYTES / 4 : segmentBytes);
-        openFrame = frame.segment.size > limitBytes ? startSegment() : new Frame(frame.segment);
+        openFrame =
+                frame.segment.size > limitBytes || frame.segment.isDamaged ? startSegment() : new Frame(frame.segment);
         recentFrames.push(openFrame);
         if (recentFrames.size() > RECENT_FRAME_COUNT) {
             recentFrames.removeLast();
@@ -293,13 +312,38 @@ public final class Spool implements AutoCloseable {
 
     private void relocateItems(Segment segment) {
         try {
-            segment.scanRecords((record, offset, _) -> {
+            segment.scanRecords((record, bytes) -> {
                 if (record instanceof SpoolRecord.Append append
                         && isQueued(append)
-                        && getQueue(append.queueId()).getAddress(append.index()) == createAddress(segment, offset)) {
+                        && getQueue(append.queueId()).getAddress(append.index())
+                                == createAddress(segment, bytes.offset())) {
                     writeItem(getQueue(append.queueId()), append);
                 }
             });
+            // A scan takes a damaged last frame for an incomplete one.
+            segment.isDamaged |= segment.liveBytes > 0;
+        } catch (Segment.CorruptionException _) {
+            segment.isDamaged = true;
+        } catch (IOException exception) {
+            throw FileErrors.createReadError(segment.path, exception);
+        }
+    }
+
+    /** Moves the items one by one, so that only the damaged records are lost, and not their frames. */
+    private void salvageItems(Segment segment) {
+        for (SpoolQueue queue : queues.values()) {
+            for (long index = queue.getHeadIndex(); index < queue.getTailIndex() && segment.liveBytes > 0; index++) {
+                if (queue.getAddress(index) >>> Integer.SIZE == segment.id) {
+                    writeItem(queue, new SpoolRecord.Append(queue.getId(), index, queue.readItem(index)));
+                }
+            }
+        }
+    }
+
+    /** A full spool has hundreds of segments. */
+    private static void releaseDescriptor(Segment segment) {
+        try {
+            segment.closeFile();
         } catch (IOException exception) {
             throw FileErrors.createReadError(segment.path, exception);
         }
@@ -315,7 +359,7 @@ public final class Spool implements AutoCloseable {
         }
         while (!segments.isEmpty()) {
             Segment last = segments.get(segments.lastIntKey());
-            int size = last.scanRecords((record, _, _) -> applyRecord(record));
+            int size = last.scanRecords((record, _) -> applyRecord(record));
             if (size > 0) {
                 last.truncateFile(size);
                 break;
@@ -323,9 +367,14 @@ public final class Spool implements AutoCloseable {
             Files.delete(segments.removeLast().path);
         }
         for (Segment segment : segments.values()) {
-            segment.size = segment.scanRecords((record, offset, length) -> {
+            segment.size = segment.scanRecords((record, bytes) -> {
                 if (record instanceof SpoolRecord.Append append && isQueued(append)) {
-                    getQueue(append.queueId()).setAddress(append.index(), createAddress(segment, offset), length);
+                    getQueue(append.queueId())
+                            .setAddress(
+                                    append.index(),
+                                    createAddress(segment, bytes.offset()),
+                                    bytes.length(),
+                                    Segment.computeChecksum(bytes.array(), bytes.offset(), bytes.length()));
                 }
             });
         }

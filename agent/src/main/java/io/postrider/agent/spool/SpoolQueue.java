@@ -4,7 +4,7 @@ import io.postrider.protocol.codec.Slice;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
-/** A durable FIFO queue with consecutive indexes. Its items stay on disk, and take 12 to 24 bytes of heap each. */
+/** A durable FIFO queue with consecutive indexes. Its items stay on disk, and take 16 to 32 bytes of heap each. */
 public final class SpoolQueue {
     private static final int MIN_CAPACITY = 8;
 
@@ -15,6 +15,10 @@ public final class SpoolQueue {
     private long[] addresses = new long[MIN_CAPACITY];
 
     private int[] lengths = new int[MIN_CAPACITY];
+
+    /** The checksum of each item's record, since that of a frame would need a read of the whole frame. */
+    private int[] checksums = new int[MIN_CAPACITY];
+
     private long headIndex;
     private long tailIndex;
     private long byteCount;
@@ -46,8 +50,15 @@ public final class SpoolQueue {
         spool.writeItem(this, new SpoolRecord.Append(id, tailIndex - 1, item));
     }
 
+    /** An item whose record is damaged is empty from then on. */
     public Slice readItem(long index) {
-        return spool.readItem(addresses[getSlot(index)], lengths[getSlot(index)]);
+        int slot = getSlot(index);
+        Slice item = spool.readItem(addresses[slot], lengths[slot], checksums[slot]);
+        if (item == null) {
+            spool.writeItem(this, new SpoolRecord.Append(id, index, Slice.EMPTY));
+            return Slice.EMPTY;
+        }
+        return item;
     }
 
     /** Removes the items before {@code newHeadIndex}. */
@@ -69,7 +80,7 @@ public final class SpoolQueue {
 
     void setBounds(long newHeadIndex, long newTailIndex) {
         for (long index = headIndex; index < Math.min(newHeadIndex, tailIndex); index++) {
-            setAddress(index, 0, 0);
+            setAddress(index, 0, 0, 0);
         }
         headIndex = newHeadIndex;
         int itemCount = Math.toIntExact(newTailIndex - newHeadIndex);
@@ -87,13 +98,14 @@ public final class SpoolQueue {
         return addresses[getSlot(index)];
     }
 
-    void setAddress(long index, long address, int length) {
+    void setAddress(long index, long address, int length, int checksum) {
         int slot = getSlot(index);
         spool.addLiveBytes(addresses[slot], -lengths[slot]);
         spool.addLiveBytes(address, length);
         byteCount += length - lengths[slot];
         addresses[slot] = address;
         lengths[slot] = length;
+        checksums[slot] = checksum;
     }
 
     long countMissingItems() {
@@ -108,11 +120,14 @@ public final class SpoolQueue {
     private void resizeRing(int capacity) {
         long[] newAddresses = new long[capacity];
         int[] newLengths = new int[capacity];
+        int[] newChecksums = new int[capacity];
         for (long index = headIndex; index < tailIndex; index++) {
             newAddresses[(int) index & (capacity - 1)] = addresses[getSlot(index)];
             newLengths[(int) index & (capacity - 1)] = lengths[getSlot(index)];
+            newChecksums[(int) index & (capacity - 1)] = checksums[getSlot(index)];
         }
         addresses = newAddresses;
         lengths = newLengths;
+        checksums = newChecksums;
     }
 }

@@ -17,7 +17,10 @@ public final class SpoolTable<V> {
         RECEIVED_PACKETS,
         SUBSCRIPTIONS,
         TOKENS,
-        FILES
+        FILES,
+        REVOKED_TOKENS,
+        WILLS,
+        LAST_SEQUENCES
     }
 
     private final Spool spool;

@@ -3,10 +3,7 @@ package io.postrider.agent.support;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.ObjectReader;
-import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.value.JsonValues;
-import io.postrider.protocol.value.ValueReader;
-import io.postrider.protocol.value.ValueType;
 import io.postrider.protocol.value.Values;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -14,7 +11,7 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** Converts between the bytes of a device and message bodies. It is not thread-safe. */
+/** Converts the bytes of a device to message bodies. It is not thread-safe. */
 public final class Payloads {
     /** A reader retains the keys that it has read. */
     private static final int MAX_READER_INPUT_LENGTH = 1 << 20;
@@ -58,16 +55,6 @@ public final class Payloads {
         } catch (JsonProcessingException _) {
             return Values.encode(text);
         }
-    }
-
-    /** Returns a string as its text, a {@code Uint8Array} as its bytes, and any other value as JSON. */
-    public static byte[] decodeBody(Slice body) {
-        ValueType type = new ValueReader().reset(body).peekType();
-        Object value = type == ValueType.STRING || type == ValueType.BYTES ? Values.decode(body) : null;
-        return value instanceof byte[] bytes
-                ? bytes
-                : (value instanceof String text ? text : JsonValues.toJson(body).toString())
-                        .getBytes(StandardCharsets.UTF_8);
     }
 
     /** Saves most plain text the cost of an exception. */

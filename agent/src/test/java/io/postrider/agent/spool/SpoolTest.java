@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.postrider.protocol.codec.Slice;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SpoolTest {
@@ -111,6 +114,47 @@ class SpoolTest {
         Files.write(last, bytes);
         Files.delete(listSegments().getFirst());
         assertThatThrownBy(() -> new TestSpool(directory)).hasMessageContaining("lacks 27 messages");
+    }
+
+    /** The damaged record is read first, or found by a compaction. Its frame has further items. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "29, true", "1, false"})
+    void damageOfARunningSpoolLosesOnlyItsRecord(int damagedIndex, boolean isRead) throws Exception {
+        List<byte[]> expected = new ArrayList<>();
+        long queueId;
+        try (TestSpool subject = new TestSpool(directory)) {
+            SpoolQueue queue = subject.spool.createQueue();
+            SpoolQueue consumed = subject.spool.createQueue();
+            queueId = queue.getId();
+            for (int index = 0; index < 50; index++) {
+                expected.add(("item " + index + ".").getBytes(StandardCharsets.UTF_8));
+                queue.appendItem(Slice.of(expected.getLast()));
+                consumed.appendItem(Slice.of(new byte[isRead ? 1 : 50_000]));
+                if (index % 2 == 1) {
+                    subject.syncChanges();
+                }
+            }
+            consumed.deleteQueue();
+            Path first = listSegments().getFirst();
+            String content = Files.readString(first, StandardCharsets.ISO_8859_1);
+            Files.writeString(
+                    first,
+                    content.replace("item " + damagedIndex + ".", "item " + damagedIndex + "/"),
+                    StandardCharsets.ISO_8859_1);
+            expected.set(damagedIndex, new byte[0]);
+            if (isRead) {
+                assertThat(queue.readItem(damagedIndex).length()).isZero();
+            }
+            for (int count = 0; count < 10; count++) {
+                subject.syncChanges();
+                subject.spool.reclaimSpace();
+            }
+            subject.syncChanges();
+            assertThat(subject.output.toString()).containsOnlyOnce(first + " is corrupt");
+        }
+        try (TestSpool subject = new TestSpool(directory)) {
+            assertThat(readItems(subject.spool.getQueue(queueId))).containsExactly(expected.toArray());
+        }
     }
 
     @Test

@@ -3,19 +3,24 @@ package io.postrider.cli.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.postrider.bench.faults.PartitionProxy;
 import io.postrider.cli.support.Commands;
 import io.postrider.cli.support.SharedCluster;
 import io.postrider.client.PostriderClient;
 import io.postrider.protocol.client.Message;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.server.local.LocalCluster;
+import io.postrider.server.local.LocalNode;
+import io.postrider.transport.ClusterFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class AgentFixture {
     static final String SPOOL = "--spool-dir=spool";
     static final String NO_SPOOL = "--state-dir=state";
+
+    static final int AGENT_MACHINE = 3;
 
     @RegisterExtension
     final SharedCluster sharedCluster = new SharedCluster();
@@ -63,6 +70,21 @@ abstract class AgentFixture {
     void startAgent(String... options) throws IOException, InterruptedException {
         agent = addResource(new AgentProcess(directory, cluster.getDeviceFile(), List.of(), options))
                 .startProcess();
+    }
+
+    /** Starts an agent that reaches each machine through the result, in which the agent is {@link #AGENT_MACHINE}. */
+    PartitionProxy startAgentBehindProxy(String... options) throws IOException, InterruptedException {
+        PartitionProxy proxy = addResource(new PartitionProxy());
+        Map<String, String> routes = new HashMap<>();
+        for (LocalNode node : cluster.listNodes()) {
+            PartitionProxy.Direction direction = new PartitionProxy.Direction(AGENT_MACHINE, node.machineIndex());
+            routes.put(node.getAddress(), "127.0.0.1:" + proxy.openRoute(direction, node.port()));
+        }
+        Path file = directory.resolve("proxied.json");
+        ClusterFile.read(cluster.getDeviceFile()).withRoutes(routes).write(file);
+        agent = addResource(new AgentProcess(directory, file, List.of(), options))
+                .startProcess();
+        return proxy;
     }
 
     void restartAgent() throws IOException, InterruptedException {

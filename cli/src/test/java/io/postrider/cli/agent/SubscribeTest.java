@@ -2,9 +2,14 @@ package io.postrider.cli.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.bench.faults.PartitionProxy;
+import io.postrider.client.Sender;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.client.Subscription;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.rpc.Operation.PromiseTime.Kind;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -124,6 +129,110 @@ class SubscribeTest extends AgentFixture {
                 .isEqualTo("80");
     }
 
+    @Test
+    void subackAwaitsTheDurableSubscriptionAndDelaysNoReceipt() throws Exception {
+        client.createMailbox("readings").join();
+        PartitionProxy proxy = startAgentBehindProxy(SPOOL);
+        RawClient device = connectDevice(4, "probe", true);
+        proxy.setBlocked(_ -> true);
+        device.writePacket(0x82, 1, "lab/rig", new byte[] {1});
+        Thread.sleep(3000);
+        assertThat(device.publishText("lab/readings", 1, 2, "0")).isEqualTo("400002");
+        proxy.setBlocked(_ -> false);
+        assertThat(device.readPacket()).isEqualTo("90000101");
+        assertThat(listSubscriptions()).containsExactly("probe:lab/rig");
+
+        proxy.setBlocked(_ -> true);
+        restartAgent();
+        assertThat(connectDevice(4, "probe", true).subscribeTopic("lab/rig", 1)).isEqualTo("01");
+    }
+
+    @Test
+    void sortedCommandsAreNotRepeatedAfterALostAcknowledgement() throws Exception {
+        client.setRetention(Selector.of("rig"), Retention.ofAge(3_600_000)).join();
+        Sender buffered = client.openSender("buffered").join();
+        long startMs = System.currentTimeMillis();
+        buffered.send("rig", 0, startMs);
+        buffered.flush().join();
+        Thread.sleep(300);
+        sendCommands(2);
+        Thread.sleep(300);
+        buffered.send("rig", 1, startMs + 1);
+        buffered.promiseTime("rig", System.currentTimeMillis(), Kind.FINAL).join();
+        assertThat(readBodies("rig", 3)).containsExactly(0, 1, 2);
+        client.openSubscription("rig", "test").thenCompose(Subscription::delete).join();
+
+        PartitionProxy proxy = startAgentBehindProxy();
+        RawClient device = connectDevice(4, "probe", true);
+        device.subscribeTopic("lab/rig", 2);
+        for (int index = 0; index < 3; index++) {
+            String packet = device.readPacket();
+            assertThat(packet).endsWith("3" + index);
+            proxy.setBlocked(direction -> direction.sourceMachine() == AGENT_MACHINE);
+            device.writePacket(0x50, getPacketId(packet));
+            assertThat(device.readPacket()).startsWith("62");
+            device.writePacket(0x70, getPacketId(packet));
+        }
+        // The reply follows a sync.
+        device.releasePacket(1);
+        agent.killProcess();
+        startAgent();
+        sendCommands(3);
+        assertThat(connectDevice(4, "probe", true).readPacket()).matches("34" + TOPIC + "....33");
+    }
+
+    @Test
+    void endOfASessionAtAFormerAgentKeepsTheCommandsOfTheNewOne() throws Exception {
+        client.createMailbox("marker").join();
+        startAgent("--state-dir=former");
+        AgentProcess former = agent;
+        try (RawClient device = connectDevice(4, "probe", true)) {
+            device.subscribeTopic("lab/rig", 1);
+            device.subscribeTopic("lab/marker", 1);
+        }
+        startAgent();
+        try (RawClient device = connectDevice(4, "probe", true)) {
+            device.subscribeTopic("lab/rig", 1);
+        }
+        sendCommands(1);
+        addResource(new RawClient(former.port, 4)).connectSession("probe", false);
+        waitUntil(() -> listSubscriptions("marker").isEmpty());
+        Thread.sleep(500);
+        assertThat(listSubscriptions()).containsExactly("probe:lab/rig");
+        assertThat(connectDevice(4, "probe", true).readPacket()).matches("32" + TOPIC + "....31");
+    }
+
+    @Test
+    void readingsAreSavedWhileALargeCommandIsUnread() throws Exception {
+        client.createMailbox("readings").join();
+        startAgent();
+        RawClient device = connectDevice(4, "probe", true);
+        device.subscribeTopic("lab/rig", 0);
+        for (int index = 0; index < 5; index++) {
+            sendCommands((Object) new byte[3 << 20]);
+        }
+        for (int index = 0; index < 10; index++) {
+            Thread.sleep(200);
+            device.writePublication("lab/readings", 1, index + 1, Integer.toString(index));
+        }
+        assertThat(readBodies("readings", 10)).isEqualTo(listNumbers(10));
+    }
+
+    @Test
+    void commandWhoseReferencesExceedTheHeapEndsNoAgent() throws Exception {
+        List<String> wrapper = List.of("env", "JAVA_TOOL_OPTIONS=-Xmx96m");
+        agent = addResource(new AgentProcess(directory, cluster.getDeviceFile(), wrapper))
+                .startProcess();
+        RawClient device = connectDevice(4, "probe", true);
+        device.subscribeTopic("lab/rig", 1);
+        assertThat(sharedCluster
+                        .runScript("sendMessage('rig', Array(4000).fill(Array(4000).fill(false)));")
+                        .exitCode())
+                .isZero();
+        agent.waitForLog("start the agent with a larger heap");
+        assertThat(device.pingServer()).isEqualTo("d0");
+    }
+
     private void sendCommands(Object... bodies) {
         for (Object body : bodies) {
             client.sendMessage("rig", body).join();
@@ -131,7 +240,11 @@ class SubscribeTest extends AgentFixture {
     }
 
     private List<String> listSubscriptions() {
-        return client.describeMailbox("rig").join().orElseThrow().description().subscriptions().stream()
+        return listSubscriptions("rig");
+    }
+
+    private List<String> listSubscriptions(String mailbox) {
+        return client.describeMailbox(mailbox).join().orElseThrow().description().subscriptions().stream()
                 .map(MailboxDescription.Subscription::name)
                 .toList();
     }

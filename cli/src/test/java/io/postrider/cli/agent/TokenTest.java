@@ -1,14 +1,18 @@
 package io.postrider.cli.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.postrider.cli.support.Commands;
+import io.postrider.client.PostriderClient;
 import io.postrider.client.TokenSpec;
 import io.postrider.transport.ClusterFile;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TokenTest extends AgentFixture {
     private static final String PUBLISH = "mosquitto_pub --cafile agent.crt -V 5 -q 1 -u any ";
@@ -87,6 +91,73 @@ class TokenTest extends AgentFixture {
         client.getTokens().revokeTokens(List.of("probe")).join();
         restartAgent();
         assertThat(runMosquitto(PUBLISH + "-t lab/rig -m 1 -P " + secret)).contains("Bad User Name or Password");
+    }
+
+    @Test
+    void revokedTokenIsRefusedWhileTheDirectoryIsSilent() throws Exception {
+        List<String> secrets = List.of(issueToken("a"), issueToken("b"), issueToken("c"));
+        client.getTokens().revokeTokens(List.of("a", "b", "c")).join();
+        for (int liveIndex = 0; liveIndex < 3; liveIndex++) {
+            try (var _ = startOutage()) {
+                cluster.resumeMachine(liveIndex);
+                assertThat(runMosquitto(PUBLISH + "-t lab/rig -m 0 -P " + secrets.get(liveIndex)))
+                        .containsAnyOf("Bad User Name or Password", "Server unavailable");
+            }
+        }
+    }
+
+    @Test
+    void revocationIsRememberedThroughARestartAndAnOutage() throws Exception {
+        client.getTokens().revokeTokens(List.of("probe")).join();
+        waitUntil(() -> runMosquitto(PUBLISH + "-t lab/rig -m 0 -P " + secret).contains("Bad User Name or Password"));
+        try (var _ = startOutage()) {
+            restartAgent();
+            assertThat(runMosquitto(PUBLISH + "-t lab/rig -m 1 -P " + secret)).contains("Bad User Name or Password");
+        }
+    }
+
+    @Test
+    void singleNodeConfirmsAValidToken() throws Exception {
+        try (PostriderClient device = PostriderClient.connect(
+                        ClusterFile.read(cluster.getDeviceFile()).withDeviceToken(secret));
+                var _ = startOutage()) {
+            cluster.resumeMachine(0);
+            waitUntil(() -> device.getTopology()
+                    .thenCompose(_ -> device.getTokens().confirmOwnToken())
+                    .handle((_, failure) -> failure == null)
+                    .join());
+        }
+    }
+
+    @Test
+    void willOfARevokedTokenIsNotPublished() throws Exception {
+        startMosquitto(PUBLISH + "-t lab/rig -l -i first --will-topic lab/rig --will-payload will -P " + secret)
+                .outputWriter()
+                .append("0\n")
+                .flush();
+        assertThat(readBodies("rig", 1)).containsExactly(0);
+        client.getTokens().revokeTokens(List.of("probe")).join();
+        runMosquitto(PUBLISH + "-t lab/rig -m 1 -P " + secret);
+        agent.waitForLog("closed client 'first'");
+        assertThat(runMosquitto(PUBLISH + "-t lab/rig -m 2 -P " + issueToken("other")))
+                .isEmpty();
+        assertThat(readBodies("rig", 2)).containsExactly(0, 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "-algorithm RSA, does not match the certificate",
+        "-algorithm EC -pkeyopt ec_paramgen_curve:P-256, does not match the certificate",
+        "-algorithm RSA -aes256 -pass pass:example, is encrypted"
+    })
+    void unusableKeyIsRefusedAtTheStart(String keyOptions, String expected) throws Exception {
+        agent.killProcess();
+        assertThat(new ProcessBuilder(("openssl genpkey -out agent.key " + keyOptions).split(" ", -1))
+                        .directory(directory.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+        assertThatThrownBy(agent::startProcess).hasMessageContaining(expected);
     }
 
     private String issueToken(String name) {

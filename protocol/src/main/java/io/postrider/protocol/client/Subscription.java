@@ -14,6 +14,9 @@ public abstract class Subscription {
     /** Returns the offset at which this object began to read. */
     public abstract long getStartOffset();
 
+    /** Returns the id of the mailbox, in which offsets are comparable. A later mailbox of the same name has another. */
+    public abstract long getMailboxId();
+
     /** Returns the next messages as soon as there are any, or an empty list after {@code timeoutMs}. */
     public abstract CompletableFuture<List<Message>> poll(long timeoutMs);
 

@@ -46,11 +46,17 @@ public final class DeviceAccess {
                         open.reader(),
                         open.startsAtOldest(),
                         open.webhook(),
-                        open.isExclusive());
+                        open.isExclusive(),
+                        open.holderId());
             case Operation.Acknowledge(String name, long offset, String owner, long leaseId) ->
                 new Operation.Acknowledge(name, offset, resolve.apply(owner), leaseId);
-            case Operation.DeleteSubscription(String name, String owner, boolean requiresSink, boolean isExclusive) ->
-                new Operation.DeleteSubscription(name, resolve.apply(owner), requiresSink, isExclusive);
+            case Operation.DeleteSubscription(
+                    String name,
+                    String owner,
+                    boolean requiresSink,
+                    boolean isExclusive,
+                    long holderId) ->
+                new Operation.DeleteSubscription(name, resolve.apply(owner), requiresSink, isExclusive, holderId);
             default -> operation;
         };
     }

@@ -280,6 +280,7 @@ public sealed interface Operation {
      * @param startsAtOldest whether a temporary subscription starts at the oldest event that the mailbox still has
      * @param webhook operators only. It creates a sink, or changes the webhook of one.
      * @param isExclusive whether its readers need a lease. It must equal that of an existing subscription.
+     * @param holderId if not 0, the gateway that holds the subscription from now on
      */
     @Tag(15)
     record OpenSubscription(
@@ -289,8 +290,20 @@ public sealed interface Operation {
             String reader,
             boolean startsAtOldest,
             @Field(5) @Nullable Webhook webhook,
-            @Field(6) boolean isExclusive)
+            @Field(6) boolean isExclusive,
+            @Field(7) long holderId)
             implements Deduplicated {
+        public OpenSubscription(
+                String name,
+                boolean temporary,
+                String owner,
+                String reader,
+                boolean startsAtOldest,
+                @Nullable Webhook webhook,
+                boolean isExclusive) {
+            this(name, temporary, owner, reader, startsAtOldest, webhook, isExclusive, 0);
+        }
+
         public OpenSubscription(String name, boolean temporary, String owner, String reader, boolean startsAtOldest) {
             this(name, temporary, owner, reader, startsAtOldest, null, false);
         }
@@ -324,13 +337,22 @@ public sealed interface Operation {
         }
     }
 
-    /** With {@code requiresSink}, it refuses a subscription that is not a sink. With {@code isExclusive}, it keeps one that is not exclusive. */
+    /**
+     * With {@code requiresSink}, it refuses a subscription that is not a sink. With {@code isExclusive}, it keeps one that is not exclusive.
+     * With a {@code holderId} other than 0, it keeps one that another gateway holds.
+     */
     @Tag(18)
     record DeleteSubscription(
             String name,
             String owner,
             @Field(2) boolean requiresSink,
-            @Field(3) boolean isExclusive) implements Deduplicated {
+            @Field(3) boolean isExclusive,
+            @Field(4) long holderId)
+            implements Deduplicated {
+        public DeleteSubscription(String name, String owner, boolean requiresSink, boolean isExclusive) {
+            this(name, owner, requiresSink, isExclusive, 0);
+        }
+
         public DeleteSubscription(String name, String owner) {
             this(name, owner, false, false);
         }

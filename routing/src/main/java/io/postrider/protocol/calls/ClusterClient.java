@@ -497,6 +497,23 @@ public class ClusterClient {
         });
     }
 
+    /** For a gateway: opens the durable cursor {@code name}, which is then safe from the {@link #deleteHeldSubscription} of other holders. */
+    public final CompletableFuture<Subscription> openHeldSubscription(String mailbox, String name, long holderId) {
+        return runner.runCall("openSubscription", options, call -> {
+            runner.replyWaits.watchSenders();
+            Arguments.checkName("subscription", name, getCachedLimits());
+            openCursor(
+                    call, mailbox, new Operation.OpenSubscription(name, false, "", "", false, null, false, holderId));
+        });
+    }
+
+    /** Deletes the cursor {@code name}, unless another holder than {@code holderId} has opened it last. */
+    public final CompletableFuture<Void> deleteHeldSubscription(String mailbox, String name, long holderId) {
+        return deleteCursor(
+                new SelectedMailbox(mailbox, null, false),
+                new Operation.DeleteSubscription(name, "", false, false, holderId));
+    }
+
     /** Joins the readers of {@code name} in the mailboxes that match {@code selector}, now or later. */
     public final CompletableFuture<ExclusiveSubscription> openExclusiveSubscription(Selector selector, String name) {
         return openExclusiveSubscription(selector, name, null);
@@ -680,15 +697,16 @@ public class ClusterClient {
                         new DirectoryRequest.NamedLocation(mailbox, item.getLocation()),
                         opening,
                         ((OperationResult.Messages) result).nextOffset(),
-                        location -> deleteCursor(new SelectedMailbox(mailbox, location, true), opening.name())))));
+                        location -> deleteCursor(
+                                new SelectedMailbox(mailbox, location, true),
+                                new Operation.DeleteSubscription(opening.name()))))));
     }
 
-    private CompletableFuture<Void> deleteCursor(SelectedMailbox mailbox, String name) {
+    private CompletableFuture<Void> deleteCursor(SelectedMailbox mailbox, Operation.DeleteSubscription deletion) {
         return runner.runCall(
                 "deleteSubscription",
                 options,
                 call -> new BulkRun<OperationResult>(router, sessions, call, List.of(mailbox), _ -> call.complete(null))
-                        .startItems(
-                                item -> item.executeOperation(new Operation.DeleteSubscription(name), item::succeed)));
+                        .startItems(item -> item.executeOperation(deletion, item::succeed)));
     }
 }

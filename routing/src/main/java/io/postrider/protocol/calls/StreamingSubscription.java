@@ -52,6 +52,7 @@ final class StreamingSubscription extends Subscription {
     private final String mailbox;
     private final String name;
     private final boolean temporary;
+    private final long mailboxId;
     private final long startOffset;
     private final long openedAtMs;
     private final Function<MailboxLocation, CompletableFuture<Void>> deleter;
@@ -88,6 +89,7 @@ final class StreamingSubscription extends Subscription {
         openedAtMs = router.getLoop().getMonotonicMs();
         mailbox = source.name();
         location = source.location();
+        mailboxId = location.mailboxId();
         name = opening.name();
         temporary = opening.temporary();
         acknowledger = new Acknowledger(this::sendAcknowledgement);
@@ -96,6 +98,11 @@ final class StreamingSubscription extends Subscription {
     @Override
     public long getStartOffset() {
         return startOffset;
+    }
+
+    @Override
+    public long getMailboxId() {
+        return mailboxId;
     }
 
     @Override

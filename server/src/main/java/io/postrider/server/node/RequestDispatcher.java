@@ -193,6 +193,9 @@ final class RequestDispatcher implements Network.Receiver {
                     supervisor.onRequest(read, responder);
                 }
             }
+            case ClusterRequest.CheckToken _ ->
+                responder.accept(
+                        Objects.requireNonNullElse(agent.getRevocations().checkToken(principal), Response.DONE));
             case ClusterRequest.CheckEligibility _ ->
                 responder.accept(Objects.requireNonNullElse(loop.checkEligibility(), Response.DONE));
             case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);

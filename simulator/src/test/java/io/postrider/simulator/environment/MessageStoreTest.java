@@ -60,7 +60,7 @@ class MessageStoreTest {
         Mailbox quiet = new Mailbox(2, "quiet", store);
         byte[] body = new byte[100];
         if (hasUnreadMessages) {
-            quiet.subscriptions = List.of(new Subscription("reader", 0, false, 0, "", 0, "", false, 0, null, null));
+            quiet.subscriptions = List.of(new Subscription("reader", 0, false, 0, "", 0, "", false, 0, null, null, 0));
             for (int count = 0; count < 1500; count++) {
                 quiet.addMessage(EventTimes.createUnstamped(7), 0, new byte[0], body, 0, 1);
             }

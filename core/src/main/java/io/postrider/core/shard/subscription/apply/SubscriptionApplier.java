@@ -75,6 +75,10 @@ public final class SubscriptionApplier {
                 return refusal;
             }
         }
+        if (open.holderId() != 0) {
+            subscription = subscription.withHolder(open.holderId());
+            replaceSubscription(mailbox, subscription);
+        }
         if (webhook != null) {
             replaceSubscription(mailbox, subscription.withWebhook(webhook));
         } else if (!open.reader().isEmpty()) {
@@ -195,6 +199,9 @@ public final class SubscriptionApplier {
         }
         if (delete.requiresSink() && subscription.webhook() == null) {
             return describeOtherKind(mailbox, subscription);
+        }
+        if (delete.holderId() != 0 && subscription.holderId() != 0 && delete.holderId() != subscription.holderId()) {
+            return OperationResult.COMPLETED;
         }
         // Messages that were retained before the subscription existed are not its to discard.
         boolean hasOlderMessages = mailbox.inbox.findMessage(mailbox.getStartOffset()) < subscription.openedAtOffset();

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param offsetLimit after a restart of the whole shard, the lowest inbox offset from which its reader cannot poll; 0 once it has polled
  * @param webhook makes it a sink, which the leader reads
  * @param lease makes it exclusive
+ * @param holderId the gateway that has opened it last, or 0
  */
 public record Subscription(
         String name,
@@ -26,7 +27,8 @@ public record Subscription(
         boolean isMigrated,
         long offsetLimit,
         @Field(9) @Nullable Webhook webhook,
-        @Field(10) @Nullable Lease lease) {
+        @Field(10) @Nullable Lease lease,
+        @Field(11) long holderId) {
     public Subscription(
             String name,
             long cursor,
@@ -35,12 +37,23 @@ public record Subscription(
             String owner,
             long openedAtOffset,
             String reader) {
-        this(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, false, 0, null, null);
+        this(name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, false, 0, null, null, 0);
     }
 
     public Subscription toMigrated() {
         return new Subscription(
-                name, cursor, temporary, idleMinutes, owner, openedAtOffset, reader, true, offsetLimit, webhook, lease);
+                name,
+                cursor,
+                temporary,
+                idleMinutes,
+                owner,
+                openedAtOffset,
+                reader,
+                true,
+                offsetLimit,
+                webhook,
+                lease,
+                holderId);
     }
 
     public Subscription withCursor(long newCursor, int newIdleMinutes) {
@@ -55,7 +68,8 @@ public record Subscription(
                 isMigrated,
                 offsetLimit,
                 webhook,
-                lease);
+                lease,
+                holderId);
     }
 
     public Subscription withOwner(String newOwner) {
@@ -70,7 +84,8 @@ public record Subscription(
                 isMigrated,
                 offsetLimit,
                 webhook,
-                lease);
+                lease,
+                holderId);
     }
 
     public Subscription withReader(String newReader) {
@@ -85,7 +100,8 @@ public record Subscription(
                 isMigrated,
                 offsetLimit,
                 webhook,
-                lease);
+                lease,
+                holderId);
     }
 
     public Subscription withOffsetLimit(long newLimit) {
@@ -100,7 +116,8 @@ public record Subscription(
                 isMigrated,
                 newLimit,
                 webhook,
-                lease);
+                lease,
+                holderId);
     }
 
     public Subscription withWebhook(Webhook newWebhook) {
@@ -115,7 +132,8 @@ public record Subscription(
                 isMigrated,
                 offsetLimit,
                 newWebhook,
-                lease);
+                lease,
+                holderId);
     }
 
     public Subscription withLease(Lease newLease) {
@@ -130,7 +148,24 @@ public record Subscription(
                 isMigrated,
                 offsetLimit,
                 webhook,
-                newLease);
+                newLease,
+                holderId);
+    }
+
+    public Subscription withHolder(long newHolderId) {
+        return new Subscription(
+                name,
+                cursor,
+                temporary,
+                idleMinutes,
+                owner,
+                openedAtOffset,
+                reader,
+                isMigrated,
+                offsetLimit,
+                webhook,
+                lease,
+                newHolderId);
     }
 
     /** Returns whether its reader may hold offsets that a restore has lost. */
