@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * with a snapshot of all but the queues' items, so an earlier one is needed only while it has an item.
  */
 public final class Spool implements AutoCloseable {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int MIN_SEGMENT_BYTES = 256 << 10;
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
     private static final int SEGMENTS_PER_CAPACITY = 128;
@@ -390,9 +390,9 @@ public final class Spool implements AutoCloseable {
     private void applyRecord(SpoolRecord record) {
         switch (record) {
             case SpoolRecord.Header header -> {
-                if (header.formatVersion() != FORMAT_VERSION) {
+                if (header.formatVersion() < 1 || header.formatVersion() > FORMAT_VERSION) {
                     throw new IllegalArgumentException(directory + " has format version " + header.formatVersion()
-                            + "; this release reads version " + FORMAT_VERSION);
+                            + "; this release reads versions 1 to " + FORMAT_VERSION);
                 }
                 nextQueueId = header.nextQueueId();
             }
