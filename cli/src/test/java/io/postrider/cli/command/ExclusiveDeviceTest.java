@@ -75,6 +75,31 @@ class ExclusiveDeviceTest {
                 .isEmpty();
     }
 
+    @Test
+    void heldPollOfARevokedTokenReturnsNoLaterMessage() {
+        PostriderClient operator = cluster.getClient();
+        operator.createMailbox("revoked").join();
+        String secret = operator.getTokens()
+                .issueTokens(List.of(new TokenSpec("revoked-gateway", List.of(), List.of("revoked"))))
+                .join()
+                .getFirst()
+                .secret();
+        try (PostriderClient device = PostriderClient.connect(
+                ClusterFile.read(cluster.getLocalCluster().getDeviceFile()).withDeviceToken(secret))) {
+            ExclusiveSubscription subscription = device.openExclusiveSubscription(Selector.of("revoked"), "gateway")
+                    .join();
+            operator.sendMessage("revoked", "before").join();
+            assertThat(subscription.poll(60_000).join()).hasSize(1);
+            assertThat(subscription.poll(100).join()).isEmpty();
+            operator.getTokens().revokeTokens(List.of("revoked-gateway")).join();
+            operator.sendMessage("revoked", "after").join();
+
+            for (int index = 0; index < 3; index++) {
+                assertThat(describeNextPoll(subscription)).contains("is revoked");
+            }
+        }
+    }
+
     private static String describeNextPoll(ExclusiveSubscription subscription) {
         return subscription
                 .poll(60_000)

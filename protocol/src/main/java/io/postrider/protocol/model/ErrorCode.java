@@ -37,4 +37,9 @@ public enum ErrorCode {
     public boolean isRetryable() {
         return retryable;
     }
+
+    /** Returns whether a send without a caller waits for the end of this error. A deletion may itself wait for that send. */
+    public boolean isTransient() {
+        return retryable && this != MAILBOX_DELETING;
+    }
 }

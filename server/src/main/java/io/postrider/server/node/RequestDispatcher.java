@@ -239,9 +239,9 @@ final class RequestDispatcher implements Network.Receiver {
         supervisor.getShard().onRequest(request, principal, new CheckedResponder(this, principal, responder));
     }
 
-    /** Refuses a fetch whose token was revoked after its start. */
+    /** Refuses a fetch or poll whose token was revoked after its start. */
     private Response withholdMessages(Response response, Principal principal) {
-        return response instanceof DataResponse.Page
+        return response instanceof DataResponse.Page || response instanceof DataResponse.Leased
                 ? Objects.requireNonNullElse(agent.getControllers().checkRevocation(principal), response)
                 : response;
     }

@@ -266,7 +266,7 @@ public final class RouteSender implements ClusterAccess.ChannelListener, Cancell
     }
 
     private boolean retryIfTransient(Failure failure, Runnable step) {
-        boolean isTransient = failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.DISK_FULL;
+        boolean isTransient = failure.code().isTransient();
         if (isTransient) {
             opening = leadership.track(complete -> Backoff.DEFAULT.scheduleRetry(
                     leadership.context.loop(), openRetryCount++, () -> complete.accept(step)));
