@@ -146,6 +146,10 @@ class BackupRestoreTest {
         restoreBackup();
 
         assertThat(fixture.await(reader.poll(60_000)))
+                .as("while the buffered device is behind")
+                .isEmpty();
+        fixture.runFor(600_000);
+        assertThat(fixture.await(reader.poll(60_000)))
                 .singleElement()
                 .matches(message -> message.offset() > lostOffset);
     }

@@ -62,13 +62,21 @@ public final class RecoveryApplier {
         state.departures.values().forEach(departure -> mailboxes.add(departure.mailbox()));
         state.recovery.suspendedCopies.values().forEach(copy -> mailboxes.add(copy.mailbox()));
         for (Mailbox mailbox : mailboxes) {
-            skipOffsetsAndReleaseStage(state, mailbox, state.timeMs);
+            if (state.getFormatVersion() < 5) {
+                StageApplier.releaseAllEvents(state, mailbox);
+            }
+            mailbox.skipLostIdentifiers(state.timeMs);
             mailbox.lastChannelId += command.channelIdGap() & CHANNEL_ID_MASK;
         }
     }
 
     public static void skipLostIdentifiers(ShardState state, Mailbox mailbox) {
-        skipOffsetsAndReleaseStage(state, mailbox, state.getFormatVersion() >= 3 ? state.timeMs : 0);
+        if (state.getFormatVersion() < 5) {
+            StageApplier.releaseAllEvents(state, mailbox);
+        }
+        mailbox.skipLostIdentifiers(state.getFormatVersion() >= 3 ? state.timeMs : 0);
+        // The lost history may have run them, or given their offsets to others that a reader has passed.
+        StageApplier.releaseAllEvents(state, mailbox);
         if (state.getFormatVersion() >= 3) {
             // The lost history may include a recovery too, which skipped the same fixed gap.
             mailbox.lastChannelId += HashCommon.murmurHash3(state.recoveryCount) & CHANNEL_ID_MASK;
@@ -77,15 +85,6 @@ public final class RecoveryApplier {
                 markRepeatableEvents(state, mailbox);
             }
         }
-    }
-
-    /** The lost history may have run the staged messages, or given their offsets to others that a reader has passed. */
-    private static void skipOffsetsAndReleaseStage(ShardState state, Mailbox mailbox, long wallClockMs) {
-        if (state.getFormatVersion() < 5) {
-            StageApplier.releaseAllEvents(state, mailbox);
-        }
-        mailbox.skipLostIdentifiers(wallClockMs);
-        StageApplier.releaseAllEvents(state, mailbox);
     }
 
     /** Treats a new mailbox as one that was recovered at its creation, so that its routes count the sends of the lost one. */
