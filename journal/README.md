@@ -280,14 +280,21 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A delete made outputs undeliverable](bugs/n19-undeliverable-outputs.md)
 - [A quorum on one machine](bugs/n2-quorum-on-one-machine.md)
 - [A subscription of format 1 kept messages from the first group](bugs/n20-old-subscription.md)
+- [A replay of large messages halted each leader](bugs/n206-replay-exhausts-heap.md)
 - [A rollback erased an expiration](bugs/n21-rollback-erases-alarm.md)
-- [After a restore, a reader skipped a staged message (N211)](bugs/n211-staged-message-after-restore.md)
+- [A restore released the staged messages (N211, N403)](bugs/n211-staged-message-after-restore.md)
+- [A failing replacement took over, and its dead letters repeated effects](bugs/n213-failing-replacement-takes-over.md)
+- [A failing replacement removed a group that was still replaying](bugs/n214-replacement-removes-replaying-group.md)
+- [A takeover dropped a replayed dead letter](bugs/n215-takeover-drops-replayed-letter.md)
+- [A takeover dropped the rest of a replay that delivers](bugs/n216-takeover-drops-delivered-replay.md)
 - [The end of a silence raised another device's alarm](bugs/n22-fan-in-false-alarm.md)
 - [A blocked client got a false alarm after two sends](bugs/n23-flush-after-two-sends.md)
 - [A watchdog on a reply path raised a false alarm](bugs/n24-reply-path-false-alarm.md)
 - [N242: a script's `poll` returned `[]` after 5 s, or 200 ms on a terminal](bugs/n242-script-poll-timeout.md)
 - [The timer of a replay expired at once or never](bugs/n25-replayed-timer.md)
 - [The upgrade dropped queued expirations](bugs/n26-format-1-expirations.md)
+- [A detach during a replay omitted the alarms of dead rigs](bugs/n261-detach-omits-final-alarm.md)
+- [A move during a replay delivered old alarms](bugs/n262-move-delivers-replayed-alarm.md)
 - [Move effects and timers waited for each other](bugs/n27-moves-and-timers-deadlock.md)
 - [Timers in a ring took 45 s](bugs/n28-timers-in-a-ring.md)
 - [`status` was healthy while a dead agent's watchdogs were overdue (N283)](bugs/n283-healthy-with-overdue-timers.md)
@@ -299,6 +306,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N31: a Java group read the params of another mailbox](bugs/n31-params-of-another-group.md)
 - [A transitive wait for a local pipeline times out in a cut-off site (N314)](bugs/n314-transitive-wait-in-a-cut-off-site.md)
 - [N32: a preemption in a static initializer broke a correct group](bugs/n32-preempted-initializer.md)
+- [A scenario expected fixed offsets in a mailbox with retention](bugs/n329-replay-scenario-offsets.md)
 - [N33: a preemption left a cache partly filled](bugs/n33-partial-cache.md)
 - [Members of a definition lost their shared objects](bugs/n34-member-aliases.md)
 - [`defineGroup` shipped other constants than the script had](bugs/n35-shipped-constants.md)
@@ -308,6 +316,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A commit encoded objects that the briefcase no longer held](bugs/n39-removed-objects.md)
 - [N4: One subscription delete applied twice](bugs/n4-repeated-subscription-delete.md)
 - [The briefcase limit skipped messages](bugs/n40-limit-skipped-messages.md)
+- [Above 64 nodes, a cut-off site did not serve its own mailboxes (N402)](bugs/n402-nodes-without-a-topology.md)
 - [Handlers ignored Unicode and locale arguments](bugs/n41-unicode.md)
 - [A module's local date had two values in one run](bugs/n42-module-time-zone.md)
 - [N43: a Java handler used the locale of its node](bugs/n43-java-locale.md)

@@ -12,9 +12,12 @@ import io.postrider.protocol.model.Target;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.environment.Host;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +101,38 @@ class CatalogOutageTest {
                         .description()
                         .node())
                 .isEqualTo(ClusterFixture.getInfo(site.get(3)));
+    }
+
+    /** Above 64 nodes, the catalog no longer sends each node the topology. The site grows by {@code addedCount} machines. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6})
+    void everyNodeOfALargeClusterKnowsTheShardsOfItsSite(int addedCount) {
+        IntStream.range(0, 22).forEach(index -> fixture.addSite("site-" + index, 3));
+        fixture.setSeeds(fixture.cluster.getMachines().subList(0, 3));
+        fixture.cluster.startMachines();
+        fixture.waitUntilSettled();
+        List<SimulatedMachine> site = new ArrayList<>();
+        for (int machineCount : new int[] {3, addedCount}) {
+            site.addAll(fixture.addSite("remote", machineCount));
+            fixture.cluster.startMachines();
+            fixture.waitUntilSettled();
+            fixture.runFor(10_000);
+        }
+        fixture.createMailboxes(List.of(site.getLast()));
+        fixture.runFor(60_000);
+
+        for (SimulatedMachine seed : site) {
+            fixture.setSeeds(List.of(seed));
+            SimulatedClient client = fixture.cluster.addClient(Role.OPERATOR);
+            fixture.cluster.getNetwork().healPartitions();
+            fixture.cluster
+                    .getNetwork()
+                    .isolateHosts(Stream.concat(site.stream().map(SimulatedMachine::getHost), Stream.of(client.host()))
+                            .toList());
+            assertThat(fixture.cluster.await(
+                            client.operations().describeMailbox(site.getLast().getName())))
+                    .isPresent();
+        }
     }
 
     /** Returns a site that joined last and has no replica of the catalog. */

@@ -29,13 +29,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The process's copy of the topology, saved on disk. Mirrors keep it current. Other nodes fetch it when they first host
- * a mailbox, from a mirror, and afterwards only the changes that they need.
+ * The process's copy of the topology, saved on disk. Mirrors keep it current. Other nodes fetch it from a mirror once they serve.
+ * Afterwards they ask the catalog for the changes that they need, and get those of their site from their peers.
  *
  * <p>Only {@link #getSnapshot} and {@link #schedulePrefetch} may be called off loop 0.
  */
@@ -45,6 +46,7 @@ public final class TopologyCache {
     private static final int FIRST_FETCH_TIMEOUT_MS = 4000;
     private static final int MIRROR_TIMEOUT_MS = 3000;
     private static final int MAX_PREFETCH_DELAY_MS = 5000;
+    private static final int PEER_POLL_PERIOD_MS = 15_000;
     private static final int SAVE_DELAY_MS_PER_NODE = 5;
     private static final int PREFETCH_TIMEOUT_MS = 10_000;
     /** About four times the CPU time in which a small machine encodes and sends one node's entries. */
@@ -66,6 +68,7 @@ public final class TopologyCache {
     private long requiredVersion;
     private volatile boolean isPrefetchScheduled;
     private boolean hasFetched;
+    private boolean isPolling;
     private boolean isSaveScheduled;
 
     TopologyCache(
@@ -104,11 +107,36 @@ public final class TopologyCache {
 
     /** A site that is later cut off finds its mailboxes only on the shards that the caches of its nodes list. */
     void requireShards(List<ShardPlan> plans) {
+        if (!isPolling && !isMirror() && registration.getWaitReason().isEmpty()) {
+            isPolling = true;
+            schedulePrefetch();
+            schedulePoll();
+        }
         if (snapshot.getVersion() > 0
                 && plans.stream()
                         .anyMatch(plan -> plan.isEstablished() && snapshot.getShard(plan.getShardId()) == null)) {
             refresher.startFetch();
         }
+    }
+
+    private boolean isMirror() {
+        Assignment assignment = registration.getAssignment();
+        return assignment != null && assignment.mirrorVersion() > 0;
+    }
+
+    /** Asks only the nodes with which this one shares a shard, so an idle node opens no further connection. */
+    private void schedulePoll() {
+        loop.schedule(PEER_POLL_PERIOD_MS, TimeUnit.MILLISECONDS, () -> {
+            schedulePoll();
+            if (snapshot.getVersion() > 0 && !isMirror()) {
+                Objects.requireNonNull(registration.getAssignment()).plans().stream()
+                        .flatMap(plan -> plan.membership().voters().stream())
+                        .filter(peer -> peer.id() != config.node().id()
+                                && peer.site().equals(config.node().site()))
+                        .distinct()
+                        .forEach(peer -> fetchFromNode(peer, MIRROR_TIMEOUT_MS, () -> {}));
+            }
+        });
     }
 
     void requireVersion(long version) {
