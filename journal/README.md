@@ -169,6 +169,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 
 - [A Java poll whose `get` timed out lost its page](bugs/abandoned-poll.md)
 - [K22, K44, K45, K47, K48, K71: Holes in access control](bugs/access-limits.md)
+- [A command could end an agent at every start](bugs/agent-unbounded-json.md)
 - [An agent's downtime raised a false alarm behind a relay](bugs/block-in-a-first-upload.md)
 - [N132: A blocked Python `flush` raised a false alarm for another sender](bugs/blocked-python-thread.md)
 - [Outcome of each bug](bugs/bug-outcomes.md)
@@ -280,6 +281,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A delete made outputs undeliverable](bugs/n19-undeliverable-outputs.md)
 - [A quorum on one machine](bugs/n2-quorum-on-one-machine.md)
 - [A subscription of format 1 kept messages from the first group](bugs/n20-old-subscription.md)
+- [N205: valid messages to a sink halted each leader in turn](bugs/n205-sink-halts-nodes.md)
 - [A replay of large messages halted each leader](bugs/n206-replay-exhausts-heap.md)
 - [A rollback erased an expiration](bugs/n21-rollback-erases-alarm.md)
 - [A restore released the staged messages (N211, N403)](bugs/n211-staged-message-after-restore.md)
@@ -287,9 +289,18 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A failing replacement removed a group that was still replaying](bugs/n214-replacement-removes-replaying-group.md)
 - [A takeover dropped a replayed dead letter](bugs/n215-takeover-drops-replayed-letter.md)
 - [A takeover dropped the rest of a replay that delivers](bugs/n216-takeover-drops-delivered-replay.md)
+- [N218: a handler's sends to a template's match became dead letters while its site restarted](bugs/n218-template-sends-in-outage.md)
 - [The end of a silence raised another device's alarm](bugs/n22-fan-in-false-alarm.md)
+- [N222: a sink repeated a message without end after some answers with status 204](bugs/n222-sink-repeats-after-204.md)
 - [A blocked client got a false alarm after two sends](bugs/n23-flush-after-two-sends.md)
+- [After a restore, the agent skipped log lines silently](bugs/n234-restore-skips-lines.md)
+- [A damaged spool delivered an altered reading](bugs/n236-damaged-spool.md)
+- [Deleting two mailboxes of one device repeated QoS 2 messages](bugs/n237-deletion-repeats-messages.md)
+- [Sorted commands reached a device twice at QoS 2](bugs/n238-sorted-commands-repeat.md)
+- [A session that expired at a former agent deleted the commands at the new one](bugs/n239-former-agent-deletes-commands.md)
 - [A watchdog on a reply path raised a false alarm](bugs/n24-reply-path-false-alarm.md)
+- [SUBACK preceded the subscription](bugs/n240-early-suback.md)
+- [A restart of the agent dropped a delayed will](bugs/n241-restart-drops-will.md)
 - [N242: a script's `poll` returned `[]` after 5 s, or 200 ms on a terminal](bugs/n242-script-poll-timeout.md)
 - [The timer of a replay expired at once or never](bugs/n25-replayed-timer.md)
 - [The upgrade dropped queued expirations](bugs/n26-format-1-expirations.md)
@@ -297,15 +308,25 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A move during a replay delivered old alarms](bugs/n262-move-delivers-replayed-alarm.md)
 - [Move effects and timers waited for each other](bugs/n27-moves-and-timers-deadlock.md)
 - [Timers in a ring took 45 s](bugs/n28-timers-in-a-ring.md)
+- [N282: a sink's post lost its members for a body with shared references](bugs/n282-sink-post-loses-members.md)
 - [`status` was healthy while a dead agent's watchdogs were overdue (N283)](bugs/n283-healthy-with-overdue-timers.md)
 - [A refused `recover --abandon-site` had already rolled the catalog back (N284)](bugs/n284-refused-abandonment.md)
 - [`/healthz` of a drained node was 200 (N285)](bugs/n285-healthz-of-a-drained-node.md)
+- [The dashboard showed unknown figures as numbers (N286, N325)](bugs/n286-dashboard-figures.md)
 - [Ticks filled the backlog behind a subscription](bugs/n29-ticks-fill-backlog.md)
 - [N3: A failover gave a first HTTP attempt `ignoredCount`](bugs/n3-false-ignored-count.md)
 - [A replacement gave stored instances another class](bugs/n30-stored-classes.md)
+- [N307: a sink tried only the first address of its host name](bugs/n307-sink-first-address.md)
+- [N308: one open post above 1 MiB stopped the other sinks to that server](bugs/n308-large-post-blocks-sinks.md)
 - [N31: a Java group read the params of another mailbox](bugs/n31-params-of-another-group.md)
+- [A large command disconnected a device on a slow link](bugs/n310-slow-download.md)
+- [Surplus connections stopped the spool](bugs/n311-connections-exhaust-descriptors.md)
+- [A deleted mailbox stalled another mailbox of the device for 60 s](bugs/n312-deletion-stalls-opening.md)
 - [A transitive wait for a local pipeline times out in a cut-off site (N314)](bugs/n314-transitive-wait-in-a-cut-off-site.md)
+- [The agent admitted a revoked token in an outage](bugs/n315-revoked-token-admitted.md)
+- [N318: a revoked token's exclusive reader received later messages for up to 1 s](bugs/n318-revoked-exclusive-reader.md)
 - [N32: a preemption in a static initializer broke a correct group](bugs/n32-preempted-initializer.md)
+- [The agent was ready with a key that did not match its certificate](bugs/n322-mismatched-tls-key.md)
 - [A scenario expected fixed offsets in a mailbox with retention](bugs/n329-replay-scenario-offsets.md)
 - [N33: a preemption left a cache partly filled](bugs/n33-partial-cache.md)
 - [Members of a definition lost their shared objects](bugs/n34-member-aliases.md)

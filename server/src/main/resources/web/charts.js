@@ -76,10 +76,13 @@ export function buildColumns(samples, valueGetters) {
 /** @param {string} stage */
 const selectStage = (stage) => (/** @type {any} */ sample) => sample.p99Ms[stage] ?? null;
 
+/** A figure that lacks a shard is not plotted. @param {string} field */
+const selectTotal = (field) => (/** @type {any} */ sample) => (sample.partial ? null : (sample[field] ?? null));
+
 const chartUpdaters = [
   addChart(
     'Rate',
-    { 'Messages/s': (sample) => sample.messagesPerSecond, 'Handler runs/s': (sample) => sample.runsPerSecond },
+    { 'Messages/s': selectTotal('messagesPerSecond'), 'Handler runs/s': selectTotal('runsPerSecond') },
     formatNumber,
     formatCompact,
   ),
@@ -93,7 +96,7 @@ const chartUpdaters = [
     },
     formatDuration,
   ),
-  addChart('Oldest unhandled message', { Age: (sample) => sample.oldestUnhandledAgeMs }, formatDuration),
+  addChart('Oldest unhandled message', { Age: selectTotal('oldestUnhandledAgeMs') }, formatDuration),
 ];
 
 /** @param {any[]} samples */

@@ -29,6 +29,7 @@ const tabChannel = new BroadcastChannel('token');
 /** @type {Page | null} */
 let currentPage = null;
 let isPointerDown = false;
+let isAwaitingToken = false;
 
 /** @param {URLSearchParams} parameters @returns {Page} */
 function selectPage(parameters) {
@@ -49,6 +50,7 @@ function showPage(page, hasNewData) {
   const { response, failure } = page;
   if (!response) {
     notice.textContent = failure ?? '';
+    if (failure !== undefined) ageLabel.textContent = '';
     return;
   }
   const elapsedMs = Math.max(0, Date.now() - response.receivedAtMs);
@@ -139,6 +141,7 @@ function openPage() {
     history.replaceState(null, '', `#${parameters}`);
   }
   const token = sessionStorage.getItem('token') ?? '';
+  isAwaitingToken = !token;
   if (!token) tabChannel.postMessage(null);
   if (!/^[0-9a-f]+$/.test(token)) return showLogin(token ? REJECTED_TOKEN_TEXT : '');
   loginForm.hidden = true;
@@ -157,7 +160,7 @@ function useToken(token) {
 
 tabChannel.addEventListener('message', ({ data }) => {
   if (data === null && currentPage?.response) tabChannel.postMessage(sessionStorage.getItem('token'));
-  else if (data !== null && !currentPage) useToken(data);
+  else if (data !== null && isAwaitingToken) useToken(data);
 });
 loginForm.addEventListener('submit', (event) => {
   event.preventDefault();

@@ -49,9 +49,13 @@ export function createBarColumn(items, field) {
     );
 }
 
-/** A long name may break anywhere, so that the figures beside it stay in view. @param {string} tag @param {Content} content */
-function createCell(tag, content) {
+/**
+ * A long name may break anywhere, so that the figures beside it stay in view.
+ * @param {string} tag @param {Content} content @param {string} heading
+ */
+function createCell(tag, content, heading) {
   const cell = createElement(tag, {}, content);
+  cell.dataset.heading = heading;
   cell.classList.toggle('long', /\S{20}/.test(cell.textContent));
   return cell;
 }
@@ -62,8 +66,10 @@ function createCell(tag, content) {
  * @param {{className?: string, totalCount?: number, emptyText?: string}} options
  */
 export function createTable(title, items, columns, { className = '', totalCount = 0, emptyText = 'None' } = {}) {
+  const headings = Object.keys(columns);
   /** @param {string} tag @param {Content[]} cells */
-  const createRow = (tag, cells) => createElement('tr', {}, ...cells.map((cell) => createCell(tag, cell)));
+  const createRow = (tag, cells) =>
+    createElement('tr', {}, ...cells.map((cell, index) => createCell(tag, cell, headings[index])));
   const rows = items.map((item) =>
     createRow(
       'td',
@@ -71,7 +77,7 @@ export function createTable(title, items, columns, { className = '', totalCount 
     ),
   );
   const content = rows.length
-    ? createElement('table', {}, createRow('th', Object.keys(columns)), ...rows)
+    ? createElement('table', {}, createRow('th', headings), ...rows)
     : createElement('p', {}, emptyText);
   return createElement(
     'section',

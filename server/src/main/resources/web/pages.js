@@ -16,6 +16,7 @@ import {
 export const MAX_SEARCH_RESULTS = 200;
 const MAX_VALUE_LENGTH = 2000;
 const MAX_LOG_LINES = 50;
+const OPERATOR_NOTE = "Briefcases, messages and log lines need the operator's token.";
 const WIDE = { className: 'wide' };
 
 /** @param {any[]} items @param {string} field */
@@ -56,14 +57,14 @@ function createHealth(status, isStale) {
 /** @param {any} status @param {boolean} isStale */
 export function renderOverview(status, isStale) {
   const { sites, machines, hottest, lagging } = status;
-  const lastSample = status.history.at(-1);
+  const totalRate = status.history.at(-1)?.messagesPerSecond ?? null;
   /** @param {string} total */
   const markPartial = (total) => (status.partial ? `≥ ${total}` : total);
-  /** The shards without a leader may be those of a site's or machine's nodes that are down. @param {any} owner */
+  /** The shards without a leader may be those of any site or machine. @param {any} owner */
   const formatMailboxCount = (owner) => {
-    if (!status.partial || countDownNodes(owner) === 0) return formatCount(owner.mailboxCount);
-    return owner.mailboxCount === 0 ? 'unknown' : markPartial(formatCount(owner.mailboxCount));
+    return status.partial && owner.mailboxCount === 0 ? 'unknown' : markPartial(formatCount(owner.mailboxCount));
   };
+  const emptyText = status.partial ? 'Unknown for the shards without a leader, and none elsewhere.' : undefined;
   const partialNote = 'The totals are partial: shards without a leader do not report their mailboxes.';
   return [
     createSummary(
@@ -72,7 +73,7 @@ export function renderOverview(status, isStale) {
         Health: createHealth(status, isStale),
         'Nodes up': formatFraction(sumField(sites, 'upNodeCount'), sumField(sites, 'nodeCount')),
         Mailboxes: markPartial(formatCount(sumField(sites, 'mailboxCount'))),
-        'Messages/s': lastSample ? markPartial(formatNumber(lastSample.messagesPerSecond)) : '–',
+        'Messages/s': totalRate === null ? '–' : markPartial(formatNumber(totalRate)),
         Backlog: markPartial(formatBytes(status.backlogBytes)),
         Moves: markPartial(formatCount(status.moveCount)),
         'Suspended groups': markPartial(formatCount(status.suspendedGroupCount)),
@@ -93,14 +94,19 @@ export function renderOverview(status, isStale) {
         'Oldest unhandled': (lag) => formatDuration(lag.oldestUnhandledAgeMs),
         Backlog: (lag) => formatCount(lag.backlog),
       },
-      { emptyText: 'No group reports a lag of a second or more.' },
+      { emptyText: emptyText ?? 'No group reports a lag of a second or more.' },
     ),
-    createTable('Hottest mailboxes', hottest, {
-      Mailbox: (hot) => createMailboxLink(hot.mailbox),
-      'Messages/s': createBarColumn(hottest, 'messagesPerSecond'),
-      'Runs at': (hot) => hot.site,
-      'Traffic comes from': (hot) => formatSources(hot.traffic),
-    }),
+    createTable(
+      'Hottest mailboxes',
+      hottest,
+      {
+        Mailbox: (hot) => createMailboxLink(hot.mailbox),
+        'Messages/s': createBarColumn(hottest, 'messagesPerSecond'),
+        'Runs at': (hot) => hot.site,
+        'Traffic comes from': (hot) => formatSources(hot.traffic),
+      },
+      { emptyText },
+    ),
     createTable(`Machines (${formatCount(machines.length)})`, machines, {
       Machine: (machine) => machine.name,
       State: ({ state }) => createState(state, { up: 'good', draining: 'warning' }[state] ?? 'bad'),
@@ -113,7 +119,8 @@ export function renderOverview(status, isStale) {
       'Nodes up': (site) =>
         createState(formatFraction(site.upNodeCount, site.nodeCount), countDownNodes(site) ? 'bad' : 'good'),
       Mailboxes: formatMailboxCount,
-      'Accepted messages/s': lastSample ? createBarColumn(sites, 'messagesPerSecond') : () => '–',
+      'Accepted messages/s':
+        totalRate === null || status.partial ? () => '–' : createBarColumn(sites, 'messagesPerSecond'),
     }),
     createTable(
       'Suspended groups and other problems',
@@ -124,7 +131,7 @@ export function renderOverview(status, isStale) {
         Problem: (problem) => createState(problem.kind.toLowerCase().replaceAll('_', ' '), 'bad'),
         Detail: (problem) => createElement('pre', {}, problem.detail),
       },
-      { ...WIDE, totalCount: status.problemCount },
+      { ...WIDE, totalCount: status.problemCount, emptyText },
     ),
     createTable(
       'Moves in progress',
@@ -135,7 +142,7 @@ export function renderOverview(status, isStale) {
         Phase: (move) => move.phase,
         Age: (move) => formatDuration(move.ageMs),
       },
-      { ...WIDE, totalCount: status.moveCount },
+      { ...WIDE, totalCount: status.moveCount, emptyText },
     ),
   ];
 }
@@ -143,7 +150,7 @@ export function renderOverview(status, isStale) {
 /** @param {unknown} params */
 function formatValue(value) {
   const text = JSON.stringify(value);
-  return text.length > MAX_VALUE_LENGTH ? `${text.slice(0, MAX_VALUE_LENGTH)}…` : text;
+  return text.length > MAX_VALUE_LENGTH ? `${text.slice(0, MAX_VALUE_LENGTH).replace(/\p{Surrogate}$/u, '')}…` : text;
 }
 
 /** @param {any} replay */
@@ -177,7 +184,7 @@ function renderContents(groups, { log, history, briefcases }) {
       WIDE,
     ),
     createTable(
-      `Latest messages${gapText}`,
+      `Latest messages${gapText}${history.data?.next ? '; earlier ones are not shown' : ''}`,
       (history.data?.messages ?? []).toReversed(),
       {
         Offset: (message) => formatCount(message.offset),
@@ -237,7 +244,9 @@ export function renderMailbox(mailbox) {
       },
       WIDE,
     ),
-    ...(mailbox.contents ? renderContents(mailbox.groups, mailbox.contents) : []),
+    ...(mailbox.contents
+      ? renderContents(mailbox.groups, mailbox.contents)
+      : [createTable('Contents', [], {}, { ...WIDE, emptyText: OPERATOR_NOTE })]),
     createTable(
       'Senders',
       mailbox.senders,

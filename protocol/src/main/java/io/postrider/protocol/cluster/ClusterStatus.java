@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The state of a cluster, merged from the reports of its reachable nodes.
@@ -73,9 +74,13 @@ public record ClusterStatus(
 
     /** Returns the ten hottest mailboxes. Two shards may report one that has just moved. */
     public List<ShardReport.HotMailbox> listHottest() {
+        return rankHottest(reports.stream().flatMap(report -> report.hottest().stream()));
+    }
+
+    /** Returns the ten hottest of {@code candidates}, each with its greatest rate. */
+    public static List<ShardReport.HotMailbox> rankHottest(Stream<ShardReport.HotMailbox> candidates) {
         Map<String, ShardReport.HotMailbox> hottest = new LinkedHashMap<>();
-        reports.stream()
-                .flatMap(report -> report.hottest().stream())
+        candidates
                 .sorted(Comparator.comparingDouble(ShardReport.HotMailbox::messagesPerSecond)
                         .reversed())
                 .forEachOrdered(hot -> hottest.putIfAbsent(hot.mailbox(), hot));

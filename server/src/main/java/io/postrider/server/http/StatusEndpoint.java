@@ -26,6 +26,7 @@ final class StatusEndpoint {
     private @Nullable Overview cached;
     private long collectedAtNanos;
     private final StatusHistory history = new StatusHistory();
+    private final HottestHistory hottestHistory = new HottestHistory();
 
     /** {@code ageMs} is the time since the collection. */
     record AgedOverview(long ageMs, @JsonUnwrapped Overview overview) {}
@@ -162,7 +163,10 @@ final class StatusEndpoint {
 
     private List<Hot> describeHottest(ClusterStatus status) {
         ClusterClient client = gateway.withOptions(CallOptions.DEFAULT.withTimeoutMs(1000));
-        List<CompletableFuture<Hot>> descriptions = status.listHottest().stream()
+        List<HottestHistory.ShardRates> shards = status.reports().stream()
+                .map(report -> new HottestHistory.ShardRates(report.shardId(), report.leaderId(), report.hottest()))
+                .toList();
+        List<CompletableFuture<Hot>> descriptions = hottestHistory.rankMailboxes(shards, collectedAtNanos).stream()
                 .map(hot -> client.describeMailbox(hot.mailbox())
                         .thenApply(info -> info.orElseThrow().description())
                         .thenApply(mailbox -> new Hot(

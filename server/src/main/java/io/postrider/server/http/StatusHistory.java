@@ -9,27 +9,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the totals of consecutive collections into rates and latencies, and retains the latest. */
 final class StatusHistory {
     private static final int MAX_SAMPLE_COUNT = 300;
+
+    /** Several refreshes of a viewer. An average over a longer absence says nothing about the present. */
+    private static final long MAX_INTERVAL_MS = 10_000;
+
+    private static final long MAX_INTERVAL_MS_PER_NODE = 10;
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private Map<Integer, ShardReport> previousReports = Map.of();
     private long previousNanos;
 
     /** Each replica counts only its own work, so a shard keeps its last rates for an interval in which its leader changes. */
-    private final Map<Integer, Rates> ratesByShard = new HashMap<>();
+    private Map<Integer, Rates> ratesByShard = new HashMap<>();
 
     private record Rates(double messagesPerSecond, double runsPerSecond) {}
 
-    /** Covers the time since the previous sample. {@code p99Ms} has the stages that had any work. */
+    /**
+     * Covers the time since the previous sample. The rates are null if those of a shard with a leader are unknown.
+     *
+     * @param p99Ms has the stages that had any work
+     * @param partial whether the figures lack a shard without a leader
+     */
     record Sample(
             long timeMs,
-            double messagesPerSecond,
-            double runsPerSecond,
+            @Nullable Double messagesPerSecond,
+            @Nullable Double runsPerSecond,
             Map<String, Float> p99Ms,
-            long oldestUnhandledAgeMs) {}
+            long oldestUnhandledAgeMs,
+            boolean partial) {}
 
     List<Sample> listSamples() {
         return List.copyOf(samples);
@@ -42,13 +54,22 @@ final class StatusHistory {
         Map<String, StageLatency> stages = new TreeMap<>();
         Map<Integer, ShardReport> reports = new HashMap<>();
         double runsPerSecond = 0;
+        boolean isRecent = 1000 * elapsedSeconds
+                <= MAX_INTERVAL_MS + MAX_INTERVAL_MS_PER_NODE * status.nodes().size();
+        boolean hasAllRates = isRecent;
+        Map<Integer, Rates> previousRates = isRecent ? ratesByShard : Map.of();
+        ratesByShard = new HashMap<>();
         for (ShardReport report : status.reports()) {
             reports.put(report.shardId(), report);
             ShardReport previous = previousReports.get(report.shardId());
-            if (previous != null && previous.leaderId() == report.leaderId()) {
+            if (isRecent && previous != null && previous.leaderId() == report.leaderId()) {
                 measureShard(report.shardId(), previous.totals(), report.totals(), elapsedSeconds, stages);
             }
-            Rates rates = ratesByShard.getOrDefault(report.shardId(), new Rates(0, 0));
+            Rates rates = ratesByShard.getOrDefault(report.shardId(), previousRates.get(report.shardId()));
+            if (rates == null) {
+                hasAllRates = false;
+                continue;
+            }
             ratesByNode.merge(report.leaderId(), rates.messagesPerSecond(), Double::sum);
             runsPerSecond += rates.runsPerSecond();
         }
@@ -60,15 +81,18 @@ final class StatusHistory {
             samples.removeIf(sample -> sample.timeMs() >= timeMs);
             samples.add(new Sample(
                     timeMs,
-                    ratesByNode.values().stream()
-                            .mapToDouble(Double::doubleValue)
-                            .sum(),
-                    runsPerSecond,
+                    hasAllRates
+                            ? ratesByNode.values().stream()
+                                    .mapToDouble(Double::doubleValue)
+                                    .sum()
+                            : null,
+                    hasAllRates ? runsPerSecond : null,
                     p99Ms,
                     status.listLagging().stream()
                             .mapToLong(ShardReport.LaggingMailbox::oldestUnhandledAgeMs)
                             .max()
-                            .orElse(0)));
+                            .orElse(0),
+                    status.isPartial()));
         }
         if (samples.size() > MAX_SAMPLE_COUNT) {
             samples.remove();

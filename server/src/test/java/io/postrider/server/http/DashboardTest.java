@@ -140,6 +140,7 @@ class DashboardTest {
         page.navigate(url + "/#mailbox=inspected&token=" + token);
         assertThat(findSection("Groups")).containsText("check");
         assertThat(page.locator("main")).not().containsText("secret");
+        assertThat(page.locator("main")).containsText("need the operator's token");
         page.navigate("about:blank");
         page.navigate(url + "/#mailbox=inspected&token=" + cluster.file.token());
         assertThat(findSection("Latest messages")).containsText("\"<u>secret\"");
@@ -191,6 +192,8 @@ class DashboardTest {
         assertThat(findSection("Machines").locator("tr").nth(1)).containsText("0 of 1unknown");
         assertThat(findSection("Sites").locator("tr").nth(1)).containsText("lost0 of 3unknown");
         assertThat(findSection("Cluster")).containsText("The totals are partial");
+        assertThat(findSection("Machines").locator("tr").nth(2)).containsText("1 of 1≥ 10");
+        assertThat(findSection("Moves")).containsText("Unknown for the shards without a leader");
     }
 
     @Test
@@ -202,6 +205,27 @@ class DashboardTest {
         assertThat(rows).containsText("1,234");
         Assertions.assertThat(rows.evaluate("rows => rows.scrollWidth - rows.clientWidth"))
                 .isEqualTo(0);
+    }
+
+    @Test
+    void phoneShowsTheDetailOfAProblem() {
+        serveOverview(-1, false);
+        page.setViewportSize(390, 800);
+        page.navigate(url + "/#token=" + token);
+        Locator detail = findSection("Suspended groups").locator("pre").first();
+
+        assertThat(detail).hasText("failed");
+        Assertions.assertThat(detail.boundingBox().width).isGreaterThan(250);
+        Assertions.assertThat(detail.boundingBox().x + detail.boundingBox().width)
+                .isLessThan(390);
+    }
+
+    @Test
+    void unknownMailboxEndsTheLoading() {
+        page.navigate(url + "/#mailbox=dashboard/absent&token=" + token);
+
+        assertThat(page.locator("#notice")).containsText("dashboard/absent");
+        assertThat(page.locator("#age")).isEmpty();
     }
 
     @Test

@@ -51,6 +51,40 @@ class StatusHistoryTest {
                 .containsExactly(2000L, 4000L, 5000L);
     }
 
+    @Test
+    void rateIsUnknownAfterAnAbsence() {
+        addTotals(0, 1000, List.of());
+        addTotals(2, 1600, List.of());
+        addTotals(22, 4000, List.of());
+        addTotals(24, 4000, List.of());
+
+        assertThat(history.listSamples())
+                .extracting(StatusHistory.Sample::messagesPerSecond)
+                .containsExactly(300.0, null, 0.0);
+    }
+
+    @Test
+    void rateIsUnknownAfterAnOutage() {
+        addTotals(0, 1000, List.of());
+        addTotals(2, 1600, List.of());
+        addOutage(4);
+        addTotals(6, 9000, List.of());
+        addTotals(8, 9200, List.of());
+
+        assertThat(history.listSamples().subList(2, 4))
+                .extracting(StatusHistory.Sample::messagesPerSecond)
+                .containsExactly(null, 100.0);
+        assertThat(history.listSamples())
+                .extracting(StatusHistory.Sample::partial)
+                .containsExactly(false, true, false, false);
+    }
+
+    private void addOutage(int second) {
+        ClusterStatus status = new ClusterStatus(
+                List.of(), true, List.of(), List.of(new ClusterStatus.DegradedShard(9, false, 1, "")), List.of());
+        history.addStatus(status, TimeUnit.SECONDS.toMillis(second), TimeUnit.SECONDS.toNanos(second));
+    }
+
     private void addTotals(int second, long messageCount, List<Long> bucketCounts) {
         history.addStatus(
                 createStatus(messageCount, bucketCounts),

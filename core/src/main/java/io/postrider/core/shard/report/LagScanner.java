@@ -188,7 +188,7 @@ final class LagScanner {
                             mailbox.name,
                             (webhook == null ? "subscription '" : "sink '") + subscription.name() + "'",
                             webhook == null
-                                    ? "has not been read for " + unreadMs + " ms"
+                                    ? "has not been read for at least " + Math.min(unreadMs, ageMs) + " ms"
                                     : describeSink(mailbox, subscription.name(), webhook),
                             ageMs,
                             mailbox.inbox.getNextOffset() - offset);
