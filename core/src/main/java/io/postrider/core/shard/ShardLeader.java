@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxSizes;
 import io.postrider.core.shard.group.HandlerScheduler;
 import io.postrider.core.shard.group.MessagePredictor;
+import io.postrider.core.shard.history.ClockRecorder;
 import io.postrider.core.shard.history.HistoryServer;
 import io.postrider.core.shard.inbox.AppendServer;
 import io.postrider.core.shard.lifecycle.CleanupDriver;
@@ -61,6 +62,7 @@ final class ShardLeader implements ShardListener {
     private final ShardReporter reporter;
     private final HistoryServer history;
     private final ReplayDriver replays;
+    private final ClockRecorder clockRecorder;
 
     /** Null once {@code TakeOwnership} has applied. */
     private @Nullable List<Runnable> earlyOperations = new ArrayList<>();
@@ -92,6 +94,7 @@ final class ShardLeader implements ShardListener {
         appends = new AppendServer(leadership, scheduler, moves, reporter);
         history = new HistoryServer(leadership, this::wakeOperations);
         replays = new ReplayDriver(leadership, scheduler, history);
+        clockRecorder = new ClockRecorder(leadership);
         operations = new OperationServer(
                 leadership, timers.stages, moves, new OperationEvaluator(leadership, scheduler, moves, history));
 
@@ -265,6 +268,7 @@ final class ShardLeader implements ShardListener {
         }
         if (mailbox.history != null) {
             replays.onMailboxChanged(mailbox);
+            clockRecorder.onMailboxChanged(mailbox);
         }
         scheduler.schedule(mailbox);
         outboxes.onMailboxChanged(mailbox);

@@ -32,6 +32,7 @@ public sealed interface DataRequest extends Request {
      * @param registrations the channels that have had no acknowledgement yet, whose owners may not know their clients
      * @param sentAfter a time on the leader's clock before which this request was not created, if that is known
      * @param clientTime null unless the messages have stamps
+     * @param gatewayWaitMs for messages without stamps, how long one may have waited for their gateway or in it
      */
     @Tag(1)
     record Append(
@@ -41,7 +42,8 @@ public sealed interface DataRequest extends Request {
             List<Integer> connectingShardIds,
             List<Registration> registrations,
             DataResponse.@Nullable LeaderTime sentAfter,
-            @Nullable ClientTime clientTime)
+            @Nullable ClientTime clientTime,
+            long gatewayWaitMs)
             implements DataRequest {}
 
     /** A linearizable read, answered with the {@code FoundNames} that the shard serves. It replaces an unreachable directory. */

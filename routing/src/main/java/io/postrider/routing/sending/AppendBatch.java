@@ -24,6 +24,9 @@ final class AppendBatch {
     /** No message of the batch has an earlier stamp. */
     final long minStampMs;
 
+    /** The longest time for which a message without a stamp may have waited. */
+    long gatewayWaitMs;
+
     private final Map<ClientId, List<ChannelKey>> unregisteredChannels = new LinkedHashMap<>();
     private final List<Run> runs;
     private @Nullable ShardCall call;

@@ -87,6 +87,9 @@ public final class SendChannel extends MailboxTracker
     /** When a gateway got the request with the first buffered message. */
     private long arrivalMs;
 
+    /** The monotonic time before which a gateway's device did not send the first message that is in no batch yet. */
+    private long earliestSendMs;
+
     private final boolean isStamping;
     final ChannelClock clock;
 
@@ -219,6 +222,9 @@ public final class SendChannel extends MailboxTracker
             arrivalMs = previousBytes == 0 && context.reporter.isGateway
                     ? context.clock.readTime(context.loop.getMonotonicMs())
                     : arrivalMs;
+            if (context.reporter.isGateway && buffer.getSentCount() == buffer.getMessageCount()) {
+                earliestSendMs = context.loop.getMonotonicMs() - context.pauses.measureWaitMs();
+            }
             buffer.addMessage(body, offset, length);
         }
         onMessageAdded(previousBytes);
@@ -513,6 +519,10 @@ public final class SendChannel extends MailboxTracker
         int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
         unansweredRunCount++;
+        // The leader's holds cover a refused run, whose wait must not backdate the other runs of the batch.
+        if (!isStamping && remoteClock == null && retryCount == 0 && context.reporter.isGateway) {
+            batch.gatewayWaitMs = Math.max(batch.gatewayWaitMs, context.loop.getMonotonicMs() - earliestSendMs);
+        }
         if (needsRegistration) {
             if (client == null) {
                 client = context.reporter.getOrCreateId(getShardId(), "");

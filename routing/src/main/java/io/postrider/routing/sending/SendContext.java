@@ -42,6 +42,7 @@ public final class SendContext {
     public final ClientClock clock;
     final RemoteClock suppliedClock;
     final DelayedChannels delayedChannels;
+    final PauseDetector pauses;
 
     /** The last {@code ClientTime.wallOffsetMs} of any stream, with which a new stream starts. */
     @Nullable
@@ -76,6 +77,7 @@ public final class SendContext {
         batchClock = new BatchClock(loop, isClient);
         clock = new ClientClock(loop, settings);
         delayedChannels = new DelayedChannels(settings.maxExceptionCount());
+        pauses = new PauseDetector(loop);
         this.isClient = isClient;
         reporter = new PromiseReporter(loop, shards, witnesses, clock, delayedChannels, this::getShardSender);
         this.shards = shards;

@@ -242,7 +242,8 @@ final class ShardSender {
                         connectingShardIds,
                         batch.listRegistrations(),
                         remoteClock == null ? leaderClock.estimateTime(nowMs) : null,
-                        createBatchTime(nowMs, batch.blocks)),
+                        createBatchTime(nowMs, batch.blocks),
+                        batch.gatewayWaitMs),
                 response -> {
                     if (response instanceof DataResponse.Appended appended) {
                         connectingShardIds = appended.destinationShardIds();

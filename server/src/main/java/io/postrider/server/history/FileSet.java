@@ -97,6 +97,20 @@ final class FileSet {
             deleteFiles(file::equals);
             return;
         }
+        renameAsDamaged(file, cause);
+    }
+
+    /** Like {@link #markDamaged}, but keeps the file until a copy replaces it, because a read error says nothing about its content. */
+    void markUnreadable(HistoryFile file, IOException cause) throws IOException {
+        LOGGER.warn(
+                "Cannot read {} in {}: {}; it will be copied from a peer",
+                file.name().format(),
+                disk,
+                cause.getMessage());
+        renameAsDamaged(file, cause);
+    }
+
+    private void renameAsDamaged(HistoryFile file, IOException cause) throws IOException {
         HistoryFile damaged = file.markDamaged(cause);
         disk.renameFile(file.name().format(), damaged.name().format());
         deleteFiles(file::equals);

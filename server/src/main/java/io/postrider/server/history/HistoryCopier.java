@@ -35,6 +35,9 @@ final class HistoryCopier {
     private static final int CALL_TIMEOUT_MS = 10_000;
     private static final int RETRY_DELAY_MS = 1000;
 
+    /** After this many failed downloads the other peers are asked first, because a read error may persist. */
+    private static final int MAX_FAILURE_COUNT = 3;
+
     /** Times the collection interval, how often a replica asks again for what no peer had, or what did not fit. */
     private static final int SETTLED_INTERVAL_FACTOR = 3;
 
@@ -46,6 +49,9 @@ final class HistoryCopier {
 
     /** The peers' files that have turned out to be damaged. */
     private final Set<HistoryFileName> damagedNames = new HashSet<>();
+
+    /** By node id, the failed downloads since the replica last had no hole. */
+    private final Map<Long, Integer> failureCounts = new HashMap<>();
 
     /** The holes that the last conclusive round could not fill. */
     private List<OffsetRange> acceptedHoles = List.of();
@@ -99,6 +105,9 @@ final class HistoryCopier {
 
     void onTick() {
         List<OffsetRange> holes = replica.listHoles();
+        if (holes.isEmpty()) {
+            failureCounts.clear();
+        }
         long delayMs = isComplete() ? (long) SETTLED_INTERVAL_FACTOR * volume.settings.collectionIntervalMs() : 0;
         if (isRunning || holes.isEmpty() || volume.loop.getMonotonicMs() - nextRoundMs < delayMs) {
             return;
@@ -120,8 +129,11 @@ final class HistoryCopier {
                 missingCounts.put(peer, countMissing(holes, listing));
             }
         });
+
         // Replicas cut their files differently, so files from several peers would overlap.
-        sources.sort(Comparator.comparing((Source source) -> source.file.name().isDamaged())
+        sources.sort(Comparator.comparing(
+                        (Source source) -> failureCounts.getOrDefault(source.peer.id(), 0) / MAX_FAILURE_COUNT)
+                .thenComparing(source -> source.file.name().isDamaged())
                 .thenComparingLong(source -> missingCounts.getOrDefault(source.peer, 0L))
                 .thenComparingLong(source -> source.peer.id())
                 .thenComparingLong(source -> -source.file.name().positions().beforeOffset()));
@@ -223,6 +235,7 @@ final class HistoryCopier {
                             () -> appendBytes(bytes), size -> requestBytes(bytes.length == 0 ? Long.MAX_VALUE : size));
                 } else {
                     permit.cancel();
+                    failureCounts.merge(source.peer.id(), 1, Integer::sum);
                     finish(() -> onEnded.accept(Outcome.INTERRUPTED));
                 }
             });

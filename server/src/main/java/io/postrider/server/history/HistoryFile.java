@@ -61,7 +61,7 @@ record HistoryFile(HistoryFileName name, long fileBytes, int blockCount, long ev
     }
 
     /** The id changes with the {@code cause}, so that two copies of one file with different damage have different names. */
-    HistoryFile markDamaged(DamagedFileException cause) {
+    HistoryFile markDamaged(IOException cause) {
         long id = name.id() + String.valueOf(cause.getMessage()).hashCode();
         HistoryFileName damagedName = new HistoryFileName(name.shardId(), name.positions(), id, true);
         return new HistoryFile(damagedName, fileBytes, blockCount, eventBytes, minMs, maxMs);

@@ -6,7 +6,7 @@ import io.postrider.protocol.rpc.HistoryRequest;
 import io.postrider.protocol.topology.Membership;
 
 /**
- * Offers the files of a removed replica to the voters of its shard, until a majority has all that it can get. A silent voter is replaced
+ * Offers the files of a removed replica to the voters of its shard, until a majority has all of them. A silent voter is replaced
  * before its successor has the history, so after several such repairs only removed replicas may have it.
  */
 final class HistoryOffer {
@@ -41,10 +41,10 @@ final class HistoryOffer {
         peers.callPeers(
                 membership.voters(), new HistoryRequest.OfferHistory(peers.self, position), INTERVAL_MS, responses -> {
                     isPending = false;
-                    // A voter without space would evict further files.
+                    // A voter without space may have nothing, so that this is the only copy.
                     long finishedCount = responses.values().stream()
                             .filter(response -> response instanceof DataResponse.HistoryChecked checked
-                                    && checked.state() != HistoryState.COPYING)
+                                    && checked.state() == HistoryState.COMPLETE)
                             .count();
                     isComplete = 2 * finishedCount > responses.size();
                     if (isComplete) {

@@ -1,8 +1,11 @@
 package io.postrider.server.history;
 
+import io.postrider.protocol.history.HistoryFileName;
 import io.postrider.replication.disk.DamagedFileException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +25,7 @@ final class Scrubber {
 
     // These belong to the disk thread.
     private final ArrayDeque<HistoryFile> remainingFiles = new ArrayDeque<>();
+    private final Set<HistoryFileName> unreadableNames = new HashSet<>();
     private int blockIndex;
 
     Scrubber(HistoryVolume volume, FileSet fileSet) {
@@ -74,9 +78,19 @@ final class Scrubber {
                 if (index < file.blockCount()) {
                     remainingFiles.addFirst(file);
                     blockIndex = index;
+                } else {
+                    unreadableNames.remove(file.name());
                 }
             } catch (DamagedFileException exception) {
                 fileSet.markDamaged(file, exception);
+            } catch (IOException exception) {
+                // One failure can have a passing cause, such as a lack of file handles.
+                if (unreadableNames.add(file.name())) {
+                    LOGGER.warn(
+                            "Cannot verify {} in {}: {}", file.name().format(), fileSet.disk, exception.getMessage());
+                } else {
+                    fileSet.markUnreadable(file, exception);
+                }
             }
         }
         return !remainingFiles.isEmpty();

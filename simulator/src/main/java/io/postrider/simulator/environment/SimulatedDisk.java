@@ -30,6 +30,7 @@ public final class SimulatedDisk implements Disk {
     private int openFileCount;
     private int refusedWriteCount;
     private boolean nextSyncFails;
+    private final List<Inode> unreadableInodes = new ArrayList<>();
     private String unreadablePrefix = "";
     private boolean refusesOverwrites;
 
@@ -119,6 +120,11 @@ public final class SimulatedDisk implements Disk {
     /** Makes the next opening of a file whose name starts with {@code prefix} fail. */
     public void failNextOpen(String prefix) {
         unreadablePrefix = prefix;
+    }
+
+    /** Makes each read of the file fail, also after it is renamed. */
+    public void failReads(String name) {
+        unreadableInodes.add(Objects.requireNonNull(files.get(name)));
     }
 
     public void limitFreeBytes(long freeBytes) {
@@ -248,6 +254,9 @@ public final class SimulatedDisk implements Disk {
         @Override
         public byte[] read(long position, int length) throws IOException {
             requireOpen();
+            if (unreadableInodes.contains(inode)) {
+                throw new IOException("injected read error");
+            }
             return inode.read(position, length);
         }
 

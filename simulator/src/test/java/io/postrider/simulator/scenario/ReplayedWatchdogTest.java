@@ -10,13 +10,18 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.SendStream;
+import io.postrider.simulator.history.SenderHistory;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A watchdog on a mailbox that has had only retention records the alarms that it would have raised live, and delivers none. */
 final class ReplayedWatchdogTest {
@@ -26,6 +31,7 @@ final class ReplayedWatchdogTest {
     private static final int TIMEOUT_MS = 1500;
 
     private final Scenario scenario = new Scenario(1, Scenario.createSpec(3));
+    private int timeoutMs = TIMEOUT_MS;
 
     @BeforeEach
     void createMailbox() {
@@ -37,7 +43,7 @@ final class ReplayedWatchdogTest {
             if (run.getInvocation().definition().name().equals(WATCHDOG)) {
                 run.setDurationMs(5);
                 switch (run.getInvocation().handler()) {
-                    case MESSAGE -> run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, false));
+                    case MESSAGE -> run.emitEffect(new Effect.SetTimer("silence", timeoutMs, false));
                     case TIMER -> run.emitEffect(new Effect.Log("run " + run.getId()));
                     default -> {}
                 }
@@ -84,6 +90,61 @@ final class ReplayedWatchdogTest {
         assertThat(listAlarms(watchdog))
                 .singleElement()
                 .matches(run -> run.getRecordedEffects().isEmpty());
+    }
+
+    /** The device waits for each answer, so its heartbeats stop during the fault. */
+    @ParameterizedTest
+    @ValueSource(strings = {"paused leader", "paused gateway", "isolated gateway"})
+    void faultOnThePathOfAPlainHttpDeviceCausesNoAlarm(String fault) {
+        SenderHistory gateway = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), null);
+        scenario.cluster.waitUntil("the sender is open", gateway::isOpen);
+        gateway.client.router().getSendContext().reporter.isGateway = true;
+        SendStream stream = gateway.getStream(NAME);
+        sendHeartbeats(stream, 50);
+        switch (fault) {
+            case "paused leader" -> {
+                scenario.cluster.getMachines().forEach(SimulatedMachine::pause);
+                scenario.scheduler.runFor(2 * TIMEOUT_MS);
+                scenario.cluster.getMachines().forEach(SimulatedMachine::resume);
+            }
+            case "paused gateway" -> {
+                gateway.client.process().pause();
+                scenario.scheduler.runFor(2 * TIMEOUT_MS);
+                gateway.client.process().resume();
+            }
+            default -> {
+                scenario.cluster.getNetwork().isolateHost(gateway.client.host());
+                stream.sendMessage(20);
+                scenario.scheduler.runFor(2 * TIMEOUT_MS);
+                scenario.cluster.getNetwork().healPartitions();
+                scenario.waitUntilAnswered(stream);
+            }
+        }
+        sendHeartbeats(stream, 50);
+        scenario.scheduler.runFor(2 * TIMEOUT_MS);
+        sendHeartbeats(stream, 1);
+
+        assertRecordedAlarmCount(attachWatchdog(), 1);
+    }
+
+    @Test
+    void silenceBeforeACrashOfAllNodesIsReplayed() {
+        SendStream stream = scenario.openStream(NAME);
+        stream.sender.client.kill();
+        timeoutMs = 20_000;
+        scenario.scheduler.runFor(timeoutMs + 3000);
+        scenario.cluster.getMachines().forEach(SimulatedMachine::cutPower);
+        scenario.cluster.startMachines();
+        scenario.openStream(NAME);
+
+        assertRecordedAlarmCount(attachWatchdog(), 1);
+    }
+
+    private void sendHeartbeats(SendStream stream, int count) {
+        for (int index = 0; index < count; index++) {
+            scenario.sendMessages(stream, 1);
+            scenario.scheduler.runFor(100);
+        }
     }
 
     private void recordDeadRig() {

@@ -34,10 +34,14 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -170,6 +174,82 @@ final class RetentionTest {
                 () -> IntStream.range(0, 3)
                         .allMatch(index -> listFiles(scenario.getMachine(index)).isEmpty()));
         assertWholeHistory();
+    }
+
+    @Test
+    void replacedReplicaKeepsTheHistoryThatTheVotersHaveEvicted() {
+        startCluster(3, UNLIMITED);
+        scenario.cluster
+                .getMachines()
+                .subList(0, 2)
+                .forEach(machine ->
+                        machine.getDisks().getFirst().limitFreeBytes(2 * ReplicationSettings.TINY.reserveBytes()));
+        for (int round = 0; round < 200; round++) {
+            sendAndHandle(100);
+            scenario.scheduler.runFor(100);
+        }
+        Set<Long> firstNodeIds = scenario.cluster.getNodes().stream()
+                .map(node -> node.getInfo().id())
+                .collect(Collectors.toSet());
+        // The only voter with space cannot finish its copy.
+        SimulatedNetwork.FrameFilter filter = (source, _, type, frame, _) -> type != FrameType.REQUEST
+                || firstNodeIds.contains(source.getNodeId())
+                || !(RequestFrame.decodeFrame(frame, Role.NODE).request() instanceof HistoryRequest.ReadHistoryFile);
+        scenario.cluster.getNetwork().addFilter(filter);
+        SimulatedMachine replaced = scenario.getMachine(2);
+        replaced.pause();
+        scenario.cluster.addMachine().start();
+        scenario.scheduler.runFor(60_000);
+        // A drained node is not added again.
+        var _ = scenario.operator.drain(Target.ofMachine(replaced.getName()));
+        scenario.scheduler.runFor(5000);
+
+        replaced.resume();
+        scenario.scheduler.runFor(60_000);
+
+        assertWholeHistory();
+        scenario.cluster.removeFaults();
+        scenario.cluster.getNetwork().removeFilter(filter);
+        scenario.cluster.waitUntil(
+                "the replaced replica has no history", () -> listFiles(replaced).isEmpty());
+        assertWholeHistory();
+    }
+
+    @Test
+    void unreadableFilesAreCopiedFromAnotherPeer() {
+        startCluster(3, UNLIMITED, new HistorySettings(2048, 256, 8, 64 << 10, 1024, 600_000, 60_000, 10_000));
+        for (int round = 0; round < 100; round++) {
+            sendAndHandle(100);
+        }
+        scenario.scheduler.runFor(5000);
+        SimulatedMachine faulty = Collections.min(
+                scenario.cluster.getMachines(),
+                Comparator.comparingLong(
+                        machine -> machine.getNodes().getFirst().getInfo().id()));
+        listFiles(faulty).forEach(faulty.getDisks().getFirst()::failReads);
+        scenario.cluster.addMachine().start();
+        scenario.waitUntilSettled();
+
+        scenario.cluster.await(scenario.operator.drain(Target.ofMachine(faulty.getName())));
+
+        assertWholeHistory();
+    }
+
+    @Test
+    void followerRepairsUnreadableFiles() {
+        startCluster(3, UNLIMITED);
+        sendAndHandle(300);
+        scenario.scheduler.runFor(5000);
+        SimulatedMachine follower = scenario.getMachine(1);
+        List<String> names = listFiles(follower);
+        names.forEach(follower.getDisks().getFirst()::failReads);
+
+        scenario.scheduler.runFor(60_000);
+
+        assertThat(listFiles(follower))
+                .isNotEmpty()
+                .doesNotContainAnyElementsOf(names)
+                .noneMatch(name -> name.endsWith(".damaged"));
     }
 
     @Test

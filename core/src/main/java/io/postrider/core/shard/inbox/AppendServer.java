@@ -347,7 +347,7 @@ public final class AppendServer {
         StageDriver stages = scheduler.timers.stages;
         stages.prepareRuns(runs);
         long watermarkMs = batch.senderClock() == null && batch.principal().role() != Role.NODE
-                ? stages.findWatermarkMs(runs, hasNewClient)
+                ? stages.findWatermarkMs(runs, hasNewClient, batch.request())
                 : 0;
         leadership.counters.stages.startWait(
                 batch.principal().role() == Role.NODE ? Stage.OUTPUT_ENTRY_BATCHING : Stage.ENTRY_BATCHING,

@@ -12,6 +12,8 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Cancellable;
@@ -26,6 +28,9 @@ public final class StageDriver {
     private static final int LIMIT_MARGIN_MS = 25;
 
     private static final int MIN_CHECK_INTERVAL_MS = 4;
+
+    /** Exceeds a round trip between regions, which is the error of a batch's time of creation. */
+    private static final int MAX_TRANSIT_MS = 500;
 
     private final Leadership leadership;
     private final TimeSettings settings;
@@ -150,8 +155,9 @@ public final class StageDriver {
      * Returns 0 if the arrival of {@code runs}, which have no stamps, stands for their send time. Otherwise returns a time on the
      * shard's clock before which they were not sent.
      */
-    public long findWatermarkMs(Slice runs, boolean hasNewGateway) {
+    public long findWatermarkMs(Slice runs, boolean hasNewGateway, DataRequest.Append request) {
         long nowMs = leadership.clock.getNowMs();
+        long earliestSendMs = findEarliestSendMs(request, nowMs);
         long watermarkMs = nowMs;
         int end = runs.offset() + runs.length();
         for (int position = runs.offset(); position < end; position = MessageRun.findEnd(runs.array(), position)) {
@@ -166,13 +172,22 @@ public final class StageDriver {
                 long timeMs =
                         isUnknown ? mailbox.lastEventTimeMs : TimerHolds.predictWatermarkMs(leadership.clock, mailbox);
                 watermarkMs = Math.min(
-                        watermarkMs,
+                        Math.min(watermarkMs, earliestSendMs),
                         isUnknown
                                 ? Math.min(timeMs - mailbox.clockOffsetMs, nowMs - ShardClock.TOLERATED_DELAY_MS - 1)
                                 : timeMs - mailbox.clockOffsetMs);
             }
         }
         return watermarkMs >= nowMs - ShardClock.TOLERATED_DELAY_MS ? 0 : Math.max(1, watermarkMs);
+    }
+
+    /** Only a due timer queries a gateway, so a mailbox with nothing but retention relies on what {@code request} shows of its delay. */
+    private long findEarliestSendMs(DataRequest.Append request, long nowMs) {
+        DataResponse.LeaderTime sentAfter = request.sentAfter();
+        boolean isLate = sentAfter != null
+                && sentAfter.term() == leadership.term
+                && nowMs - sentAfter.clockMs() > MAX_TRANSIT_MS;
+        return (sentAfter != null && isLate ? sentAfter.clockMs() : nowMs) - request.gatewayWaitMs();
     }
 
     /** Releases what the frontier permits, and keeps checking while messages are staged. */
