@@ -284,9 +284,9 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
         return hasHandler(handler);
     }
 
-    /** Adds an arrival or a failover. If it is retained, it names the last group that may run it. */
+    /** Adds an arrival or a failover. If it is retained, it names the last group that may run it without a replay, or -1. */
     public void addOwnerEvent(Handler handler, long timeMs) {
-        inbox.addEvent(new Event(handler, timeMs, isRetaining() ? lastGroupId : 0, ""));
+        inbox.addEvent(new Event(handler, timeMs, isRetaining() ? (lastGroupId == 0 ? -1 : lastGroupId) : 0, ""));
     }
 
     /** Returns whether a deletion has begun, and has not yet begun to detach the groups. */

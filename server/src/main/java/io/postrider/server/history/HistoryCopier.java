@@ -131,7 +131,7 @@ final class HistoryCopier {
         });
 
         // Replicas cut their files differently, so files from several peers would overlap.
-        sources.sort(Comparator.comparing(
+        sources.sort(Comparator.comparingInt(
                         (Source source) -> failureCounts.getOrDefault(source.peer.id(), 0) / MAX_FAILURE_COUNT)
                 .thenComparing(source -> source.file.name().isDamaged())
                 .thenComparingLong(source -> missingCounts.getOrDefault(source.peer, 0L))

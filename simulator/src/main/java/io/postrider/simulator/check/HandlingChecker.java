@@ -295,7 +295,6 @@ final class HandlingChecker extends Checker {
         }
         long readerOffset = group.mailbox.state.toReaderOffset(offset);
         return offset >= replay.firstOffset
-                && (offset >= group.attachOffset || !group.mailbox.privateEventOffsets.contains(offset))
                 && replay.skippedGaps.stream().noneMatch(gap -> gap.offsets().contains(readerOffset));
     }
 

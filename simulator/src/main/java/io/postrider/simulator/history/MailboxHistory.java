@@ -6,10 +6,8 @@ import io.postrider.protocol.model.MailboxLocation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +29,6 @@ public final class MailboxHistory {
 
     /** The events by offset, including those that the mailbox has released. */
     public final List<AcceptedEvent> events = new ArrayList<>();
-
-    /** The offsets of the arrivals and failovers that no later group runs, not even in a replay. */
-    public final Set<Long> privateEventOffsets = new HashSet<>();
 
     public final RetentionModel retention = new RetentionModel();
     public final Map<Integer, GroupHistory> groups = new TreeMap<>();

@@ -204,9 +204,7 @@ public final class ShadowShard implements ShardListener {
             ReceivedMessage record = ReceivedMessage.readEvent(new ByteReader(bytes), offset);
             if (record == null) {
                 Event event = changed.inbox.readEvent(offset);
-                if (event.kind() != Handler.TIMER && event.kind() != Handler.MESSAGE && event.sequence() != 0) {
-                    mailbox.privateEventOffsets.add(offset);
-                }
+
                 mailbox.lastTickMs = Math.max(mailbox.lastTickMs, changed.inbox.readEventTimeMs(offset));
                 mailbox.lastPostponementOffset = event.isPostponement() ? offset : mailbox.lastPostponementOffset;
                 mailbox.events.add(new MailboxHistory.AcceptedEvent(

@@ -116,6 +116,50 @@ final class GroupReplayTest {
         assertThat(listLocationIds(getCopy())).isEqualTo(liveIds);
     }
 
+    @Test
+    void replaySeesTheLocationsOfEventsThatMovedWithTheInbox() {
+        startCluster(Retention.ofBytes(1L << 40));
+        scenario.cluster.getHandlers().setBehavior(run -> {
+            if (run.getInvocation().definition().name().equals("faulty")) {
+                run.throwError("bad code");
+            }
+        });
+        scenario.cluster.await(scenario.operator.attachGroup(RIG, List.of(defineGroup("faulty", "version 1"))));
+        for (int hop = 1; hop <= 4; hop++) {
+            scenario.sendMessages(stream, 30);
+            scenario.assertFailure(scenario.operator.waitUntilHandled(RIG), ErrorCode.GROUP_SUSPENDED, "bad code");
+            scenario.moveMailbox(NAME, scenario.getMachine(hop % 3));
+        }
+        scenario.cluster.await(scenario.operator.detachGroup(RIG, "faulty", true));
+
+        attachCopy(ReplayOptions.FROM_START);
+        scenario.waitUntilHandled(NAME);
+
+        assertThat(listLocationIds(getCopy())).isEqualTo(listLocationIds(mailbox.getGroup(ReplayChecker.TWIN)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void arrivalsOfAMailboxWithoutGroupsRunOnlyInAReplay(boolean isReplay) {
+        scenario = new Scenario(1, Scenario.createSpec(3));
+        Target target = Target.ofMachine(scenario.getMachine(0).getName());
+        scenario.cluster.await(scenario.operator.createMailbox(
+                new MailboxSpec(NAME, target, List.of(), null, Retention.ofBytes(1L << 40))));
+        scenario.openStream(NAME);
+        scenario.moveMailbox(NAME, scenario.getMachine(1));
+        scenario.moveMailbox(NAME, scenario.getMachine(2));
+        List<GroupSpec> groups = List.of(HandlerRuntime.defineGroup("check", "version 1"));
+
+        scenario.cluster.await(
+                isReplay
+                        ? scenario.operator.attachGroup(RIG, groups, ReplayOptions.FROM_START)
+                        : scenario.operator.attachGroup(RIG, groups));
+
+        scenario.finishAndCheck();
+        assertThat(scenario.history.findMailbox(NAME).getGroup("check").countRuns(Handler.ARRIVAL))
+                .isEqualTo(isReplay ? 2 : 0);
+    }
+
     /** The history has no tick during the silence, and a live group would run at most 10,000 periods before one event. */
     @Test
     void everyPeriodOfALongSilenceIsReplayed() {

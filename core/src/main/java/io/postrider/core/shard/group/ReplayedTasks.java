@@ -2,6 +2,7 @@ package io.postrider.core.shard.group;
 
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.shard.history.state.CarriedRange;
 import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.replay.state.Replay;
 import io.postrider.core.shard.replay.state.ReplayWindow;
@@ -11,6 +12,7 @@ import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the replayed runs of a group apart from its live ones, and gives them the times and locations of the past. */
 final class ReplayedTasks {
@@ -46,6 +48,24 @@ final class ReplayedTasks {
                 : Replay.limitDueRecord(record, leadership.state.getMailboxes().size());
     }
 
+    /** Returns an offset up to which the group's next events were handled at one location. */
+    static long findLocationEnd(Group group) {
+        long offset = group.executedOffset;
+        CarriedRange carried = findCarriedRange(group);
+        if (carried != null && carried.fromOffset() <= offset) {
+            return carried.endOffset();
+        }
+        return Math.min(
+                carried == null ? Long.MAX_VALUE : carried.fromOffset(),
+                group.findEvents() instanceof ReplayWindow window ? window.findLocationEnd(offset) : Long.MAX_VALUE);
+    }
+
+    private static @Nullable CarriedRange findCarriedRange(Group group) {
+        return group.mailbox.history == null || !group.isReplaying()
+                ? null
+                : group.mailbox.history.findCarriedRange(group.executedOffset);
+    }
+
     /** Marks {@code task} if it is replayed. The attach handler runs at the time of the first event. */
     static void setReplayedTimes(Leadership leadership, Group group, Replay replay, WorkBatch.Task task) {
         boolean isAttach = task.handler == Handler.ATTACH && replay.options.start() != ReplayOptions.Start.LIVE;
@@ -55,7 +75,12 @@ final class ReplayedTasks {
         Inbox events = Objects.requireNonNull(group.findEvents());
         long wallClockMs = leadership.context.loop().getWallClockMs();
         long offset = group.executedOffset;
-        task.location = events instanceof ReplayWindow window ? window.findLocation(offset) : null;
+        CarriedRange carried = findCarriedRange(group);
+        if (carried != null && carried.fromOffset() <= offset) {
+            task.location = carried.location();
+        } else {
+            task.location = events instanceof ReplayWindow window ? window.findLocation(offset) : null;
+        }
         task.nowMs = offset < events.getNextOffset() ? EventRecord.getNowMs(events.readHeader(offset), 0) : wallClockMs;
         long presentMs = leadership.clock.getNowMs() + group.mailbox.clockOffsetMs;
         task.replayedTimeMs = Math.max(1, task.nowMs - findWallOffsetMs(events, offset, wallClockMs - presentMs));

@@ -7,7 +7,6 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.inbox.state.Event;
 import io.postrider.core.shard.inbox.state.Inbox;
 import io.postrider.core.shard.inbox.state.MessageStore;
-import io.postrider.core.shard.replay.state.ReplayWindow;
 import io.postrider.core.shard.term.GrowthControl;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
@@ -131,7 +130,8 @@ final class TaskPlanner {
                 if (group.receivesLetter(event.sequence(), group.executedOffset)) {
                     return addReplayTask(group);
                 }
-            } else if (group.definition.code().hasHandler(event.kind()) && !event.precedesGroup(group.id)) {
+            } else if (group.definition.code().hasHandler(event.kind())
+                    && (group.replay != null || !event.precedesGroup(group.id))) {
                 return addEventTask(group, event);
             }
         }
@@ -285,8 +285,8 @@ final class TaskPlanner {
 
         boolean precedesStepEnd = offset < group.stepEndOffset;
         long limit = Math.min(endOffset - offset, LanePolicy.getRunLimit(group));
-        if (group.replay != null && getEvents(group) instanceof ReplayWindow window) {
-            limit = Math.min(limit, window.findLocationEnd(offset) - offset);
+        if (group.replay != null) {
+            limit = Math.min(limit, ReplayedTasks.findLocationEnd(group) - offset);
         }
         if (precedesStepEnd) {
             limit = Math.clamp(group.stepStartOffset - offset, 1, limit);

@@ -1,7 +1,9 @@
 package io.postrider.core.shard.history.state;
 
 import io.postrider.core.log.StateSampler;
+import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.codec.ByteWriter;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.history.HistoryDescription;
@@ -12,6 +14,7 @@ import io.postrider.protocol.model.Handler;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ public final class RetainedHistory {
 
     private static final int MAX_RUN_BYTES = 64 << 10;
     private static final int OBJECT_BYTES = 160;
+    private static final int CARRIED_RANGE_BYTES = 320;
+    private static final int MAX_CARRIED_RANGE_COUNT = 48;
 
     private final @Nullable Retention initialRetention;
     private Retention retention;
@@ -55,6 +60,7 @@ public final class RetainedHistory {
     private long clockOffsetMs;
 
     private boolean isBetweenShards;
+    private List<CarriedRange> carriedRanges = List.of();
     private @Nullable ShardHistory shard;
 
     /** The components are the fields of the history. */
@@ -72,7 +78,8 @@ public final class RetainedHistory {
             long localBytes,
             long clockOffsetMs,
             boolean isBetweenShards,
-            long openMessageBytes) {}
+            long openMessageBytes,
+            @Field(14) List<CarriedRange> carriedRanges) {}
 
     /** The spans that a read finds, from {@code firstOffset} on. */
     public record View(long firstOffset, long discardedMaxMs, List<Span> spans) {}
@@ -100,6 +107,7 @@ public final class RetainedHistory {
         localBytes = image.localBytes;
         clockOffsetMs = image.clockOffsetMs;
         isBetweenShards = image.isBetweenShards;
+        carriedRanges = image.carriedRanges;
     }
 
     public Image toImage() {
@@ -117,7 +125,8 @@ public final class RetainedHistory {
                 localBytes,
                 clockOffsetMs,
                 isBetweenShards,
-                openMessageBytes);
+                openMessageBytes,
+                carriedRanges);
     }
 
     /** Returns whether {@code expected} is the current retention, or that of the mailbox's creation. */
@@ -126,7 +135,7 @@ public final class RetainedHistory {
     }
 
     public long getHeapBytes() {
-        return (long) OBJECT_BYTES + closedSpans.length;
+        return (long) OBJECT_BYTES + closedSpans.length + (long) CARRIED_RANGE_BYTES * carriedRanges.size();
     }
 
     /** Returns a hash by which replicas compare their states. */
@@ -161,6 +170,31 @@ public final class RetainedHistory {
                 expireSpans(mailbox, true);
             }
         }
+    }
+
+    /** Records that the unreleased events before {@code endOffset} were handled at {@code location}, which the mailbox is leaving. */
+    public void recordCarriedEvents(HistorySource mailbox, long endOffset, NodeInfo location) {
+        long fromOffset = Math.max(
+                mailbox.getFirstOffset(),
+                carriedRanges.isEmpty() ? 0 : carriedRanges.getLast().endOffset());
+        if (fromOffset < endOffset) {
+            carriedRanges = Stream.concat(
+                            carriedRanges.stream()
+                                    .skip(carriedRanges.size() < MAX_CARRIED_RANGE_COUNT ? 0 : 1)
+                                    .filter(range -> range.endOffset() > firstOffset),
+                            Stream.of(new CarriedRange(fromOffset, endOffset, location)))
+                    .toList();
+        }
+    }
+
+    /** Returns the first range that ends after {@code offset}, or null. */
+    public @Nullable CarriedRange findCarriedRange(long offset) {
+        for (CarriedRange range : carriedRanges) {
+            if (range.endOffset() > offset) {
+                return range;
+            }
+        }
+        return null;
     }
 
     /** Discards the spans that are beyond the retention. */

@@ -17,6 +17,7 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.OperationResult;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -95,6 +96,18 @@ public final class ReplayApplier {
             addGroup(mailbox, definition, replay);
         }
         return countSkippedEvents(mailbox, start);
+    }
+
+    /** Precedes a departure. Without a running group, a replay stands for one that would have handled all events here. */
+    public static void recordLocation(ShardState state, Mailbox mailbox) {
+        if (mailbox.history != null && state.getFormatVersion() >= 5) {
+            long handledOffset = Arrays.stream(mailbox.groups)
+                    .filter(group -> group.error == null && !group.isReplaying())
+                    .mapToLong(group -> group.cursor)
+                    .max()
+                    .orElse(mailbox.inbox.getNextOffset());
+            mailbox.history.recordCarriedEvents(mailbox, handledOffset, Objects.requireNonNull(state.owner));
+        }
     }
 
     void cancelSuccessor(Group group) {

@@ -5,6 +5,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxAssembler;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.core.mailbox.PendingMove;
+import io.postrider.core.shard.lifecycle.apply.ReplayApplier;
 import io.postrider.core.shard.migration.Format1Migration;
 import io.postrider.core.shard.migration.Format2Migration;
 import io.postrider.core.shard.move.state.Departure;
@@ -116,6 +117,7 @@ public final class MoveApplier {
             mailbox.moveHold = command.hold();
             mailbox.lastMessageClockMs = 0;
 
+            ReplayApplier.recordLocation(state, mailbox);
             state.history.onMailboxRemoved(mailbox);
             state.addDeparture(new Departure(mailbox, command.reservationId()));
             state.removeMailbox(mailbox);
@@ -238,7 +240,8 @@ public final class MoveApplier {
                 : mailbox.moves.getFirst().requestId();
         completeSatisfiedMoves(mailbox);
         // A group that replays the history may have the handler.
-        if (mailbox.needsEvent(Handler.ARRIVAL) || (mailbox.history != null && !mailbox.isRetaining())) {
+        if (mailbox.needsEvent(Handler.ARRIVAL)
+                || (mailbox.history != null && (state.getFormatVersion() >= 5 || !mailbox.isRetaining()))) {
             mailbox.addOwnerEvent(Handler.ARRIVAL, state.timeMs);
         }
         if (isReservationLost) {
