@@ -1,6 +1,5 @@
 package io.postrider.protocol.cluster;
 
-import io.postrider.protocol.topology.FailureDomain;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's own view of its replicas.
  *
+ * @param separatesSites whether the cluster's failure domain is the site
  * @param shards the data shards that the node leads
  * @param isDiskStalled whether a write for this report took more than a second
  * @param delayMs the sustained wait for an event loop and its log
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeReport(
         long nodeId,
         ProcessInfo process,
-        FailureDomain failureDomain,
+        boolean separatesSites,
         List<ReplicaReport> replicas,
         List<ShardReport> shards,
         boolean isDiskStalled,
@@ -34,7 +34,7 @@ public record NodeReport(
         return new NodeReport(
                 nodeId,
                 process,
-                failureDomain,
+                separatesSites,
                 replicas,
                 shards,
                 isDiskStalled,
@@ -48,7 +48,7 @@ public record NodeReport(
         return new NodeReport(
                 nodeId,
                 process,
-                failureDomain,
+                separatesSites,
                 replaceItems(replicas, later.replicas, replica -> shardIds.contains(replica.shardId())),
                 replaceItems(shards, later.shards, shard -> shardIds.contains(shard.shardId())),
                 isDiskStalled,

@@ -63,10 +63,9 @@ final class StatusBuilder {
 
     /** Returns the cluster's failure domain, which every node's report has. */
     FailureDomain getFailureDomain() {
-        return reportsByNode.values().stream()
-                .map(NodeReport::failureDomain)
-                .findFirst()
-                .orElse(FailureDomain.MACHINE);
+        return reportsByNode.values().stream().anyMatch(NodeReport::separatesSites)
+                ? FailureDomain.SITE
+                : FailureDomain.MACHINE;
     }
 
     List<NodeStatus> listNodes() {

@@ -16,6 +16,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.replication.api.HostEnvironment;
@@ -247,7 +248,7 @@ final class NodeLoop implements HostListener, LoopContext {
         return new NodeReport(
                 config.node().id(),
                 config.process(),
-                config.failureDomain(),
+                config.failureDomain() == FailureDomain.SITE,
                 replicas,
                 reports,
                 isDiskStalled,

@@ -11,6 +11,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.topology.Assignment;
 import io.postrider.protocol.topology.ClusterContact;
+import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
 import io.postrider.protocol.topology.TopologySnapshot;
@@ -215,7 +216,7 @@ public final class NodeAgent {
         Consumer<List<NodeReport>> merge = parts -> callback.accept(new NodeReport(
                 config.node().id(),
                 config.process(),
-                config.failureDomain(),
+                config.failureDomain() == FailureDomain.SITE,
                 parts.stream().flatMap(part -> part.replicas().stream()).toList(),
                 parts.stream().flatMap(part -> part.shards().stream()).toList(),
                 parts.stream().anyMatch(NodeReport::isDiskStalled),
