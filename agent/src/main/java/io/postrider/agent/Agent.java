@@ -3,6 +3,8 @@ package io.postrider.agent;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
 import io.postrider.agent.follow.FileFollower;
+import io.postrider.agent.follow.FollowerThread;
+import io.postrider.agent.follow.PositionStore;
 import io.postrider.agent.forward.ClusterLink;
 import io.postrider.agent.forward.Forwarder;
 import io.postrider.agent.forward.SpooledChannel;
@@ -24,21 +26,24 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A site's gateway from MQTT clients and text files to the cluster. See journal/design/site-agent.md. */
 public final class Agent implements AutoCloseable {
     private static final long FIRST_CONNECTION_TIMEOUT_MS = 1500;
     private static final long DRAIN_TIMEOUT_MS = 3000;
-    private static final long FILE_POLL_INTERVAL_MS = 50;
+    private static final long DRAIN_POLL_INTERVAL_MS = 50;
     private static final int DESCRIPTORS_PER_FOLLOWER = 4;
 
     /** Bounds the encoding of a string beyond its bytes. */
@@ -48,17 +53,21 @@ public final class Agent implements AutoCloseable {
     private final AgentLog log;
     private final AgentLoop loop = new AgentLoop();
     private final ClusterLink link;
-    private final List<FileFollower> followers = new ArrayList<>();
+    private final Set<Path> followedPaths;
+    private @Nullable FollowerThread followerThread;
     private @Nullable Spool spool;
     private @Nullable Forwarder forwarder;
     private @Nullable MqttServer mqtt;
-    private volatile boolean isStopping;
+    private boolean isStopping;
 
     /** {@code id} distinguishes the senders of this agent's files and anonymous clients from those of other agents. */
     private record Identity(String clusterId, String id) {}
 
     private Agent(AgentOptions options, PrintWriter output) {
         this.options = options;
+        followedPaths = options.followedFiles().stream()
+                .map(AgentOptions.FollowedFile::path)
+                .collect(Collectors.toUnmodifiableSet());
         log = new AgentLog(output);
         link = new ClusterLink(options.cluster(), loop, log);
     }
@@ -102,10 +111,15 @@ public final class Agent implements AutoCloseable {
         if (!options.site().isEmpty()) {
             reportUnknownSite();
         }
+        FollowerThread thread = new FollowerThread(loop, opened);
+        followerThread = thread;
+        List<FileFollower> followers = new ArrayList<>();
         ChannelFuture binding = callOnLoop(() -> {
             Forwarder started = new Forwarder(loop, log, opened, link, options.site(), options.givesReceipts());
             forwarder = started;
-            options.followedFiles().stream().distinct().forEach(file -> startFollowing(file, opened, started, agentId));
+            options.followedFiles().stream()
+                    .distinct()
+                    .forEach(file -> followers.add(createFollower(file, thread, opened, started, agentId)));
             if (mqttOptions == null) {
                 return null;
             }
@@ -122,6 +136,7 @@ public final class Agent implements AutoCloseable {
             }
             listening = "MQTT on " + text + (tls == null ? ", " : " with TLS, ");
         }
+        thread.startPolling(followers);
         log.printLine("agent " + agentId + " is ready: " + listening + countBacklog() + " messages in "
                 + options.directory());
     }
@@ -156,11 +171,12 @@ public final class Agent implements AutoCloseable {
         return identity.id();
     }
 
-    private void startFollowing(AgentOptions.FollowedFile file, Spool opened, Forwarder started, String agentId) {
+    private FileFollower createFollower(
+            AgentOptions.FollowedFile file, FollowerThread thread, Spool opened, Forwarder started, String agentId) {
         String sender = file.path().getFileName() + "@" + agentId;
         Arguments.checkName("sender", sender, link.getLimits());
         started.keepLastSequence(sender, file.mailbox());
-        FileFollower.LineSink sink = body -> {
+        PositionStore.LineSink sink = body -> {
             SpooledChannel channel = started.getChannel(sender, file.mailbox());
             Failure refusal = channel.checkMessage(body);
             if (refusal != null) {
@@ -169,28 +185,14 @@ public final class Agent implements AutoCloseable {
             channel.appendMessage(body, true);
             return null;
         };
-        FileFollower follower = new FileFollower(
+        return new FileFollower(
                 file.path(),
-                file.path() + "\0" + file.mailbox(),
-                opened,
-                sink,
+                followedPaths,
+                new PositionStore(opened, file.path() + "\0" + file.mailbox(), thread, sink),
                 () -> (int)
                         Math.min(link.getLimits().maxMessageBytes() - STRING_HEADER_BYTES, options.spoolBytes() / 8),
+                System::nanoTime,
                 log);
-        followers.add(follower);
-        pollFile(follower, opened);
-    }
-
-    private void pollFile(FileFollower follower, Spool opened) {
-        if (!isStopping) {
-            long delayMs = follower.pollFile() ? 0 : FILE_POLL_INTERVAL_MS;
-            Runnable scheduleNext = () -> loop.schedule(delayMs, () -> pollFile(follower, opened));
-            if (delayMs == 0) {
-                opened.runAfterSync(scheduleNext);
-            } else {
-                scheduleNext.run();
-            }
-        }
     }
 
     /** The site only labels traffic, and may get its nodes later, so an unknown one must not keep devices from sending. */
@@ -236,6 +238,7 @@ public final class Agent implements AutoCloseable {
             return;
         }
         isStopping = true;
+        Objects.requireNonNull(followerThread).stopPolling();
         try {
             if (!loop.getTermination().isDone()) {
                 drainSpool();
@@ -262,7 +265,7 @@ public final class Agent implements AutoCloseable {
         Forwarder started = Objects.requireNonNull(forwarder);
         long backlog = started.countBacklog();
         if (backlog > 0 && System.nanoTime() < deadlineNs) {
-            var _ = loop.schedule(FILE_POLL_INTERVAL_MS, () -> awaitDrain(deadlineNs, drained));
+            var _ = loop.schedule(DRAIN_POLL_INTERVAL_MS, () -> awaitDrain(deadlineNs, drained));
         } else {
             started.writeCheckpoint();
             log.printLine("stopping with " + backlog + " messages in " + options.directory());
@@ -274,9 +277,6 @@ public final class Agent implements AutoCloseable {
         loop.close();
         link.close();
         try {
-            for (FileFollower follower : followers) {
-                follower.close();
-            }
             if (spool != null) {
                 spool.close();
             }

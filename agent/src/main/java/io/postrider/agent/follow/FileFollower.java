@@ -1,10 +1,7 @@
 package io.postrider.agent.follow;
 
-import io.postrider.agent.follow.FilePosition.Prefix;
-import io.postrider.agent.follow.FilePosition.Rotation;
-import io.postrider.agent.follow.OpenFile.Entry;
-import io.postrider.agent.spool.Spool;
-import io.postrider.agent.spool.SpoolTable;
+import io.postrider.agent.follow.TrackedFile.Position;
+import io.postrider.agent.follow.TrackedFile.State;
 import io.postrider.agent.support.AgentLog;
 import io.postrider.agent.support.Payloads;
 import io.postrider.protocol.value.Values;
@@ -13,284 +10,300 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the lines of a text file, through rotations and restarts. Only the loop may use it. */
+/** Sends the lines of a text file, through rotations and restarts. It is not thread-safe, and blocks on the disk. */
 public final class FileFollower implements AutoCloseable {
-    private static final int READ_BYTES = 64 << 10;
-
-    /** A renamed file has ended once its successor has content, and it has not grown for this long. */
-    private static final long ROTATION_GRACE_NS = TimeUnit.SECONDS.toNanos(1);
-
-    /** How often the directory is searched while the file is empty. */
-    private static final long SEARCH_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    /** A renamed file's unterminated last line is sent once a later file has content, and it has not grown for this long. */
+    private static final long ROTATION_GRACE_NS = TimeUnit.SECONDS.toNanos(3);
 
     /** An unchanged partial line is then reported. */
     private static final long PARTIAL_LINE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A sent file is then closed, which frees a deleted one's disk space. */
+    private static final long IDLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(30);
+
+    /** Open generations survive their compression or deletion while the spool is full. */
+    private static final int MAX_OPEN_GENERATION_COUNT = 16;
+
     private final Path path;
-    private final String key;
-    private final LineSink sink;
+    private final PositionStore store;
     private final IntSupplier maxLineBytes;
+    private final LongSupplier clock;
     private final AgentLog log;
-    private final SpoolTable<FilePosition> positions;
-    private final RotatedFiles rotatedFiles;
+    private final OpenFiles files = new OpenFiles();
+    private final GenerationTracker tracker;
     private final Payloads payloads = new Payloads();
-    private FilePosition position;
-    private @Nullable OpenFile file;
-    private long lastSize;
-    private long lastGrowthNs;
-    private long nextSearchNs = System.nanoTime();
+    private final Map<Long, Growth> growthById = new HashMap<>();
+    private @Nullable FileEntry rewrittenEntry;
     private @Nullable String problem;
     private boolean hasReportedEncoding;
 
-    /** Takes the lines. */
-    public interface LineSink {
-        /** Returns null if it has appended {@code body} to the spool, and otherwise the reason. */
-        @Nullable
-        String appendLine(byte[] body);
+    /** Since when a file has had its size, and has or has not been the live one. */
+    private record Growth(long size, boolean isLive, long sinceNs) {}
+
+    private enum Step {
+        PROGRESSED,
+        DRAINED,
+        BLOCKED
     }
 
-    /** {@code key} identifies the stored position. A longer line than {@code maxLineBytes} is split. */
-    public FileFollower(Path path, String key, Spool spool, LineSink sink, IntSupplier maxLineBytes, AgentLog log) {
+    /**
+     * @param followedPaths those of all followers, whose files are never taken for generations of this one
+     * @param maxLineBytes a longer line is split
+     * @param clock returns monotonic nanoseconds
+     */
+    public FileFollower(
+            Path path,
+            Collection<Path> followedPaths,
+            PositionStore store,
+            IntSupplier maxLineBytes,
+            LongSupplier clock,
+            AgentLog log) {
         this.path = path;
-        this.key = key;
-        this.sink = sink;
+        this.store = store;
         this.maxLineBytes = maxLineBytes;
+        this.clock = clock;
         this.log = log;
-        positions = spool.openTable(SpoolTable.Id.FILES, FilePosition.class);
-        rotatedFiles = new RotatedFiles(path);
-        long nowNs = TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis());
-        position = Objects.requireNonNullElse(
-                positions.get(key), FilePosition.createAtStart(new Rotation(nowNs, List.of(), "")));
-        positions.put(key, position);
+        tracker = new GenerationTracker(path, followedPaths, store, files, clock, log);
+    }
+
+    /** Records the present files. At the first start, the rotated ones among them are never sent. */
+    public void recordFiles() {
+        try {
+            var _ = tracker.updateRecords();
+        } catch (IOException exception) {
+            reportProblem(FileErrors.describeFailure(exception));
+        }
     }
 
     /** Sends some new lines, and returns whether more may be waiting. */
     public boolean pollFile() {
         try {
-            boolean hasProgressed = advancePosition();
+            boolean hasProgressed = tracker.updateRecords() && advanceGenerations();
             problem = hasProgressed ? null : problem;
             return hasProgressed;
         } catch (IOException exception) {
+            tracker.requestScan();
             reportProblem(FileErrors.describeFailure(exception));
             return false;
         }
     }
 
-    private boolean advancePosition() throws IOException {
-        Entry live = Entry.read(path);
-        if (file != null && !file.startsWith(position.sent())) {
-            close();
+    private boolean advanceGenerations() throws IOException {
+        List<TrackedFile> generations = store.listFiles().stream()
+                .filter(file -> file.state() != State.IGNORED && file.sourceId() == 0)
+                .filter(file -> tracker.containsFile(file) || files.findFile(file.entry()) != null)
+                .sorted(Comparator.comparing(file -> file.state() == State.LIVE))
+                .toList();
+        holdFiles(generations);
+        for (int index = 0; index < generations.size(); index++) {
+            TrackedFile file = generations.get(index);
+            Step step = file.state() == State.LIVE
+                    ? advanceLiveFile(file)
+                    : advanceRotatedFile(file, generations.subList(index + 1, generations.size()));
+            if (step != Step.DRAINED) {
+                return step == Step.PROGRESSED;
+            }
         }
-        if (file == null && position.getOffset() > 0) {
-            reopenContent();
-        }
-        if (file == null) {
-            file = openNextFile(live);
-        }
-        OpenFile current = file;
-        if (current == null) {
-            return false;
-        }
-        if (current.channel().size() != lastSize) {
-            lastSize = current.channel().size();
-            lastGrowthNs = System.nanoTime();
-        }
-        if (sendLines(current, false)) {
-            return true;
-        }
-        if (live != null && !live.key().equals(current.key())) {
-            return finishIfEnded(current, live);
-        }
-        if (problem == null
-                && lastSize > position.getOffset()
-                && System.nanoTime() - lastGrowthNs > PARTIAL_LINE_TIMEOUT_NS) {
-            reportProblem("the last line has no line ending");
-        }
-        if (position.getOffset() == 0) {
-            // Without a fingerprint, only a search shows that the file was copied and truncated.
-            close();
+        if (tracker.getLive() == null) {
+            reportProblem(FileErrors.describeFailure(new NoSuchFileException(path.toString())));
         }
         return false;
     }
 
-    /** Follows a restart or a truncation. */
-    private void reopenContent() throws IOException {
-        file = rotatedFiles.findContent(position);
-        if (file != null) {
+    private void holdFiles(List<TrackedFile> generations) throws IOException {
+        Set<String> keys = new HashSet<>();
+        Set<Long> ids = new HashSet<>();
+        int finishedCount = 0;
+        for (TrackedFile file : generations.reversed()) {
+            boolean isRecent = files.findFile(file.entry()) != null
+                    && !file.isPending()
+                    && finishedCount++ == 0
+                    && measureIdleNs(file) < IDLE_TIMEOUT_NS;
+            if (file.state() == State.LIVE || !file.isNamed() || isRecent) {
+                keys.add(file.entry().key());
+            }
+            ids.add(file.id());
+        }
+        for (TrackedFile file : generations.stream()
+                .filter(TrackedFile::isPending)
+                .limit(MAX_OPEN_GENERATION_COUNT)
+                .toList()) {
+            var _ = files.openFile(file.entry());
+            keys.add(file.entry().key());
+        }
+        files.closeOthers(keys);
+        growthById.keySet().retainAll(ids);
+    }
+
+    private Step advanceLiveFile(TrackedFile file) throws IOException {
+        FileEntry entry = tracker.getLive();
+        if (entry == null) {
+            return Step.DRAINED;
+        }
+        if (entry.size() > file.getSent().length()) {
+            LineBatch batch = readLines(file, false);
+            if (batch.isUtf16()) {
+                reportProblem("the file is UTF-16; expected UTF-8");
+                return Step.BLOCKED;
+            }
+            if (batch.getLineCount() > 0) {
+                return tracker.confirmRecords() ? sendLines(file.withEntry(entry), batch) : Step.PROGRESSED;
+            }
+            if (problem == null && measureIdleNs(file) > PARTIAL_LINE_TIMEOUT_NS) {
+                reportProblem("the last line has no line ending");
+            }
+        }
+        recordModification(file, entry);
+        return Step.DRAINED;
+    }
+
+    /** A write changes the time before the size, so only the second poll reports a file that was modified without growing. */
+    private void recordModification(TrackedFile file, FileEntry entry) {
+        if (entry.hasSameSizeAndTime(file.entry())) {
             return;
         }
-        Entry successor = rotatedFiles.findSuccessor(position.rotation());
-        if (successor != null && successor.size() < position.getOffset()) {
-            try (OpenFile copy = OpenFile.open(successor)) {
-                if (copy.startsWith(position.firstLine())) {
-                    startNextFile(position.rotation().withEntry(successor));
-                    return;
-                }
+        if (entry.size() > 0
+                && entry.size() == file.entry().size()
+                && entry.size() == file.getSent().length()) {
+            if (!entry.equals(rewrittenEntry)) {
+                rewrittenEntry = entry;
+                return;
             }
+            log.printLine(path
+                    + " was modified without growing; if it was written again with the same lines, those are not sent");
         }
-        log.printLine(path + " was truncated or replaced, and no uncompressed file beside it has its earlier content;"
-                + " any lines after byte " + position.getOffset() + " of that are not sent");
-        startNextFile(position.rotation());
+        store.saveFiles(List.of(file.withEntry(entry)));
     }
 
-    private @Nullable OpenFile openNextFile(@Nullable Entry live) throws IOException {
-        boolean hasGrown = live != null && live.size() > 0 && live.size() != lastSize;
-        if (!hasGrown && System.nanoTime() - nextSearchNs < 0) {
-            return null;
+    private Step advanceRotatedFile(TrackedFile file, List<TrackedFile> later) throws IOException {
+        boolean isExpired = !file.isNamed() && measureIdleNs(file) > IDLE_TIMEOUT_NS;
+        if (!file.isPending() && readSize(file) <= file.getSent().length() && !isExpired) {
+            return Step.DRAINED;
         }
-        nextSearchNs = System.nanoTime() + SEARCH_INTERVAL_NS;
-        // It is opened first, so that a rotation cannot pass between the search and the opening.
-        OpenFile liveFile = live == null ? null : OpenFile.open(live);
-        OpenFile next = null;
-        try {
-            Entry successor = rotatedFiles.findSuccessor(position.rotation());
-            if (successor == null && liveFile == null) {
-                throw new NoSuchFileException(path.toString());
+        // A writer that has reached a later file has left this one, so that is checked before the read.
+        boolean isSuperseded = !file.isPending();
+        for (TrackedFile next : later) {
+            isSuperseded |= next.isPending() && readSize(next) > 0;
+        }
+        TrackedFile successor = file.state() == State.COPIED
+                ? later.stream().filter(TrackedFile::isPending).findFirst().orElse(null)
+                : null;
+        LineBatch batch = readLines(
+                file, successor == null && (isExpired || (isSuperseded && measureIdleNs(file) > ROTATION_GRACE_NS)));
+        if (batch.isUtf16()) {
+            log.printLine(file.entry().path() + " is not sent, because it is UTF-16; expected UTF-8");
+            store.saveFiles(List.of(file.withState(State.IGNORED)));
+            return Step.PROGRESSED;
+        }
+        if (batch.getLineCount() > 0) {
+            return sendLines(file, batch);
+        }
+        if (successor != null) {
+            return carryRest(file, batch, successor);
+        }
+        if (batch.getRest().length() == 0 && isExpired) {
+            if (!isSuperseded) {
+                log.printLine("closed the former " + file.entry().path()
+                        + ", which was deleted or has left its directory; any lines after" + " byte "
+                        + file.getSent().length() + " of it are not sent");
             }
-            next = successor == null || (liveFile != null && isCopyOf(successor, liveFile))
-                    ? liveFile
-                    : OpenFile.open(successor);
-            return next;
-        } finally {
-            if (liveFile != null && next != liveFile) {
-                liveFile.close();
-            }
+            store.removeFile(file);
+            return Step.PROGRESSED;
         }
+        if (batch.getRest().length() == 0 && isSuperseded && file.isPending()) {
+            finishFile(file, List.of());
+            return Step.PROGRESSED;
+        }
+        return file.isPending() ? Step.BLOCKED : Step.DRAINED;
     }
 
-    /** The truncation that follows a copy may not have happened yet. */
-    private static boolean isCopyOf(Entry candidate, OpenFile original) throws IOException {
-        try (OpenFile copy = OpenFile.open(candidate)) {
-            return original.startsWith(copy.readPrefix(candidate.size()));
+    /** A buffering writer stops anywhere within a line, and continues it after the truncation. */
+    private Step carryRest(TrackedFile file, LineBatch batch, TrackedFile successor) throws IOException {
+        if (!files.openFile(file.entry()).startsWith(file.getSent())) {
+            tracker.requestScan();
+        } else {
+            Position position = successor.position();
+            finishFile(
+                    file.withPosition(batch.getPositionAfterRest()),
+                    batch.getRest().length() == 0
+                            ? List.of()
+                            : List.of(successor.withPosition(position.withCarry(batch.getRest()))));
         }
+        return Step.PROGRESSED;
     }
 
-    /** A writer keeps appending to a renamed file until it opens the next. */
-    private boolean finishIfEnded(OpenFile rotated, Entry live) throws IOException {
-        Rotation rotation = rotatedFiles.addFile(position.rotation(), rotated.key());
-        if ((live.size() == 0 || System.nanoTime() - lastGrowthNs < ROTATION_GRACE_NS)
-                && rotatedFiles.findSuccessor(rotation) == null) {
-            return false;
-        }
-        if (position.getOffset() < rotated.channel().size()) {
-            return sendLines(rotated, true);
-        }
-        startNextFile(rotation);
-        return true;
+    /** Only the last finished file can still have had unsynced lines, so the others need no marks. */
+    private void finishFile(TrackedFile file, List<TrackedFile> otherChanges) {
+        List<TrackedFile> changes = new ArrayList<>(otherChanges);
+        store.listFiles().stream()
+                .filter(other -> other.state() == State.FINISHED
+                        && !other.position().marks().isEmpty())
+                .forEach(other -> changes.add(other.withPosition(Position.createAt(other.getSent()))));
+        changes.add(file.withState(State.FINISHED));
+        store.saveFiles(changes);
     }
 
-    private void startNextFile(Rotation rotation) throws IOException {
-        close();
-        nextSearchNs = System.nanoTime();
-        savePosition(FilePosition.createAtStart(rotation));
+    private LineBatch readLines(TrackedFile file, boolean hasEnded) throws IOException {
+        return new LineBatch(files.openFile(file.entry()), file.position(), maxLineBytes.getAsInt(), hasEnded);
     }
 
-    /** Returns whether the position has advanced. Only a file that has ended may lack its last line ending. */
-    private boolean sendLines(OpenFile source, boolean hasEnded) throws IOException {
-        long offset = position.getOffset();
-        int lineLimit = maxLineBytes.getAsInt();
-        byte[] bytes = source.readBytes(offset, Math.min(READ_BYTES, lineLimit));
-        if (bytes.length == READ_BYTES && findLineEnd(bytes, 0) < 0) {
-            bytes = source.readBytes(offset, lineLimit);
+    private Step sendLines(TrackedFile file, LineBatch batch) throws IOException {
+        if (!files.openFile(file.entry()).startsWith(file.getSent())) {
+            tracker.requestScan();
+            return Step.BLOCKED;
         }
-        if (offset == 0 && bytes.length >= 2 && (bytes[0] & bytes[1] & 0xFE) == 0xFE && bytes[0] != bytes[1]) {
-            throw new IOException("the file is UTF-16; expected UTF-8");
+        List<byte[]> bodies = new ArrayList<>();
+        for (int index = 0; index < batch.getLineCount(); index++) {
+            bodies.add(encodeLine(batch.copyLine(index)));
         }
-        List<Integer> ends = new ArrayList<>();
-        for (int end = findLineEnd(bytes, 0); end >= 0; end = findLineEnd(bytes, end + 1)) {
-            ends.add(end + 1);
+        PositionStore.Outcome outcome =
+                store.appendLines(bodies, count -> file.withPosition(batch.getPositionAfter(count)));
+        if (outcome.refusal() != null) {
+            reportProblem(outcome.refusal());
+        } else if (batch.isSplit && bodies.getFirst().length > 0) {
+            log.printLine("split a line of " + path + " at byte "
+                    + batch.getPositionAfter(1).sent().length() + ", because it exceeds " + maxLineBytes.getAsInt()
+                    + " bytes");
         }
-        boolean isOverlong = ends.isEmpty() && bytes.length == lineLimit;
-        if (isOverlong) {
-            ends.add(findCharacterStart(bytes));
-        } else if (ends.isEmpty() && hasEnded && bytes.length > 0) {
-            ends.add(bytes.length);
-        }
-        if (ends.isEmpty()) {
-            return false;
-        }
-        // The fingerprint comes from the bytes that were read, which the later check proves to be from before any
-        // truncation.
-        Fingerprinter fingerprinter = new Fingerprinter(source, offset, bytes);
-        if (!source.startsWith(position.sent())) {
-            return false;
-        }
-        int start = 0;
-        for (int end : ends) {
-            if (!sendLine(bytes, start, end)) {
-                break;
-            }
-            start = end;
-        }
-        if (start > 0) {
-            Prefix firstLine = offset == 0 ? fingerprinter.createPrefix(ends.getFirst()) : position.firstLine();
-            savePosition(
-                    new FilePosition(source.key(), fingerprinter.createPrefix(start), firstLine, position.rotation()));
-            if (isOverlong && bytes[start - 1] != 0) {
-                log.printLine("split a line of " + path + " at byte " + position.getOffset() + ", because it exceeds "
-                        + lineLimit + " bytes");
-            }
-        }
-        return start > 0;
+        return outcome.lineCount() > 0 ? Step.PROGRESSED : Step.BLOCKED;
     }
 
-    private boolean sendLine(byte[] bytes, int fromIndex, int toIndex) {
-        int start = fromIndex;
-        // A writer without O_APPEND leaves a hole of null bytes after a truncation.
-        while (start < toIndex && bytes[start] == 0) {
-            start++;
-        }
-        byte[] line = Arrays.copyOfRange(
-                bytes, start, Math.max(start, isLineEnd(bytes[toIndex - 1]) ? toIndex - 1 : toIndex));
+    /** Returns no bytes for a blank line. */
+    private byte[] encodeLine(byte[] line) {
         String text = payloads.decodeText(line);
-        if (text != null && text.isBlank()) {
-            return true;
-        }
         if (text == null && !hasReportedEncoding) {
             hasReportedEncoding = true;
-            log.printLine(path + " has lines that are not UTF-8, which are sent as bytes; the first is at byte "
-                    + (position.getOffset() + start));
+            log.printLine(path + " has lines that are not UTF-8, which are sent as bytes");
         }
-        String refusal = sink.appendLine(Values.encode(text == null ? line : text));
-        if (refusal != null) {
-            reportProblem(refusal);
-        }
-        return refusal == null;
+        return text != null && text.isBlank() ? new byte[0] : Values.encode(text == null ? line : text);
     }
 
-    private static int findLineEnd(byte[] bytes, int fromIndex) {
-        for (int index = fromIndex; index < bytes.length; index++) {
-            if (isLineEnd(bytes[index])) {
-                return index;
-            }
+    private long readSize(TrackedFile file) throws IOException {
+        OpenFile open = files.findFile(file.entry());
+        return open == null ? file.entry().size() : open.getSize();
+    }
+
+    private long measureIdleNs(TrackedFile file) throws IOException {
+        Growth growth = growthById.get(file.id());
+        long size = readSize(file);
+        boolean isLive = file.state() == State.LIVE;
+        if (growth == null || growth.size() != size || growth.isLive() != isLive) {
+            growth = new Growth(size, isLive, clock.getAsLong());
+            growthById.put(file.id(), growth);
         }
-        return -1;
-    }
-
-    /** CRLF leaves an empty line, which is skipped like any other. */
-    private static boolean isLineEnd(byte value) {
-        return value == '\n' || value == '\r';
-    }
-
-    /** Returns the index of the last character's first byte, since that character may be incomplete. */
-    private static int findCharacterStart(byte[] bytes) {
-        int index = bytes.length - 1;
-        while (index > Math.max(1, bytes.length - 4) && (bytes[index] & 0xC0) == 0x80) {
-            index--;
-        }
-        return Math.max(1, index);
-    }
-
-    private void savePosition(FilePosition newPosition) {
-        position = newPosition;
-        positions.put(key, newPosition);
+        return clock.getAsLong() - growth.sinceNs();
     }
 
     private void reportProblem(String newProblem) {
@@ -304,9 +317,6 @@ public final class FileFollower implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        if (file != null) {
-            file.close();
-            file = null;
-        }
+        files.closeOthers(Set.of());
     }
 }

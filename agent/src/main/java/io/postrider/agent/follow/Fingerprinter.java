@@ -23,11 +23,11 @@ final class Fingerprinter {
     }
 
     /** Returns the prefix that ends after {@code byteCount} of the bytes. */
-    FilePosition.Prefix createPrefix(int byteCount) {
+    Prefix createPrefix(int byteCount) {
         int length = (int) Math.min(offset + byteCount, WINDOW_BYTES);
         CRC32C checksum = new CRC32C();
         checksum.update(head, 0, length);
         checksum.update(tail, precedingLength + byteCount - length, length);
-        return new FilePosition.Prefix(offset + byteCount, (int) checksum.getValue());
+        return new Prefix(offset + byteCount, (int) checksum.getValue());
     }
 }

@@ -3,49 +3,31 @@ package io.postrider.agent.follow;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** A file that stays readable after it is renamed or deleted. */
-record OpenFile(FileChannel channel, String key) implements AutoCloseable {
-    /** A directory entry at one moment. */
-    record Entry(Path path, String key, long size, long modifiedAtNs) {
-        /** Returns null if there is no such file. */
-        static @Nullable Entry read(Path path) throws IOException {
-            try {
-                BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-                if (!attributes.isRegularFile()) {
-                    throw new IOException(path + " is not a regular file");
-                }
-                return new Entry(
-                        path,
-                        String.valueOf(attributes.fileKey()),
-                        attributes.size(),
-                        attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
-            } catch (NoSuchFileException _) {
-                return null;
+record OpenFile(FileChannel channel) implements AutoCloseable {
+    /** Throws {@link NoSuchFileException} if the file has been renamed since {@code entry} was read. */
+    static OpenFile open(FileEntry entry) throws IOException {
+        FileChannel channel = FileChannel.open(entry.getPath());
+        boolean isSameFile = false;
+        try {
+            FileEntry current = FileEntry.read(entry.getPath(), false);
+            isSameFile = current != null && current.key().equals(entry.key());
+        } finally {
+            if (!isSameFile) {
+                channel.close();
             }
         }
-
-        String getName() {
-            return String.valueOf(path.getFileName());
+        if (!isSameFile) {
+            throw new NoSuchFileException(entry.path());
         }
+        return new OpenFile(channel);
     }
 
-    /** Throws {@link NoSuchFileException} if the file has been renamed since {@code entry} was read. */
-    static OpenFile open(Entry entry) throws IOException {
-        FileChannel channel = FileChannel.open(entry.path());
-        Entry current = Entry.read(entry.path());
-        if (current == null || !current.key().equals(entry.key())) {
-            channel.close();
-            throw new NoSuchFileException(entry.path().toString());
-        }
-        return new OpenFile(channel, entry.key());
+    long getSize() throws IOException {
+        return channel.size();
     }
 
     /** Returns fewer bytes at the end of the file. */
@@ -59,11 +41,11 @@ record OpenFile(FileChannel channel, String key) implements AutoCloseable {
         return buffer.array();
     }
 
-    FilePosition.Prefix readPrefix(long length) throws IOException {
+    Prefix readPrefix(long length) throws IOException {
         return new Fingerprinter(this, length, new byte[0]).createPrefix(0);
     }
 
-    boolean startsWith(FilePosition.Prefix prefix) throws IOException {
+    boolean startsWith(Prefix prefix) throws IOException {
         return channel.size() >= prefix.length() && readPrefix(prefix.length()).equals(prefix);
     }
 

@@ -336,9 +336,11 @@ public final class SpooledChannel {
         }
         isOpening = true;
         int digest = cursor.digest;
+        long sequence = wasMailboxDeleted ? 0 : cursor.sequence;
         CompletableFuture<Sender> opened = forwarder.senders.getSender(sender);
         forwarder.link.runCall(
-                _ -> opened.thenCompose(instance -> isIdle ? openIfUnchanged(instance, digest) : openChannel(instance)),
+                _ -> opened.thenCompose(
+                        instance -> isIdle ? openIfUnchanged(instance, digest, sequence) : openChannel(instance)),
                 this::startDelivery,
                 failure -> {
                     if (!opened.isCompletedExceptionally() && INSTANCE_ERRORS.contains(failure.code())) {
@@ -348,12 +350,13 @@ public final class SpooledChannel {
                 });
     }
 
-    /** Promises alone must not fence another agent, to which the device has moved. */
-    private CompletableFuture<Opening> openIfUnchanged(Sender instance, int digest) {
+    /** Promises alone must not fence another agent, to which the device has moved. A mailbox with fewer messages was restored, and awaits this one. */
+    private CompletableFuture<Opening> openIfUnchanged(Sender instance, int digest, long sequence) {
         return instance.getSavedDigest(mailbox)
-                .thenCompose(saved -> saved.digest() == digest
-                        ? openChannel(instance)
-                        : CompletableFuture.completedFuture(new Opening(null, saved.messageCount(), 0)));
+                .thenCompose(saved ->
+                        saved.digest() == digest || (saved.messageCount() > 0 && saved.messageCount() < sequence)
+                                ? openChannel(instance)
+                                : CompletableFuture.completedFuture(new Opening(null, saved.messageCount(), 0)));
     }
 
     private CompletableFuture<Opening> openChannel(Sender instance) {

@@ -17,10 +17,13 @@ public final class SpoolTable<V> {
         RECEIVED_PACKETS,
         SUBSCRIPTIONS,
         TOKENS,
+        /** The positions of release 0.7.0. */
         FILES,
         REVOKED_TOKENS,
         WILLS,
-        LAST_SEQUENCES
+        LAST_SEQUENCES,
+        FOLLOWERS,
+        TRACKED_FILES
     }
 
     private final Spool spool;
@@ -41,8 +44,16 @@ public final class SpoolTable<V> {
     }
 
     public Map<String, V> copyEntries() {
+        return copyEntries("");
+    }
+
+    public Map<String, V> copyEntries(String keyPrefix) {
         Map<String, V> copy = new LinkedHashMap<>();
-        entries.forEach((key, value) -> copy.put(key, codec.decode(Slice.of(value))));
+        entries.forEach((key, value) -> {
+            if (key.startsWith(keyPrefix)) {
+                copy.put(key, codec.decode(Slice.of(value)));
+            }
+        });
         return copy;
     }
 

@@ -2,9 +2,6 @@ package io.postrider.agent.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.postrider.agent.spool.TestSpool;
-import io.postrider.protocol.value.Values;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,44 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
-class FileFollowerTest {
-    private static final int MAX_LINE_BYTES = 100_000;
-
-    @TempDir
-    Path directory;
-
-    private final List<Object> lines = new ArrayList<>();
-    private int sinkCapacity = Integer.MAX_VALUE;
-    private Path file;
-    private TestSpool subject;
-    private FileFollower follower;
-
-    @BeforeEach
-    void startFollower() throws IOException {
-        file = directory.resolve("console.log");
-        subject = new TestSpool(directory.resolve("spool"));
-        FileFollower.LineSink sink =
-                body -> lines.size() < sinkCapacity && lines.add(Values.decode(body)) ? null : "full";
-        follower = new FileFollower(file, "key", subject.spool, sink, () -> MAX_LINE_BYTES, subject.log);
-    }
-
-    @AfterEach
-    void stopFollower() throws Exception {
-        subject.syncChanges();
-        follower.close();
-        subject.close();
-    }
-
+class FileFollowerTest extends FollowerFixture {
     @ParameterizedTest
     @ValueSource(
             strings = {"a\n 5 °C\n", "a\r\n 5 °C\r\n", "\uFEFFa\r\n\r\n \r\n 5 °C\r\n", "a\r 5 °C\r", "\0\0\0a\n 5 °C\n"
@@ -89,9 +54,8 @@ class FileFollowerTest {
     @Test
     void partialLineIsReportedAndSentWhole() throws Exception {
         appendText(file, "par");
-        while (!subject.output.toString().contains("no line ending")) {
-            expectLines();
-        }
+        expectLines();
+        assertThat(readLog()).contains("no line ending");
         appendText(file, "tial\n");
         expectLines("partial");
     }
@@ -118,28 +82,49 @@ class FileFollowerTest {
 
     @Test
     void logOfAnotherDeviceIsNoRotatedFile() throws Exception {
-        Thread.sleep(20);
         appendText(directory.resolve("console-2.log"), "other\n");
         appendText(file, "a\n");
         expectLines("a");
     }
 
     @ParameterizedTest
-    @CsvSource({"console2.log, false", "console-2.log, false", "console.log.old, true", "console-20270110.log, true"})
+    @CsvSource({
+        "console2.log, false",
+        "console-2.log, false",
+        "console-left.log, false",
+        "console2.log.1, false",
+        "console.log.old, true",
+        "console-20270110.log, true"
+    })
     void logOfAnotherDeviceWithTheSameStartIsNoCopy(String name, boolean isCopy) throws Exception {
         appendText(file, "boot\n");
         expectLines("boot");
-        Thread.sleep(20);
         appendText(directory.resolve(name), "boot\nrest\n");
         Files.writeString(file, "a\n");
         expectLines(isCopy ? new Object[] {"boot", "rest", "a"} : new Object[] {"boot", "a"});
     }
 
     @Test
+    void noiseThatLooksLikeAByteOrderMarkStopsNothing() throws Exception {
+        Files.write(file, new byte[] {(byte) 0xFF, (byte) 0xFE, '\n', 'a', '\n'});
+        expectLines(new byte[] {(byte) 0xFF, (byte) 0xFE}, "a");
+    }
+
+    @Test
+    void utf16FileStopsNoLaterFile() throws Exception {
+        Files.writeString(file, "a\n", StandardCharsets.UTF_16);
+        expectLines();
+        rotateByRenaming();
+        appendText(file, "b\n");
+        expectLines("b");
+        assertThat(readLog()).contains("console.log.1 is not sent, because it is UTF-16");
+    }
+
+    @Test
     void overlongLineIsSplitBetweenCharacters() throws Exception {
         String line = "€".repeat(MAX_LINE_BYTES / 2);
         appendText(file, line + "\n");
-        pollUntil(2);
+        pollFor(1000);
         assertThat(lines.stream().map(String.class::cast).collect(Collectors.joining()))
                 .isEqualTo(line);
     }
@@ -151,7 +136,6 @@ class FileFollowerTest {
         List<Object> expected = new ArrayList<>();
         int rotationCount = 0;
         appendText(file, "");
-        Thread.sleep(20);
         for (int step = 0; step < 300; step++) {
             switch (random.nextInt(8)) {
                 case 0 -> {
@@ -187,23 +171,5 @@ class FileFollowerTest {
         appendText(file, "end\n");
         sinkCapacity = Integer.MAX_VALUE;
         expectLines(expected.toArray());
-    }
-
-    private void expectLines(Object... expected) throws InterruptedException {
-        pollUntil(expected.length);
-        assertThat(lines).containsExactly(expected);
-    }
-
-    private void pollUntil(int lineCount) throws InterruptedException {
-        for (int idleCount = 0; idleCount < (lines.size() < lineCount ? 1000 : 3); ) {
-            if (!follower.pollFile()) {
-                idleCount++;
-                Thread.sleep(10);
-            }
-        }
-    }
-
-    private static void appendText(Path path, String text) throws IOException {
-        Files.writeString(path, text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 }

@@ -9,6 +9,7 @@ import io.postrider.cli.support.Commands;
 import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
 import io.postrider.protocol.client.Selector;
+import io.postrider.protocol.history.Retention;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.Target;
@@ -119,6 +120,28 @@ class RecoveryTest extends AgentFixture {
         Files.writeString(file, "c\n", StandardOpenOption.APPEND);
         assertThat(readBodies("rig", 1)).containsExactly("c");
         assertThat(agent.readLog()).containsOnlyOnce("mailbox 'rig' lacks the acknowledged messages 1 to 2");
+    }
+
+    /** A new mailbox with the first of two messages stands for a restored one. */
+    @Test
+    void idleDeviceStillGetsPromisesAfterARestore() throws Exception {
+        startAgent(SPOOL);
+        RawClient device = connectDevice(4, "probe", true);
+        device.publishText("lab/rig", 1, 1, "0");
+        device.publishText("lab/rig", 1, 1, "1");
+        readMessages("rig", 2);
+        agent.stopProcess();
+        client.deleteMailbox(Selector.of("rig"), true).join();
+        client.createMailbox("rig").join();
+        client.setRetention(Selector.of("rig"), Retention.ofAge(3_600_000)).join();
+        PostriderClient earlier = PostriderClient.connect(cluster.getDeviceFile());
+        Sender sender = earlier.openSender("probe").join();
+        sender.send("rig", 0, System.currentTimeMillis());
+        sender.flush().join();
+        addResource(earlier::abort);
+        agent.startProcess();
+        client.sendMessage("rig", "other").join();
+        assertThat(readBodies("rig", 2)).containsExactly(0, "other");
     }
 
     @Test
