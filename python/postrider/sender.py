@@ -45,7 +45,6 @@ class Sender:
         self._channels_by_id: dict[str, Channel] = {}
         # The latest result of POST /v1/channels for each mailbox. It outlasts a failed channel.
         self._openings: dict[str, _Opening] = {}
-        self._needs_close: bool = result["needsClose"]
         self._process_id = os.getpid()
         self._reporter = PromiseReporter(pool, self._create_promises)
         self._queues = [SendQueue(threading.Condition(self._lock)) for _ in range(2)]
@@ -176,21 +175,31 @@ class Sender:
     def _release_resources(self) -> None:
         unregister_close(self.close)
         with self._lock:
-            handles = [opening.handle for opening in self._openings.values()] if self._needs_close else []
-            self._needs_close = False
+            items = [] if self._is_closed else [self._format_close(opening) for opening in self._openings.values()]
             self._is_closed = True
             for queue in self._queues:
                 queue.ready.notify()
-        self._reporter.close()
-        for index in range(0, len(handles), _CLOSE_BATCH_SIZE):
-            if not self._try_close_channels(handles[index : index + _CLOSE_BATCH_SIZE]):
-                break  # The remaining channels expire when idle.
+        # Until a channel is closed, the reporter must tell its mailbox about its blocked time.
+        try:
+            for index in range(0, len(items), _CLOSE_BATCH_SIZE):
+                if not self._try_close_channels(items[index : index + _CLOSE_BATCH_SIZE]):
+                    break  # The remaining channels expire when idle.
+        finally:
+            self._reporter.close()
 
-    def _try_close_channels(self, handles: list[str]) -> bool:
+    def _format_close(self, opening: _Opening) -> dict[str, Any]:
+        item: dict[str, Any] = {"channel": opening.handle}
+        channel = self._channels_by_id.get(opening.channel_id)
+        if channel and channel.location:
+            item["location"] = channel.location
+        if channel and not channel.bodies and (blocked_ms := channel.create_promise(0)["blockedMs"]):
+            item.update(lastSequence=channel.last_sequence, blockedMs=blocked_ms)
+        return item
+
+    def _try_close_channels(self, items: list[dict[str, Any]]) -> bool:
         for _ in range(_CLOSE_ATTEMPT_COUNT):
             with suppress(PostriderError):
-                body = json.dumps([{"channel": handle} for handle in handles])
-                results = self._pool.call_once("DELETE", "/v1/channels", {}, body)
+                results = self._pool.call_once("DELETE", "/v1/channels", {}, json.dumps(items))
                 if not any("error" in result and result["error"]["retryable"] for result in results):
                     return True
         return False

@@ -30,7 +30,7 @@ paths:
                 properties:
                   generation: { type: integer }
                   maxRequestBytes: { type: integer }
-                  needsClose: { type: boolean, description: Whether DELETE /v1/channels has an effect for this token. }
+                  needsClose: { type: boolean, description: Always true. A sender should end with DELETE /v1/channels. }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels:
     post:
@@ -57,9 +57,14 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: closeChannel
-      summary: Close an operator's channel, so that an issued token can take its sender name
-      description: It has no effect with a device token. The body may be an array of objects with the member channel.
-      parameters: [{ name: channel, in: query, schema: { type: string } }, $ref: "#/components/parameters/timeoutMs"]
+      summary: Close a channel, so that no timer waits for it and an issued token can take an operator's sender name
+      description: A device token keeps the name and the handle. The body may be an array of objects with these parameters as members.
+      parameters:
+        - { name: channel, in: query, schema: { type: string } }
+        - { name: location, in: query, description: The latest that a response had., schema: { type: string } }
+        - { name: blockedMs, in: query, description: The blocked time since the message lastSequence., schema: { type: integer } }
+        - { name: lastSequence, in: query, schema: { type: integer } }
+        - $ref: "#/components/parameters/timeoutMs"
       responses:
         "200": { description: "An empty object or, for an array, that or an error for each item." }
         default: { $ref: "#/components/responses/Error" }

@@ -33,6 +33,12 @@ public final class Channel {
     /** The client that opened it or passed on its last message. An outbox has none. */
     public @Nullable ClientId client;
 
+    /** Whether {@link #client} has closed. The channel keeps its owner, numbering and claims, but is no input until a client registers. */
+    boolean isClientClosed;
+
+    /** Its index in {@link ChannelTable#listInputCandidates}, or -1. Not replicated. */
+    int inputIndex = -1;
+
     /** Null if the channel was opened before format 3 and has had no claim since. */
     public @Nullable SequenceClaims claims;
 
@@ -100,7 +106,8 @@ public final class Channel {
             long digestCount,
             int digest,
             long lastRepeatSequence,
-            @Field(12) @Nullable ClockImage clock) {}
+            @Field(12) @Nullable ClockImage clock,
+            @Field(13) boolean isClientClosed) {}
 
     /** The stored form of a bound channel's times. */
     public record ClockImage(
@@ -132,6 +139,7 @@ public final class Channel {
         earlierSweptSequence = image.earlierSweptSequence();
         idleMinutes = image.idleMinutes();
         closed = image.closed();
+        isClientClosed = image.isClientClosed();
         unselectedDigestCount = image.digestCount();
         unselectedDigest = image.digest();
         lastRepeatSequence = image.lastRepeatSequence();
@@ -175,6 +183,15 @@ public final class Channel {
     /** Returns whether only the numbering of this named channel remains. */
     public boolean isExpired() {
         return closed && kind == SenderIdentity.Kind.NAMED;
+    }
+
+    /** Returns whether timers and the messages of other senders must wait for it. */
+    public boolean isInput() {
+        return !closed && !isClientClosed;
+    }
+
+    public boolean isClientClosed() {
+        return isClientClosed;
     }
 
     public long getLastSequence() {
@@ -281,7 +298,8 @@ public final class Channel {
                                 hasSuppliedTimes,
                                 suppliedAtMs,
                                 isProvisional)
-                        : null);
+                        : null,
+                isClientClosed);
     }
 
     public int getIdleMinutes() {

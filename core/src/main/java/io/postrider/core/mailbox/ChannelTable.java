@@ -21,6 +21,9 @@ public final class ChannelTable {
     /** The channels of outboxes by the name of their mailbox. Only a forced recovery needs it. */
     private @Nullable Map<String, List<Channel>> outboxIndex;
 
+    /** Null until a leader scans a large table. Closed channels stay for minutes, and those of named senders for good. */
+    private @Nullable List<Channel> inputs;
+
     /** All generations of a named sender share a key. */
     private record Key(int kind, String name, long generation) {
         static Key of(SenderIdentity sender) {
@@ -33,6 +36,30 @@ public final class ChannelTable {
 
     public List<Channel> asList() {
         return Arrays.asList(channels).subList(0, size);
+    }
+
+    /** Returns all channels that are inputs, in any order. A small table also returns its other channels. */
+    public List<Channel> listInputCandidates() {
+        if (inputs == null && size > MAX_UNINDEXED_SIZE) {
+            inputs = new ArrayList<>();
+            asList().forEach(channel -> indexInput(channel, channel.isInput()));
+        }
+        return inputs == null ? asList() : inputs;
+    }
+
+    void indexInput(Channel channel, boolean isInput) {
+        if (inputs == null || isInput == (channel.inputIndex >= 0)) {
+            return;
+        }
+        if (isInput) {
+            channel.inputIndex = inputs.size();
+            inputs.add(channel);
+        } else {
+            inputs.getLast().inputIndex = channel.inputIndex;
+            inputs.set(channel.inputIndex, inputs.getLast());
+            inputs.removeLast();
+            channel.inputIndex = -1;
+        }
     }
 
     public @Nullable Channel findById(int id) {

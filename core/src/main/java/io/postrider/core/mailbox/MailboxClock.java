@@ -37,7 +37,7 @@ public abstract class MailboxClock extends MailboxExecution {
 
     boolean hasTimerHandler;
 
-    /** Its open channels and its hand-overs. */
+    /** The channels that are inputs, and its hand-overs. */
     int inputCount;
 
     MailboxClock(MessageStore store) {

@@ -231,6 +231,10 @@ public sealed interface Command {
     @Tag(193)
     record EndHandOver(long mailboxId, HandOver handOver) implements Command {}
 
+    /** Records that the client of a channel has closed without closing it, unless the channel has had another message or client since. */
+    @Tag(194)
+    record RecordClientClose(long mailboxId, int channelId, long sequence, long clientKey) implements Command {}
+
     /** Has no effect beyond the clock of its entry. */
     @Tag(41)
     record AdvanceClock() implements Command {}

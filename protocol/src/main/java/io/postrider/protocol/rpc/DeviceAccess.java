@@ -32,12 +32,17 @@ public final class DeviceAccess {
                         open.forgedGenerations());
             case Operation.GetChannel(SenderIdentity sender, boolean returnsDigest) ->
                 new Operation.GetChannel(sender.withOwner(resolve.apply(sender.owner())), returnsDigest);
-            case Operation.CloseChannel(int channelId, String owner) ->
-                new Operation.CloseChannel(channelId, resolve.apply(owner));
+            case Operation.CloseChannel close ->
+                new Operation.CloseChannel(close.channelId(), resolve.apply(close.owner()), close.block());
             case Operation.PromiseTime(int channelId, String owner, long untilMs, Operation.PromiseTime.Kind kind) ->
                 new Operation.PromiseTime(channelId, resolve.apply(owner), untilMs, kind);
-            case Operation.HandOver(int channelId, String owner, String successor, long stampMs) ->
-                new Operation.HandOver(channelId, resolve.apply(owner), successor, stampMs);
+            case Operation.HandOver handOver ->
+                new Operation.HandOver(
+                        handOver.channelId(),
+                        resolve.apply(handOver.owner()),
+                        handOver.successor(),
+                        handOver.stampMs(),
+                        handOver.block());
             case Operation.OpenSubscription open ->
                 new Operation.OpenSubscription(
                         open.name(),

@@ -94,10 +94,21 @@ public sealed interface Operation {
 
     /** Makes timers await the named sender {@code successor}, with which a device of the channel continues from the stamp {@code stampMs}. */
     @Tag(242)
-    record HandOver(int channelId, String owner, String successor, long stampMs) implements Operation {}
+    record HandOver(
+            int channelId,
+            String owner,
+            String successor,
+            long stampMs,
+            @Field(4) @Nullable BlockedTime block) implements Operation {}
 
+    /** Ends a channel, or for a device's named sender only the wait of timers for it. A repeat can add blocked time. */
     @Tag(2)
-    record CloseChannel(int channelId, String owner) implements Operation {
+    record CloseChannel(
+            int channelId, String owner, @Field(2) @Nullable BlockedTime block) implements Operation {
+        public CloseChannel(int channelId, String owner) {
+            this(channelId, owner, null);
+        }
+
         public CloseChannel(int channelId) {
             this(channelId, "");
         }

@@ -1,5 +1,6 @@
 package io.postrider.routing.sending;
 
+import io.postrider.protocol.rpc.BlockedTime;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Backoff;
@@ -18,6 +19,7 @@ final class HandOverCall {
     private final Consumer<@Nullable Failure> callback;
     private Cancellable step = Cancellable.NONE;
     private int retryCount;
+    private boolean hasReportedWait;
 
     HandOverCall(
             EventLoop loop, SendChannel channel, String successor, long stampMs, Consumer<@Nullable Failure> callback) {
@@ -30,10 +32,15 @@ final class HandOverCall {
 
     /** The channel must be open. */
     void sendRequest() {
-        Operation operation = new Operation.HandOver(channel.getKey().channelId(), "", successor, stampMs);
+        BlockedTime block = channel.measureBlock();
+        Operation operation = new Operation.HandOver(channel.getKey().channelId(), "", successor, stampMs, block);
         step = channel.executeOperation(operation, (_, result) -> {
             if (result instanceof Failure failure && failure.code().isRetryable()) {
                 step = Backoff.DEFAULT.scheduleRetry(loop, retryCount++, this::sendRequest);
+            } else if (!(result instanceof Failure) && !hasReportedWait && channel.hasLongerBlock(block)) {
+                // The application has waited for this call, and the channel may end before another query.
+                hasReportedWait = true;
+                sendRequest();
             } else {
                 channel.removeHandOver(this);
                 callback.accept(result instanceof Failure failure ? failure : null);

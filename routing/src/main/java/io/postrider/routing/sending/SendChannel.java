@@ -5,6 +5,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.BlockedTime;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ChannelPromise;
 import io.postrider.protocol.rpc.ClientId;
@@ -16,6 +17,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Backoff;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.MailboxTracker;
 import io.postrider.routing.OperationCall;
@@ -111,6 +113,7 @@ public final class SendChannel extends MailboxTracker
     /** Whether it is one of the {@link DelayedChannels}. */
     private boolean isDelayed;
 
+    private boolean hasHandedOver;
     private boolean paused = true;
     private boolean opened;
     private boolean closed;
@@ -258,6 +261,7 @@ public final class SendChannel extends MailboxTracker
         }
         handOvers = handOvers == null ? new ArrayList<>(1) : handOvers;
         handOvers.add(call);
+        hasHandedOver = true;
         updateDelay();
         if (opened) {
             call.sendRequest();
@@ -415,6 +419,17 @@ public final class SendChannel extends MailboxTracker
 
     @Override
     public void cancel() {
+        stopSending();
+        stopPromising();
+    }
+
+    private void stopPromising() {
+        if (needsRegistration || client != null || session != null) {
+            context.reporter.removeChannel(this);
+        }
+    }
+
+    private void stopSending() {
         endAttempt();
         closed = true;
         clock.endAcknowledgementWait();
@@ -422,9 +437,6 @@ public final class SendChannel extends MailboxTracker
         failHandOvers(this::createHandOverFailure);
         buffer.clear();
         updateDelay();
-        if (needsRegistration || client != null || session != null) {
-            context.reporter.removeChannel(this);
-        }
         if (session != null) {
             session.removeChannel(this);
         }
@@ -444,14 +456,47 @@ public final class SendChannel extends MailboxTracker
         });
     }
 
-    /** Cancels the channel and releases its state in the mailbox. */
+    /** Cancels the channel and releases its state in the mailbox. Until that is saved, its promises still report its blocked time. */
     @Override
     public Cancellable close(Runnable onClosed) {
-        cancel();
+        BlockedTime block = measureBlock();
+        stopSending();
         if (!opened) {
             return context.loop.schedule(0, TimeUnit.MILLISECONDS, onClosed);
         }
-        return executeOperation(new Operation.CloseChannel(channelId), (_, _) -> onClosed.run());
+        Runnable finish = () -> {
+            stopPromising();
+            onClosed.run();
+        };
+        CancellableSlot step = new CancellableSlot();
+        step.setStep(executeOperation(new Operation.CloseChannel(channelId, "", block), (_, _) -> {
+            // The successor's first message has waited for this call.
+            if (hasHandedOver && hasLongerBlock(block)) {
+                step.setStep(executeOperation(
+                        new Operation.CloseChannel(channelId, "", measureBlock()), (_, _) -> finish.run()));
+            } else {
+                finish.run();
+            }
+        }));
+        return () -> {
+            step.cancel();
+            stopPromising();
+        };
+    }
+
+    /** Returns null unless all messages are acknowledged, and blocked time follows the last one. */
+    @Nullable
+    BlockedTime measureBlock() {
+        long nowMs = context.loop.getMonotonicMs();
+        long blockedMs = buffer.isEmpty() ? clock.measureBlockedMs(nowMs) : 0;
+        return blockedMs == 0 ? null : new BlockedTime(acknowledgedSequence, blockedMs, context.clock.readTime(nowMs));
+    }
+
+    /** Returns whether the blocked time exceeds {@code reported} by more than ordinary latency. */
+    boolean hasLongerBlock(@Nullable BlockedTime reported) {
+        BlockedTime block = measureBlock();
+        return block != null
+                && (reported == null || block.blockedMs() > reported.blockedMs() + context.clock.getThresholdMs());
     }
 
     /** Reads this object at depth 0, and otherwise its buffer; see {@link SendContext#PREFETCH_COUNT}. */

@@ -67,7 +67,7 @@ final class Routes {
         addBulkCall(
                 "DELETE",
                 "/v1/channels",
-                List.of("channel", "location"),
+                List.of("channel", "location", "lastSequence", "blockedMs"),
                 items -> startEach(items, sending::closeChannel));
         addCall(
                 "GET",

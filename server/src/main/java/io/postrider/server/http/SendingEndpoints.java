@@ -12,6 +12,7 @@ import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.rpc.BlockedTime;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.DeviceAccess;
@@ -72,6 +73,7 @@ final class SendingEndpoints {
 
     record Outputs(boolean isComplete) {}
 
+    /** {@code needsClose} is always true. It makes the Python client of 0.7.0 close its channels. */
     record OpenedSender(long generation, int maxRequestBytes, boolean needsClose) {}
 
     record OpenedChannel(
@@ -92,10 +94,7 @@ final class SendingEndpoints {
                 call -> allocateGeneration(
                         call,
                         sender,
-                        generation -> call.complete(new OpenedSender(
-                                generation,
-                                maxRequestBytes.getAsInt(),
-                                parameters.principal().token() == null))));
+                        generation -> call.complete(new OpenedSender(generation, maxRequestBytes.getAsInt(), true))));
     }
 
     CompletableFuture<OpenedChannel> openChannel(Parameters parameters) {
@@ -303,20 +302,25 @@ final class SendingEndpoints {
     CompletableFuture<Object> closeChannel(Parameters parameters) {
         ChannelHandle handle = ChannelHandle.parseText(parameters.getText("channel"));
         Arguments.throwIfFailed(DeviceAccess.checkSend(parameters.principal(), handle.mailbox()));
-        if (parameters.principal().token() != null) {
-            // A device keeps its sender names.
-            return CompletableFuture.completedFuture(Map.of());
-        }
-        return gateway.runCall(
-                "closeChannel",
-                parameters.getCallOptions(),
-                call -> gateway.executeOperation(
-                        call,
-                        handle.mailbox(),
-                        handle.mailboxId(),
-                        RequestId.NONE,
-                        new Operation.CloseChannel(handle.channelId()),
-                        (_, _) -> call.complete(Map.of())));
+        BlockedTime block = parameters.contains("blockedMs")
+                ? new BlockedTime(
+                        parameters.getInteger("lastSequence", 0, Parameters.MAX_INTEGER),
+                        parameters.getInteger("blockedMs", 0, Parameters.MAX_INTEGER),
+                        0)
+                : null;
+        Operation close = new Operation.CloseChannel(
+                handle.channelId(), parameters.principal().getName(), block);
+        String location = parameters.getText("location", handle.location());
+        return gateway.runCall("closeChannel", parameters.getCallOptions(), call -> {
+            locations.adoptLocation(handle.mailbox(), handle.mailboxId(), location);
+            gateway.executeOperation(
+                    call,
+                    handle.mailbox(),
+                    handle.mailboxId(),
+                    RequestId.NONE,
+                    close,
+                    (_, _) -> call.complete(Map.of()));
+        });
     }
 
     /** The call that has opened a channel to {@code mailbox} has cached its location. */

@@ -125,6 +125,7 @@ public final class CommandApplier {
             case Command.AlignClock align -> ClockAligner.applyReading(state, align);
             case Command.ConfirmClock confirm -> ClockAligner.confirmClock(state, confirm);
             case Command.EndHandOver end -> ChannelApplier.endHandOver(state, end);
+            case Command.RecordClientClose close -> ChannelApplier.recordClientClose(state, close);
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());
             case Command.RegisterClient register -> ChannelApplier.registerClient(state, register);

@@ -330,7 +330,7 @@ public final class AppendServer {
     private boolean hasClient(ChannelKey key, ClientId client) {
         Mailbox mailbox = leadership.state.findMailbox(key.mailboxId());
         Channel channel = mailbox == null ? null : mailbox.channels.findById(key.channelId());
-        return channel != null && client.equals(channel.client);
+        return channel != null && client.equals(channel.client) && !channel.isClientClosed();
     }
 
     private void proposeRuns(Slice runs, Batch batch, Consumer<Response> responder) {

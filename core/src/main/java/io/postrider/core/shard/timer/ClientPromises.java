@@ -8,6 +8,7 @@ import io.postrider.core.shard.timer.InputQueries.Reading;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.core.shard.timer.state.SenderClock;
+import io.postrider.core.state.Command;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.ChannelKey;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ClientPromises {
     /** A client whose batches still arrive is not gone, even if its polls fail. */
     private static final int BATCH_EVIDENCE_MS = 5000;
+
+    /** An HTTP device may use its id again. After this time, its channels are awaited only from their next opening or message. */
+    private static final int CLOSE_CONFIRMATION_MS = 2000;
 
     private static final int MIN_PROBE_INTERVAL_MS = 1000;
     private static final int MAX_PROBE_INTERVAL_MS = 60_000;
@@ -84,6 +88,7 @@ final class ClientPromises {
         Uncertainty absence;
 
         long absentSinceMs;
+        long lastAbsenceMs;
         long nextProbeMs;
 
         /** Not null while a query for the stream's promise is open. */
@@ -138,6 +143,7 @@ final class ClientPromises {
             recordTime(client.key(), stream, time, new Reading(time.nowMs(), answer.startMs(), answer.endMs()), "");
         } else {
             stream.absentSinceMs = stream.absence == null ? nowMs : stream.absentSinceMs;
+            stream.lastAbsenceMs = nowMs;
             stream.absence = answer.absence();
             // The mark of a stopped gateway ends after a minute, which only a probe shows.
             int maxIntervalMs = client.isGateway() && stream.absence == Uncertainty.CLIENT_TIMEOUT
@@ -196,7 +202,12 @@ final class ClientPromises {
                 && !isAwaitedLonger
                 && (stream.absence == Uncertainty.NONE || nowMs - stream.lastBatchMs > BATCH_EVIDENCE_MS)) {
             frontier.addMark(TimeFlags.createMark(stream.absence));
-            if (nowMs >= stream.nextProbeMs) {
+            if (stream.absence == Uncertainty.NONE
+                    && !client.isGateway()
+                    && stream.lastAbsenceMs - stream.absentSinceMs >= CLOSE_CONFIRMATION_MS) {
+                queries.proposeOnce(
+                        new Command.RecordClientClose(mailbox.id, channel.id, channel.getLastSequence(), client.key()));
+            } else if (nowMs >= stream.nextProbeMs) {
                 queryStream(client, stream, null);
             }
             return Frontier.EXCLUDED;

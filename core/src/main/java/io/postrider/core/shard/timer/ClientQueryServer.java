@@ -40,7 +40,7 @@ public final class ClientQueryServer {
     private final EventLoop loop;
     private final BiConsumer<Integer, Runnable> scheduler;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
-    /** The channels of named senders outlast their clients. A client that is forgotten counts as timed out. */
+    /** A client can close without closing all its channels. One that is forgotten counts as timed out. */
     private final LongLinkedOpenHashSet closedKeys = new LongLinkedOpenHashSet();
 
     /** When the latest clients timed out, on the loop's clock. The others have been absent since the start of the term, or for longer than these. */

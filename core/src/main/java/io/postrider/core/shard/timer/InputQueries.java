@@ -7,6 +7,8 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.core.state.Command;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -23,6 +25,7 @@ final class InputQueries {
     private final Leadership leadership;
     private final TimeSettings settings;
     private final Consumer<Mailbox> listener;
+    private final Set<Command> proposedCommands = new HashSet<>();
 
     /** A sender's clock showed {@code senderNowMs} between these times of the shard's. {@code minShardClockMs} is 0 if unknown. */
     record Reading(long senderNowMs, long minShardClockMs, long maxShardClockMs) {}
@@ -62,7 +65,9 @@ final class InputQueries {
                 hasAdvanced ? 0 : Math.clamp(2L * progress.retryDelayMs, 1, settings.maxQueryIntervalMs());
         long delayMs = Math.max(
                 expectedWaitMs == 0 ? progress.retryDelayMs : Math.min(expectedWaitMs, settings.maxQueryIntervalMs()),
-                Math.max(mailbox.channels.asList().size() / settings.queriesPerMs(), measurePressureDelayMs(mailbox)));
+                Math.max(
+                        mailbox.channels.listInputCandidates().size() / settings.queriesPerMs(),
+                        measurePressureDelayMs(mailbox)));
         progress.nextQueryMs = leadership.clock.getNowMs() + delayMs;
         notifyListener(mailbox);
         if (delayMs > 0 && (!hasAdvanced || delayMs <= MAX_RETRY_SLACK_MS)) {
@@ -72,12 +77,19 @@ final class InputQueries {
 
     /** A mailbox whose inputs are behind would otherwise poll them with all remaining CPU time, and so keep them behind. */
     long measurePressureDelayMs(Mailbox mailbox) {
-        int delayMs = mailbox.channels.asList().size() / settings.pressureChannelsPerMs();
+        int delayMs = mailbox.channels.listInputCandidates().size() / settings.pressureChannelsPerMs();
         return delayMs == 0 || !mailbox.isMerging()
                 ? 0
                 : Math.min(
                         Math.min(delayMs, MAX_PRESSURE_DELAY_MS),
                         TimeUnit.NANOSECONDS.toMillis(leadership.context.loop().getPressureDelayNs()));
+    }
+
+    /** Does nothing while an equal command is unapplied. */
+    void proposeOnce(Command command) {
+        if (proposedCommands.add(command)) {
+            leadership.propose(command, 0, _ -> proposedCommands.remove(command));
+        }
     }
 
     void notifyListener(Mailbox mailbox) {

@@ -13,9 +13,7 @@ import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /** Computes the frontier of a mailbox from the promises of its inputs, and asks those that are behind. */
@@ -32,7 +30,6 @@ final class InputTracker {
     private final InputQueries queries;
     private final LinkPromises links;
     private final Long2ObjectOpenHashMap<Scan> recentScans = new Long2ObjectOpenHashMap<>();
-    private final Set<Command> proposedCommands = new HashSet<>();
 
     /** {@code targetMs} is the highest of the calls that have reused it, which the next scan must serve too. */
     private record Scan(Frontier frontier, long expiryMs, long targetMs) {}
@@ -49,7 +46,7 @@ final class InputTracker {
     /** See {@link Frontier} for the parameters. The caller must repeat the call until the frontier has reached {@code targetMs}. */
     Frontier computeFrontier(Mailbox mailbox, long targetMs, long graceMs) {
         long nowMs = leadership.clock.getNowMs();
-        List<Channel> channels = mailbox.channels.asList();
+        List<Channel> channels = mailbox.channels.listInputCandidates();
         long scanIntervalMs = Math.max(channels.size() / CHANNELS_PER_SCAN_MS, queries.measurePressureDelayMs(mailbox));
         Scan recent = scanIntervalMs == 0 ? null : recentScans.get(mailbox.id);
         if (recent != null && nowMs < recent.expiryMs()) {
@@ -68,7 +65,7 @@ final class InputTracker {
         int maxLagMs = mailbox.getMaxLagMs(settings.maxLagMs());
         for (int index = 0; index < channels.size(); index++) {
             Channel channel = channels.get(index);
-            if (!channel.closed) {
+            if (channel.isInput()) {
                 addInput(frontier, mailbox, channel, maxLagMs, nowMs);
             }
         }
@@ -76,7 +73,7 @@ final class InputTracker {
             addHandOver(frontier, mailbox, mailbox.getHandOvers().get(index), maxLagMs, nowMs);
         }
         if (frontier.hasWallError && !frontier.awaitsAlignment && !frontier.awaitsRelayClock) {
-            proposeOnce(new Command.ConfirmClock(mailbox.id));
+            queries.proposeOnce(new Command.ConfirmClock(mailbox.id));
         }
         if (mailbox.isMerging()) {
             // An earlier message would get this time anyway.
@@ -92,15 +89,9 @@ final class InputTracker {
         recentScans.remove(mailbox.id);
     }
 
-    private void proposeOnce(Command command) {
-        if (proposedCommands.add(command)) {
-            leadership.propose(command, 0, _ -> proposedCommands.remove(command));
-        }
-    }
-
     private void addHandOver(Frontier frontier, Mailbox mailbox, HandOver handOver, int maxLagMs, long nowMs) {
         if (hasSuccessor(frontier, mailbox, handOver, nowMs)) {
-            proposeOnce(new Command.EndHandOver(mailbox.id, handOver));
+            queries.proposeOnce(new Command.EndHandOver(mailbox.id, handOver));
         } else if (nowMs + mailbox.clockOffsetMs - handOver.savedAtMs() > maxLagMs
                 || handOver.timeMs() < leadership.messages.getAbandonedTimeMs(mailbox)) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
@@ -120,7 +111,7 @@ final class InputTracker {
         if (channel.isBound() && channel.getLastStampMs() + channel.getOffsetMs() > handOver.timeMs()) {
             return true;
         }
-        long timeMs = channel.closed ? Frontier.EXCLUDED : clients.findTimeMs(frontier, mailbox, channel, nowMs);
+        long timeMs = channel.isInput() ? clients.findTimeMs(frontier, mailbox, channel, nowMs) : Frontier.EXCLUDED;
         return timeMs != Frontier.EXCLUDED && timeMs > handOver.timeMs();
     }
 

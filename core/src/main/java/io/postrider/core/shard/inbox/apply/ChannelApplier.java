@@ -16,6 +16,7 @@ import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.rpc.BlockedTime;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.ClientId;
 import io.postrider.protocol.rpc.Failure;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChannelApplier {
     private ChannelApplier() {}
 
-    public static OperationResult openChannel(Mailbox mailbox, Operation.OpenChannel open, Interner interner) {
+    public static OperationResult openChannel(ShardState state, Mailbox mailbox, Operation.OpenChannel open) {
+        Interner interner = state.interner;
         SenderIdentity sender = open.sender();
         Channel channel = mailbox.channels.findBySender(sender);
         boolean isTakeover = channel != null && Ownership.mayTakeName(channel, sender, open.forgedGenerations());
@@ -71,6 +73,12 @@ public final class ChannelApplier {
         }
         if (open.client() != null) {
             mailbox.setChannelClient(channel, interner.internClient(open.client()));
+        }
+        if (state.getFormatVersion() >= 5 && !mailbox.getHandOvers().isEmpty()) {
+            Channel opened = channel;
+            mailbox.setHandOvers(mailbox.getHandOvers().stream()
+                    .map(handOver -> handOver.recordOpening(sender.name(), opened.id))
+                    .toList());
         }
         return new OperationResult.ChannelState(channel.id, sender.generation(), channel.getLastSequence());
     }
@@ -164,6 +172,7 @@ public final class ChannelApplier {
                             + " hand-overs");
         }
         Channel channel = mailbox.getSelectedChannel();
+        applyBlock(state, mailbox, channel, operation.block());
         long presentMs = state.clockMs + mailbox.clockOffsetMs;
         long timeMs = channel.isBound() && !channel.hasSuppliedTimes()
                 ? Math.min(presentMs, operation.stampMs() + channel.getOffsetMs())
@@ -173,6 +182,38 @@ public final class ChannelApplier {
                 mailbox.getHandOvers(),
                 new HandOver(channel.id, operation.successor(), timeMs, presentMs, mailbox.lastChannelId)));
         return OperationResult.COMPLETED;
+    }
+
+    private static void applyBlock(ShardState state, Mailbox mailbox, Channel channel, @Nullable BlockedTime block) {
+        if (block != null
+                && block.sequence() == channel.getLastSequence()
+                && mailbox.affectsTimers()
+                && channel.isBound()
+                && !channel.isLink()
+                && !channel.hasSuppliedTimes()) {
+            long presentMs = state.clockMs + mailbox.clockOffsetMs;
+            long gapMs = presentMs - (channel.getLastStampMs() + channel.getOffsetMs()) + Mailbox.MAX_TOLERANCE_MS;
+            ClockAligner.applyBlock(
+                    state,
+                    mailbox,
+                    channel,
+                    Math.min(block.blockedMs(), gapMs),
+                    presentMs + mailbox.getLongestKnownTimeoutMs());
+        }
+    }
+
+    public static void recordClientClose(ShardState state, Command.RecordClientClose command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        Channel channel = mailbox == null ? null : mailbox.channels.findById(command.channelId());
+        if (mailbox != null
+                && channel != null
+                && channel.client != null
+                && channel.client.key() == command.clientKey()
+                && channel.getLastSequence() == command.sequence()
+                && !channel.hasSuppliedTimes()) {
+            mailbox.setClientClosed(channel, true);
+            state.finishUpdate(mailbox);
+        }
     }
 
     public static void endHandOver(ShardState state, Command.EndHandOver command) {
@@ -196,8 +237,8 @@ public final class ChannelApplier {
     /** If no input has to be asked, the due timers are in the inbox when the promise returns, so that a wait covers them. */
     private static void addPromisedTick(ShardState state, Mailbox mailbox) {
         long timeMs = state.clockMs + mailbox.clockOffsetMs;
-        for (Channel channel : mailbox.channels.asList()) {
-            if (!channel.closed) {
+        for (Channel channel : mailbox.channels.listInputCandidates()) {
+            if (channel.isInput()) {
                 timeMs = channel.hasSuppliedTimes()
                         ? Math.min(timeMs, channel.getLastStampMs() + channel.getOffsetMs())
                         : 0;
@@ -230,7 +271,7 @@ public final class ChannelApplier {
                 : refusal;
     }
 
-    public static OperationResult closeChannel(Mailbox mailbox, Operation.CloseChannel close) {
+    public static OperationResult closeChannel(ShardState state, Mailbox mailbox, Operation.CloseChannel close) {
         Channel channel = mailbox.channels.findById(close.channelId());
         if (channel == null) {
             return OperationResult.COMPLETED;
@@ -238,21 +279,15 @@ public final class ChannelApplier {
         SenderIdentity sender = channel.sender.identity();
         if (sender.kind() == SenderIdentity.Kind.NAMED) {
             if (close.owner().equals(sender.owner())) {
-                // A successor that has sent nothing leaves no other trace. An older channel is an earlier instance's.
-                mailbox.removeHandOvers(handOver ->
-                        handOver.successor().equals(sender.name()) && channel.id > handOver.lastChannelId());
-            }
-            // A buffered device closes its sender after each upload.
-            if (!channel.hasSuppliedTimes()
-                    && sender.owner().equals(Principal.OPERATOR_NAME)
-                    && close.owner().equals(sender.owner())) {
-                mailbox.expireChannel(channel, true);
+                applyBlock(state, mailbox, channel, close.block());
+                closeNamedChannel(state, mailbox, channel);
             }
             return OperationResult.COMPLETED;
         }
         if (!Ownership.isOperator(close.owner()) && !close.owner().equals(sender.owner())) {
             return Ownership.createRefusal("sender", sender.name(), sender.owner(), close.owner());
         }
+        applyBlock(state, mailbox, channel, close.block());
         // Format 1 has no owner, and drops the traffic of a sender without a site at once.
         boolean keepsTraffic = !sender.site().isEmpty() || !close.owner().isEmpty();
         if (sender.kind() == SenderIdentity.Kind.UNNAMED && keepsTraffic) {
@@ -261,5 +296,22 @@ public final class ChannelApplier {
             mailbox.removeChannel(channel.id);
         }
         return OperationResult.COMPLETED;
+    }
+
+    private static void closeNamedChannel(ShardState state, Mailbox mailbox, Channel channel) {
+        SenderIdentity sender = channel.sender.identity();
+        // A successor that has sent nothing leaves no other trace. An older channel is an earlier instance's.
+        mailbox.removeHandOvers(
+                handOver -> handOver.successor().equals(sender.name()) && channel.id > handOver.lastChannelId());
+        if (channel.hasSuppliedTimes()) {
+            // A buffered device closes its sender after each upload.
+            return;
+        }
+        if (sender.owner().equals(Principal.OPERATOR_NAME)) {
+            mailbox.expireChannel(channel, true);
+        } else if (state.getFormatVersion() >= 5) {
+            // A device keeps its sender names.
+            mailbox.setClientClosed(channel, true);
+        }
     }
 }

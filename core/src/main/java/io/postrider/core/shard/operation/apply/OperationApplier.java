@@ -94,11 +94,11 @@ public final class OperationApplier {
             state.listener.onMessagesAccepted(mailbox, 0);
         }
         return switch (operation) {
-            case Operation.OpenChannel open -> ChannelApplier.openChannel(mailbox, open, state.interner);
+            case Operation.OpenChannel open -> ChannelApplier.openChannel(state, mailbox, open);
             case Operation.ClaimSequences claim -> ChannelApplier.claimSequences(state, mailbox, claim);
             case Operation.PromiseTime promise -> ChannelApplier.promiseTime(state, mailbox, promise);
             case Operation.HandOver handOver -> ChannelApplier.addHandOver(state, mailbox, handOver);
-            case Operation.CloseChannel close -> ChannelApplier.closeChannel(mailbox, close);
+            case Operation.CloseChannel close -> ChannelApplier.closeChannel(state, mailbox, close);
             case Operation.AttachGroups attach -> groups.attach(mailbox, attach);
             case Operation.ReplaceGroup replace ->
                 updateGroup(

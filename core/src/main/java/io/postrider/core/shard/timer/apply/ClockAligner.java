@@ -157,7 +157,8 @@ public final class ClockAligner {
         }
         channel.recordBlock(blockedMs);
         mailbox.recordChannelChange(channel.id);
-        if (mailbox.isMerging()) {
+        // A repeated close finds its channel closed, and another one may be the only input.
+        if (mailbox.isMerging() || (!channel.isInput() && mailbox.hasOneInput())) {
             postponeSenderTimers(
                     state, mailbox, channel, newMs, Math.max(newMs, channel.isLink() ? 0 : blockedMs), untilMs);
         } else {
