@@ -16,6 +16,7 @@ import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.core.shard.timer.state.TimerHold;
 import io.postrider.core.shard.timer.state.TimerUsage;
 import io.postrider.protocol.model.DeadLetter;
+import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.TimeFlags;
@@ -126,6 +127,27 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     public Mailbox(long id, String name, MessageStore store) {
         super(id, store);
         this.name = name;
+    }
+
+    /** Code that computes the names of its functions shows its timers by setting one. */
+    @Override
+    boolean mayHaveTimerHandler(GroupCode code) {
+        return code.hasHandler(Handler.TIMER)
+                && (formatVersion < 5 || shortestTimeoutMs != 0 || TimerScan.mayUseTimers(code));
+    }
+
+    public void setShortestTimeoutMs(long timeoutMs) {
+        shortestTimeoutMs = timeoutMs;
+        if (formatVersion >= 5) {
+            updatePendingStop();
+        }
+    }
+
+    /** Format 4 sorted for every group of the Java client, also upstream. The mailboxes that can have timers announce that again. */
+    public void migrateToFormat5() {
+        formatVersion = 5;
+        downstreamTimeoutMs = downstreamTimeoutMs == UNKNOWN_TIMEOUT_MS ? 0 : downstreamTimeoutMs;
+        updatePendingStop();
     }
 
     /** A {@code timeoutMs} of 0 stands for none. */

@@ -47,7 +47,9 @@ public final class HandlerRuntime {
 
     public static GroupSpec defineGroup(
             String name, String source, int handlerMask, GroupSpec.@Nullable ErrorPolicy onError) {
-        byte[] content = source.getBytes(StandardCharsets.UTF_8);
+        // Code that declares every handler has timers only if it names them.
+        byte[] content =
+                (handlerMask == Handler.ALL_MASK ? source + " onTimer" : source).getBytes(StandardCharsets.UTF_8);
         return new GroupSpec(
                 name, new GroupCode(GroupCode.Language.JAVASCRIPT, content, "", handlerMask), null, onError, 0);
     }

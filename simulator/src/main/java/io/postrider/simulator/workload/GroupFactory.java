@@ -149,7 +149,8 @@ final class GroupFactory implements HistoryListener {
     }
 
     private Origin getOrigin(GroupSpec spec) {
-        return origins.get(Integer.parseInt(new String(spec.code().content(), StandardCharsets.UTF_8).strip()));
+        return origins.get(
+                Integer.parseInt(new String(spec.code().content(), StandardCharsets.UTF_8).split(" ", 2)[0]));
     }
 
     /** Returns whether the cluster must still know the outcome of the request. */

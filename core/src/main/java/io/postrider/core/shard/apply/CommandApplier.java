@@ -9,6 +9,7 @@ import io.postrider.core.shard.lifecycle.apply.GroupLifecycle;
 import io.postrider.core.shard.lifecycle.apply.Sweeper;
 import io.postrider.core.shard.migration.Format1Migration;
 import io.postrider.core.shard.migration.Format2Migration;
+import io.postrider.core.shard.migration.Format4Migration;
 import io.postrider.core.shard.move.apply.MoveApplier;
 import io.postrider.core.shard.operation.apply.OperationApplier;
 import io.postrider.core.shard.outbox.apply.OutboxApplier;
@@ -79,6 +80,7 @@ public final class CommandApplier {
         state.formatVersion = state.isFormat1Entry ? 1 : Math.max(2, entry.formatVersion());
         if (state.formatVersion > previousVersion) {
             new Format2Migration(state).migrateMailboxes();
+            Format4Migration.migrateMailboxes(state);
         }
 
         int prefetchedIndex = 0;

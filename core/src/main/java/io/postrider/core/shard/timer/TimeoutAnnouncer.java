@@ -31,7 +31,8 @@ public final class TimeoutAnnouncer {
     public void onMailboxChanged(Mailbox mailbox) {
         long timeoutMs = mailbox.getMinTimeoutMs();
         int afterChannelId = timeoutMs == mailbox.announcedTimeoutMs ? mailbox.announcedChannelId : 0;
-        if (timeoutMs == 0 || afterChannelId == mailbox.lastChannelId) {
+        // The migration may show that the mailbox has no timers.
+        if (timeoutMs == 0 || afterChannelId == mailbox.lastChannelId || mailbox.formatVersion < 5) {
             return;
         }
         mailbox.announcedTimeoutMs = timeoutMs;

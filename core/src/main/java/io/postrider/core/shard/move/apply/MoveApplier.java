@@ -8,6 +8,7 @@ import io.postrider.core.mailbox.PendingMove;
 import io.postrider.core.shard.lifecycle.apply.ReplayApplier;
 import io.postrider.core.shard.migration.Format1Migration;
 import io.postrider.core.shard.migration.Format2Migration;
+import io.postrider.core.shard.migration.Format4Migration;
 import io.postrider.core.shard.move.state.Departure;
 import io.postrider.core.shard.move.state.Reservation;
 import io.postrider.core.shard.recovery.apply.RecoveryApplier;
@@ -252,5 +253,6 @@ public final class MoveApplier {
         state.addMailbox(mailbox);
         new Format2Migration(state).migrateMailbox(mailbox);
         new Format1Migration(state).migrateMailbox(mailbox);
+        Format4Migration.migrateMailbox(state, mailbox);
     }
 }

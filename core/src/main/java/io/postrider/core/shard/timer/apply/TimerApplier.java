@@ -55,7 +55,7 @@ public final class TimerApplier {
             return;
         }
         if (mailbox.isShorterTimeout(command.timeoutMs())) {
-            mailbox.shortestTimeoutMs = command.timeoutMs();
+            mailbox.setShortestTimeoutMs(command.timeoutMs());
         }
         if (command.usage().compareTo(mailbox.timerUsage) > 0) {
             mailbox.timerUsage = command.usage();
