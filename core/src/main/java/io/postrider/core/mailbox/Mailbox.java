@@ -226,8 +226,21 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
         return stage == null ? 0 : stage.getByteCount();
     }
 
+    /** Counts only messages. */
     public int getStagedCount() {
-        return stage == null ? 0 : stage.getEventCount();
+        return stage == null ? 0 : stage.getMessageCount();
+    }
+
+    /** Returns a positive position after the staged messages, or 0 without any. It excludes the steps of the clock, which can move them. */
+    public long getStageEnd() {
+        return stage == null || stage.getMessageCount() == 0
+                ? 0
+                : Math.max(1, stage.getMaxMessageTimeMs() - clockJumpMs);
+    }
+
+    /** Returns whether the messages before an earlier result of {@link #getStageEnd} have their offsets. */
+    public boolean hasReleasedStage(long stageEnd) {
+        return stage == null || stage.getMessageCount() == 0 || stage.getFirstTimeMs() - clockJumpMs > stageEnd;
     }
 
     public @Nullable Group findGroup(int groupId) {

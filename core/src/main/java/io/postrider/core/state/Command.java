@@ -211,6 +211,8 @@ public sealed interface Command {
      * @param minShardClockMs 0 if the sender's clock may be about to step forward
      * @param sequence {@code blockedMs} applies only if this is the channel's last sequence
      * @param blockedMs a client's blocked time since that message, or the total lag of a relay
+     * @param promiseMs the promise that has reported it
+     * @param blockEndMs when it ended on the sender's clock, or 0 if that is unknown
      */
     @Tag(191)
     record AlignClock(
@@ -220,7 +222,9 @@ public sealed interface Command {
             long minShardClockMs,
             long maxShardClockMs,
             long sequence,
-            long blockedMs)
+            long blockedMs,
+            @Field(7) long promiseMs,
+            @Field(8) long blockEndMs)
             implements Command {}
 
     /** Records that no input's clock leads the mailbox's, so a lead of the wall clock is no time for which that clock has stood still. */

@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.codec.Field;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,17 @@ public record ClientTime(
 
     public static final int STAMP_BYTES = Integer.BYTES;
 
-    /** The cluster has blocked the application for {@code blockedMs} between the message {@code sequence}, which starts a run, and the one before. */
-    public record Block(long mailboxId, int channelId, long sequence, long blockedMs) {
+    /**
+     * The cluster has blocked the application for {@code blockedMs} between the message {@code sequence}, which starts a run, and the one before.
+     *
+     * @param endMs when that ended at the latest, or 0 if that is unknown
+     */
+    public record Block(
+            long mailboxId,
+            int channelId,
+            long sequence,
+            long blockedMs,
+            @Field(4) long endMs) {
         public static final Comparator<Block> ORDER =
                 (first, second) -> first.compareToRun(second.mailboxId, second.channelId, second.sequence);
 

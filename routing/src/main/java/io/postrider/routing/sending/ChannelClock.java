@@ -20,6 +20,9 @@ final class ChannelClock {
     private long lastSendMs;
     private long blockedMs;
 
+    /** When the blocked time before the last message ended. */
+    private long previousBlockEndMs;
+
     /** The start of the channel's own wait. */
     private long waitStartMs = NOT_WAITING;
 
@@ -70,6 +73,9 @@ final class ChannelClock {
     long recordSend(Producer sender, long sendMs) {
         addProducerTime(0);
         long resultMs = Math.min(blockedMs, Math.max(0, sendMs - lastSendMs));
+        if (resultMs > 0) {
+            previousBlockEndMs = Math.min(sendMs, findConfirmedEndMs());
+        }
         if (producer != sender) {
             endProducerWait();
             producer = sender;
@@ -172,6 +178,20 @@ final class ChannelClock {
         }
         client.countBlockedTime(producer, nowMs);
         return blockedMs + Math.max(measureWaitMs(nowMs), producer.blockedMs - producerBaseMs + producer.pendingMs);
+    }
+
+    long getPreviousBlockEndMs() {
+        return previousBlockEndMs;
+    }
+
+    /** Returns when the result of {@link #measureBlockedMs}, which must precede this call, last grew. */
+    long findBlockEndMs(long nowMs) {
+        return measureWaitMs(nowMs) > 0 ? nowMs : findConfirmedEndMs();
+    }
+
+    private long findConfirmedEndMs() {
+        return Math.max(
+                Math.max(lastSendMs, confirmedUntilMs), producer == null ? Long.MIN_VALUE : producer.countedUntilMs);
     }
 
     private long getWaitStartMs() {

@@ -224,6 +224,11 @@ public final class ClientClock {
         return Math.max(lastIssuedMs, monotonicMs + epochOffsetMs);
     }
 
+    /** Unlike {@link #readTime}, it can return a time before the last stamp. */
+    long convertTime(long monotonicMs) {
+        return monotonicMs + epochOffsetMs;
+    }
+
     /** Records a promise up to {@code promiseMs}, and returns {@link ClientTime#lastBlockMs} for it. */
     long recordPromise(long promiseMs) {
         lastPromiseMs = Math.max(lastPromiseMs, promiseMs - epochOffsetMs);

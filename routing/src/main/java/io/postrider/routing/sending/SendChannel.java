@@ -99,7 +99,7 @@ public final class SendChannel extends MailboxTracker
     private @Nullable ArrayDeque<PendingBlock> blocks;
 
     /** {@code sequence} counts from 1 until the channel is open. */
-    private record PendingBlock(long sequence, long blockedMs) {}
+    private record PendingBlock(long sequence, long blockedMs, long endMs) {}
 
     /** The hand-overs that the mailbox has not saved yet, oldest first. */
     private @Nullable List<HandOverCall> handOvers;
@@ -301,14 +301,14 @@ public final class SendChannel extends MailboxTracker
 
     /** Buffers a message of the client that {@link #registerClient} has named, before {@link #startSending}. */
     public void addStampedMessage(long stampMs, long blockedMs, byte[] body) {
-        recordBlock(blockedMs);
+        recordBlock(blockedMs, 0);
         buffer.addStampedMessage((int) stampMs, body, 0, body.length);
     }
 
-    private void recordBlock(long blockedMs) {
+    private void recordBlock(long blockedMs, long endMs) {
         if (blockedMs > 0) {
             blocks = blocks == null ? new ArrayDeque<>(1) : blocks;
-            blocks.add(new PendingBlock(getLastSentSequence() + 1, blockedMs));
+            blocks.add(new PendingBlock(getLastSentSequence() + 1, blockedMs, endMs));
         }
     }
 
@@ -318,7 +318,8 @@ public final class SendChannel extends MailboxTracker
 
     private long stampMessage(Producer producer) {
         long sendMs = Math.floorDiv(context.batchClock.getSendTimeNs(), 1_000_000);
-        recordBlock(clock.recordSend(producer, sendMs));
+        long blockedMs = clock.recordSend(producer, sendMs);
+        recordBlock(blockedMs, context.clock.convertTime(clock.getPreviousBlockEndMs()));
         Consumer<Producer> sendListener = context.clock.sendListener;
         if (sendListener != null) {
             producer.unprobedChannel = this;
@@ -354,11 +355,15 @@ public final class SendChannel extends MailboxTracker
             updateDelay();
         }
         if (buffer.isEmpty() && handOvers == null) {
-            return new ChannelPromise(presentMs, clock.measureBlockedMs(context.loop.getMonotonicMs()), true, true);
+            BlockedTime pending = measureBlock();
+            return pending == null
+                    ? new ChannelPromise(presentMs, 0, true, true)
+                    : new ChannelPromise(presentMs, pending.blockedMs(), pending.endMs(), true, true);
         }
         PendingBlock block = blocks == null ? null : blocks.getFirst();
-        long blockedMs = block != null && block.sequence() == acknowledgedSequence + 1 ? block.blockedMs() : 0;
-        return new ChannelPromise(limitPromise(presentMs), blockedMs, false, true);
+        return block != null && block.sequence() == acknowledgedSequence + 1
+                ? new ChannelPromise(limitPromise(presentMs), block.blockedMs(), block.endMs(), false, true)
+                : new ChannelPromise(limitPromise(presentMs), 0, false, true);
     }
 
     boolean isOpened() {
@@ -489,7 +494,10 @@ public final class SendChannel extends MailboxTracker
     BlockedTime measureBlock() {
         long nowMs = context.loop.getMonotonicMs();
         long blockedMs = buffer.isEmpty() ? clock.measureBlockedMs(nowMs) : 0;
-        return blockedMs == 0 ? null : new BlockedTime(acknowledgedSequence, blockedMs, context.clock.readTime(nowMs));
+        return blockedMs == 0
+                ? null
+                : new BlockedTime(
+                        acknowledgedSequence, blockedMs, context.clock.convertTime(clock.findBlockEndMs(nowMs)));
     }
 
     /** Returns whether the blocked time exceeds {@code reported} by more than ordinary latency. */
@@ -583,7 +591,8 @@ public final class SendChannel extends MailboxTracker
             if (block.sequence() > firstSequence) {
                 return block.sequence() - firstSequence;
             } else if (block.sequence() == firstSequence) {
-                batch.blocks.add(new ClientTime.Block(getMailboxId(), channelId, firstSequence, block.blockedMs()));
+                batch.blocks.add(new ClientTime.Block(
+                        getMailboxId(), channelId, firstSequence, block.blockedMs(), block.endMs()));
             }
         }
         return Long.MAX_VALUE;
@@ -747,8 +756,8 @@ public final class SendChannel extends MailboxTracker
                 blocks = blocks == null
                         ? null
                         : blocks.stream()
-                                .map(block ->
-                                        new PendingBlock(block.sequence() + acknowledgedSequence, block.blockedMs()))
+                                .map(block -> new PendingBlock(
+                                        block.sequence() + acknowledgedSequence, block.blockedMs(), block.endMs()))
                                 .collect(Collectors.toCollection(ArrayDeque::new));
                 retryCount = 0;
                 stallReason = null;

@@ -65,7 +65,10 @@ public final class SendStream implements ClusterAccess.ChannelListener {
 
     private SentMessage sendMessage(SentMessage message) {
         messages.add(message);
-        message.waits = sender.waits.recordSend();
+        // The waits are those of the client's first thread.
+        boolean isFirstThread =
+                producer == sender.client.router().getSendContext().clock.getProducer();
+        message.waits = isFirstThread ? sender.waits.recordSend() : ClientWaits.Totals.NONE;
         channel.send(producer, message.body.clone(), 0, message.body.length);
         return message;
     }

@@ -335,10 +335,10 @@ public final class OperationEvaluator {
 
     /** Returns whether the messages that were staged at the first attempt have offsets. Until then, the resume token is their negated time. */
     private static boolean awaitStage(Item item, Mailbox mailbox) {
-        if (item.resumeToken == 0 && mailbox.stage != null) {
-            item.resumeToken = -mailbox.stage.getMaxTimeMs();
+        if (item.resumeToken == 0) {
+            item.resumeToken = -mailbox.getStageEnd();
         }
-        if (item.resumeToken < 0 && (mailbox.stage == null || mailbox.stage.getFirstTimeMs() > -item.resumeToken)) {
+        if (item.resumeToken < 0 && mailbox.hasReleasedStage(-item.resumeToken)) {
             item.resumeToken = 0;
         }
         return item.resumeToken >= 0;

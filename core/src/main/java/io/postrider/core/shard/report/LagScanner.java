@@ -165,7 +165,9 @@ final class LagScanner {
 
         private void checkStage(Mailbox mailbox) {
             Stage stage = mailbox.stage;
-            long ageMs = stage == null ? 0 : clockMs + mailbox.clockOffsetMs - stage.getFirstTimeMs();
+            long ageMs = stage == null || stage.getMessageCount() == 0
+                    ? 0
+                    : clockMs + mailbox.clockOffsetMs - stage.getFirstTimeMs();
             if (checksTimers && ageMs > MAX_TIMER_DELAY_MS) {
                 overdueStageCount++;
                 overdueStages.addItem(new StageLag(mailbox, ageMs));

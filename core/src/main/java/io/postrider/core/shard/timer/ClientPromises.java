@@ -428,6 +428,7 @@ final class ClientPromises {
         progress.sequence = promise.blockedMs() == 0 && promise.isPresent() ? channel.getLastSequence() : sequence;
         progress.promiseMs = promise.promiseMs();
         progress.blockedMs = promise.blockedMs();
+        progress.blockEndMs = promise.blockEndMs();
         progress.isPresent = promise.isPresent();
         progress.isCovered |= promise.isPresent() && !client.isGateway();
         Reading reading = getStream(client.key(), leadership.clock.getNowMs()).reading;

@@ -132,7 +132,9 @@ final class InputQueries {
                 reading.minShardClockMs(),
                 reading.maxShardClockMs(),
                 sequence,
-                progress.blockedMs);
+                progress.blockedMs,
+                progress.promiseMs,
+                progress.blockEndMs);
         leadership.propose(command, 0, _ -> {
             progress.awaitsAlignment = false;
             notifyListener(mailbox);

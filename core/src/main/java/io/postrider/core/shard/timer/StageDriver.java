@@ -61,7 +61,7 @@ public final class StageDriver {
 
     /** Returns whether {@code operation} takes a position in the mailbox's order, and should wait until nothing is staged. */
     public boolean blocksOperation(Mailbox mailbox, Operation operation, RequestId requestId) {
-        Merge merge = mailbox.stage == null ? null : merges.get(mailbox.id);
+        Merge merge = mailbox.getStagedCount() == 0 ? null : merges.get(mailbox.id);
         boolean isOrdered = switch (operation) {
             case Operation.AttachGroups _ -> true;
             case Operation.OpenSubscription open -> mailbox.findSubscription(open.name()) == null;

@@ -2,6 +2,7 @@ package io.postrider.core.shard.inbox.apply;
 
 import io.postrider.core.handler.Effect;
 import io.postrider.core.handler.SendStamp;
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.Outbox;
@@ -15,6 +16,7 @@ import io.postrider.core.shard.subscription.apply.SubscriptionApplier;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.apply.RunStamper;
 import io.postrider.core.shard.timer.apply.StageApplier;
+import io.postrider.core.shard.timer.state.BlockReport;
 import io.postrider.core.shard.timer.state.SenderClock;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardListener;
@@ -24,6 +26,7 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DataResponse.Reason;
 import io.postrider.protocol.rpc.DataResponse.RunRefusal;
@@ -251,7 +254,10 @@ public final class AppendApplier {
                 }
                 if (mayFollowBlock && senderClock != null && !senderClock.hasSuppliedTimes()) {
                     mayFollowBlock = false;
-                    applyBlock(mailbox, senderClock.findBlockedMs(array, runPosition), array, stampPosition);
+                    ClientTime.Block block = senderClock.findBlock(array, runPosition);
+                    if (block != null) {
+                        applyBlock(mailbox, block.blockedMs(), block.endMs(), array, stampPosition);
+                    }
                 }
                 acceptMessage(
                         mailbox,
@@ -283,9 +289,19 @@ public final class AppendApplier {
     }
 
     /** Postpones the timers of the selected channel's sender ahead of the message with the stamp at {@code position}. */
-    private void applyBlock(Mailbox mailbox, long blockedMs, byte[] array, int position) {
+    private void applyBlock(Mailbox mailbox, long blockedMs, long endStampMs, byte[] array, int position) {
         stamper.readStamp(mailbox, array, position);
-        ClockAligner.applyBlock(state, mailbox, mailbox.getSelectedChannel(), blockedMs, stamper.times.eventTimeMs);
+        Channel channel = mailbox.getSelectedChannel();
+        if (channel.measureNewBlockMs(blockedMs) > 0) {
+            long timeMs = stamper.times.eventTimeMs;
+            stamper.storeTimes(mailbox);
+            ClockAligner.applyBlock(
+                    state,
+                    mailbox,
+                    channel,
+                    BlockReport.of(blockedMs, endStampMs, channel.getOffsetMs(), timeMs, timeMs));
+            stamper.loadTimes(mailbox);
+        }
     }
 
     /** Gives the selected channel's next message its offset, or stages it. */
@@ -304,7 +320,7 @@ public final class AppendApplier {
             if (mailbox.isSelectedChannelLink() && stamper.stampMs != 0) {
                 mailbox.getSelectedChannel().mark = TimeFlags.getMark(times.flags);
                 if (!isPredicted) {
-                    applyBlock(mailbox, SendStamp.readLagMs(stamp, stampPosition), stamp, stampPosition);
+                    applyBlock(mailbox, SendStamp.readLagMs(stamp, stampPosition), 0, stamp, stampPosition);
                 }
             }
             if (mailbox.isMerging() && StageApplier.mustStage(mailbox, times.eventTimeMs, stamper.lastEventTimeMs)) {

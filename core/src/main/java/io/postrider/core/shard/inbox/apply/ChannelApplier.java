@@ -8,6 +8,7 @@ import io.postrider.core.shard.inbox.state.SequenceClaims;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.apply.RunStamper;
 import io.postrider.core.shard.timer.apply.TimerApplier;
+import io.postrider.core.shard.timer.state.BlockReport;
 import io.postrider.core.shard.timer.state.HandOver;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.Ownership;
@@ -147,7 +148,8 @@ public final class ChannelApplier {
         if (promise.kind() == Operation.PromiseTime.Kind.BLOCKED && channel.getLastStampMs() > 0) {
             // A repeat finds the last time at untilMs, and postpones nothing.
             long totalBlockedMs = untilMs - channel.getLastStampMs() - channel.measureNewBlockMs(0);
-            ClockAligner.applyBlock(state, mailbox, channel, totalBlockedMs, untilMs + channel.getOffsetMs());
+            long endMs = untilMs + channel.getOffsetMs();
+            ClockAligner.applyBlock(state, mailbox, channel, new BlockReport(totalBlockedMs, endMs, true, endMs));
         }
         mailbox.recordSelectedStamp(untilMs);
         RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
@@ -197,8 +199,12 @@ public final class ChannelApplier {
                     state,
                     mailbox,
                     channel,
-                    Math.min(block.blockedMs(), gapMs),
-                    presentMs + mailbox.getLongestKnownTimeoutMs());
+                    BlockReport.of(
+                            Math.min(block.blockedMs(), gapMs),
+                            block.endMs(),
+                            channel.getOffsetMs(),
+                            presentMs,
+                            presentMs + mailbox.getLongestKnownTimeoutMs()));
         }
     }
 

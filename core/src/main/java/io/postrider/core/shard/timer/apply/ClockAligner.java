@@ -4,6 +4,7 @@ import io.postrider.core.handler.SendStamp;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.timer.state.BlockReport;
 import io.postrider.core.shard.timer.state.SenderClock;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
@@ -139,29 +140,40 @@ public final class ClockAligner {
                 state, mailbox, channel, command.senderNowMs(), command.minShardClockMs(), command.maxShardClockMs());
         if (command.sequence() == channel.getLastSequence()) {
             long untilMs = state.clockMs + mailbox.clockOffsetMs + mailbox.getLongestKnownTimeoutMs();
-            applyBlock(state, mailbox, channel, command.blockedMs(), untilMs);
+            applyBlock(
+                    state,
+                    mailbox,
+                    channel,
+                    BlockReport.of(
+                            command.blockedMs(),
+                            command.blockEndMs(),
+                            channel.getOffsetMs(),
+                            command.promiseMs() + channel.getOffsetMs(),
+                            untilMs));
         }
         state.finishUpdate(mailbox);
     }
 
-    /**
-     * Postpones the timers of a channel's sender by the part of {@code blockedMs} that is new.
-     *
-     * @param blockedMs for a client the blocked time since its last message, and for an outbox the total lag of its mailbox
-     * @param untilMs the sender's next message is not expected later
-     */
-    public static void applyBlock(ShardState state, Mailbox mailbox, Channel channel, long blockedMs, long untilMs) {
+    /** Postpones the timers of a channel's sender by the part of the blocked time that is new, except those that were due before it. */
+    public static void applyBlock(ShardState state, Mailbox mailbox, Channel channel, BlockReport block) {
+        long blockedMs = block.blockedMs();
         long newMs = channel.measureNewBlockMs(blockedMs);
         if (newMs <= 0) {
             return;
         }
         channel.recordBlock(blockedMs);
         mailbox.recordChannelChange(channel.id);
+        long startMs = state.getFormatVersion() < 5
+                ? 0
+                : Math.min(block.endMs() - newMs, state.clockMs + mailbox.clockOffsetMs);
         // A repeated close finds its channel closed, and another one may be the only input.
         if (mailbox.isMerging() || (!channel.isInput() && mailbox.hasOneInput())) {
-            postponeSenderTimers(
-                    state, mailbox, channel, newMs, Math.max(newMs, channel.isLink() ? 0 : blockedMs), untilMs);
+            StageApplier.addPostponement(state, mailbox, channel, startMs, newMs);
+            markBlock(mailbox, Math.max(newMs, channel.isLink() ? 0 : blockedMs), block.nextMessageMs());
         } else {
+            // Without another sender, an unknown start changes the time of an expiration, but not whether it takes
+            // place.
+            StageApplier.runTimersBefore(state, mailbox, block.hasExactEnd() ? startMs : 0);
             mailbox.inbox.addPostponement(state.timeMs, 0, newMs);
             // In a cycle without other inputs, the lag must not circulate forever.
             mailbox.lagMs += (int) (channel.isLink() ? newMs - 1 - newMs / 64 : newMs);
@@ -169,9 +181,7 @@ public final class ClockAligner {
     }
 
     /** The sender might have reset the other timers too, or those downstream, so their expirations get a mark. */
-    private static void postponeSenderTimers(
-            ShardState state, Mailbox mailbox, Channel channel, long delayMs, long totalDelayMs, long untilMs) {
-        StageApplier.addPostponement(state, mailbox, channel, delayMs);
+    private static void markBlock(Mailbox mailbox, long totalDelayMs, long untilMs) {
         if (totalDelayMs > mailbox.getToleranceMs()) {
             mailbox.blockedUntilMs = Math.max(mailbox.blockedUntilMs, untilMs);
         }
@@ -198,7 +208,8 @@ public final class ClockAligner {
         } else if (-errorMs > mailbox.getToleranceMs() / 2) {
             // The sender's clock has stood still.
             long untilMs = state.clockMs + mailbox.clockOffsetMs + mailbox.getLongestKnownTimeoutMs();
-            postponeSenderTimers(state, mailbox, channel, -errorMs, -errorMs, untilMs);
+            StageApplier.addPostponement(state, mailbox, channel, 0, -errorMs);
+            markBlock(mailbox, -errorMs, untilMs);
         }
         mailbox.setChannelOffset(channel, channel.getOffsetMs() - errorMs);
         // A relay's clock may have stood still too, which only another input would show.

@@ -80,6 +80,10 @@ public final class RunStamper {
         presentMs = shardClockMs + mailbox.clockOffsetMs;
         wallClockMs = acceptedAtMs;
         times.setUnstamped(acceptedAtMs);
+        loadTimes(mailbox);
+    }
+
+    public void loadTimes(Mailbox mailbox) {
         if (mode != Mode.UNTIMED) {
             lastEventTimeMs = mailbox.lastEventTimeMs;
             lastNowMs = mailbox.lastNowMs;
@@ -113,7 +117,7 @@ public final class RunStamper {
             return ClockAligner.mustSetWallOffset(wallErrorMs, true);
         }
         return offsetMs == Channel.UNBOUND
-                || clock.findBlockedMs(array, position) != 0
+                || clock.findBlock(array, position) != null
                 || ClockAligner.measureErrorMs(
                                 mailbox, clock.nowMs() + offsetMs, clock.getExactMinShardClockMs(), shardClockMs)
                         != 0
@@ -288,6 +292,16 @@ public final class RunStamper {
         times.lagMs = mailbox.feedsTimers() || mailbox.hasHadSuppliedTimes ? mailbox.lagMs : 0;
         lastNowMs = times.nowMs;
         lastEventTimeMs = Math.max(lastEventTimeMs, times.eventTimeMs);
+    }
+
+    /** Adds a tick between the events of a stamper from {@link #createForMailbox}. */
+    void addTick(Mailbox mailbox, long timeMs) {
+        times.acceptedAtMs = wallClockMs;
+        times.sentAtMs = SuppliedTimes.NONE;
+        times.eventTimeMs = timeMs;
+        times.flags = 0;
+        finishTimes(mailbox);
+        mailbox.inbox.addTick(times, timeMs, Uncertainty.NONE);
     }
 
     /** Gives the mailbox the times of the events so far. */

@@ -20,13 +20,20 @@ import java.util.Arrays;
  * offset only when the leader raises that limit, in the order of the event times.
  */
 public final class StageApplier {
+    /** Exceeds the part of a wait that a client does not report. */
+    private static final int MIN_SOLE_INPUT_GAP_MS = 400;
+
     private StageApplier() {}
 
     /** Returns whether a message of the selected channel with {@code eventTimeMs} must wait. */
     public static boolean mustStage(Mailbox mailbox, long eventTimeMs, long lastEventTimeMs) {
-        long limitMs = Math.max(mailbox.releaseLimitMs, Math.max(lastEventTimeMs, RunStamper.MIN_TIME_MS));
-        return (eventTimeMs > ProvisionalOffsets.restrictLimit(mailbox, limitMs) && !mailbox.deleting)
+        return exceedsLimit(mailbox, eventTimeMs, lastEventTimeMs)
                 || hasStagedEvent(mailbox, mailbox.getSelectedChannel());
+    }
+
+    private static boolean exceedsLimit(Mailbox mailbox, long eventTimeMs, long lastEventTimeMs) {
+        long limitMs = Math.max(mailbox.releaseLimitMs, Math.max(lastEventTimeMs, RunStamper.MIN_TIME_MS));
+        return eventTimeMs > ProvisionalOffsets.restrictLimit(mailbox, limitMs) && !mailbox.deleting;
     }
 
     public static boolean hasStagedEvent(Mailbox mailbox, Channel channel) {
@@ -63,16 +70,32 @@ public final class StageApplier {
         state.listener.onMessageStaged(mailbox, message);
     }
 
-    /** Postpones the timers that the channel's messages have set, after the last of those. */
-    static void addPostponement(ShardState state, Mailbox mailbox, Channel channel, long delayMs) {
+    /** Postpones the timers that the channel's messages have set, after the last of those and after the events before {@code startMs}. */
+    static void addPostponement(ShardState state, Mailbox mailbox, Channel channel, long startMs, long delayMs) {
         long lastStagedMs = findLastStagedMs(mailbox, channel);
-        if (lastStagedMs == 0) {
+        if (lastStagedMs == 0 && !(mailbox.isMerging() && exceedsLimit(mailbox, startMs, mailbox.lastEventTimeMs))) {
+            runTimersBefore(state, mailbox, startMs);
             mailbox.inbox.addPostponement(state.timeMs, SenderHash.hashName(channel.sender.encodedName()), delayMs);
         } else {
             String sender = channel.sender.identity().name();
-            mailbox.stageEvent(
-                    new StagedEvent(lastStagedMs, sender, state.timeMs, 0, 0, Slice.EMPTY.array(), delayMs, 0));
+            mailbox.stageEvent(new StagedEvent(
+                    Math.max(lastStagedMs, startMs), sender, state.timeMs, 0, 0, Slice.EMPTY.array(), delayMs, 0));
         }
+    }
+
+    /** Precedes a postponement that starts at {@code startMs}. */
+    static void runTimersBefore(ShardState state, Mailbox mailbox, long startMs) {
+        if (needsTick(mailbox, startMs, mailbox.lastEventTimeMs)) {
+            RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
+            stamper.addTick(mailbox, startMs);
+            stamper.storeTimes(mailbox);
+        }
+    }
+
+    /** In overload most runs follow a block, and a tick would end each task. With one input, the tick only affects the time of an expiration. */
+    private static boolean needsTick(Mailbox mailbox, long timeMs, long lastEventTimeMs) {
+        int minGapMs = Math.max(mailbox.getToleranceMs(), mailbox.isMerging() ? 0 : MIN_SOLE_INPUT_GAP_MS);
+        return timeMs - lastEventTimeMs > minGapMs && mailbox.affectsTimers() && !mailbox.deleting;
     }
 
     public static void raiseLimit(ShardState state, Command.RaiseLimit command) {
@@ -95,8 +118,12 @@ public final class StageApplier {
 
     /** Precedes a change that must follow all acknowledged messages. */
     public static void releaseAllEvents(ShardState state, Mailbox mailbox) {
-        if (mailbox.stage != null) {
-            releaseEvents(state, mailbox, mailbox.stage.getMaxTimeMs(), TimeFlags.createMark(Uncertainty.OUTAGE));
+        Stage stage = mailbox.stage;
+        if (stage != null) {
+            long limitMs = Math.max(mailbox.releaseLimitMs, stage.getMaxMessageTimeMs());
+            releaseEvents(state, mailbox, stage.getMaxTimeMs(), TimeFlags.createMark(Uncertainty.OUTAGE));
+            // A postponement lets no time pass.
+            mailbox.releaseLimitMs = state.getFormatVersion() >= 5 ? limitMs : mailbox.releaseLimitMs;
         }
     }
 
@@ -130,6 +157,11 @@ public final class StageApplier {
                 mailbox.inbox.addMessage(times, event.sequence(), sender, event.body(), 0, event.body().length);
                 mailbox.messageEndOffset = mailbox.inbox.getNextOffset();
             } else {
+                if (state.getFormatVersion() >= 5
+                        && mark == TimeFlags.NO_MARK
+                        && needsTick(mailbox, event.timeMs(), stamper.lastEventTimeMs)) {
+                    stamper.addTick(mailbox, event.timeMs());
+                }
                 mailbox.inbox.addPostponement(
                         event.acceptedAtMs(), SenderHash.hashName(sender), event.postponementMs());
             }

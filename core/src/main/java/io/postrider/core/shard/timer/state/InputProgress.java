@@ -16,6 +16,9 @@ public final class InputProgress {
     /** For a client, its blocked time since that sequence. For an outbox, the total lag of its mailbox. */
     public long blockedMs;
 
+    /** When that ended for a client, or 0 if that is unknown. */
+    public long blockEndMs;
+
     /** Whether the client has confirmed that the promises of its stream to this shard cover the channel. */
     public boolean isCovered;
 

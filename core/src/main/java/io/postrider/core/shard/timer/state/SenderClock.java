@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.MessageRun;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clock of a client when it created a batch with stamps.
@@ -25,10 +26,10 @@ public record SenderClock(
     /** The offset of the wall clocks changes only beyond this error. */
     public static final int MAX_WALL_ERROR_MS = 1000;
 
-    /** Returns the blocked time that precedes the run at {@code position}. */
-    public long findBlockedMs(byte[] array, int position) {
+    /** Returns the block that precedes the run at {@code position}, or null. */
+    public ClientTime.@Nullable Block findBlock(byte[] array, int position) {
         if (blocks.isEmpty()) {
-            return 0;
+            return null;
         }
         long mailboxId = LittleEndian.getLong(array, position + MessageRun.MAILBOX_ID);
         int channelId = LittleEndian.getInt(array, position + MessageRun.CHANNEL_ID);
@@ -37,12 +38,12 @@ public record SenderClock(
             int middle = (low + high) >>> 1;
             int order = blocks.get(middle).compareToRun(mailboxId, channelId, sequence);
             if (order == 0) {
-                return blocks.get(middle).blockedMs();
+                return blocks.get(middle);
             }
             low = order < 0 ? middle + 1 : low;
             high = order < 0 ? high : middle - 1;
         }
-        return 0;
+        return null;
     }
 
     public boolean isForEarlierLeader() {

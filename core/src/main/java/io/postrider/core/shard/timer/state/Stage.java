@@ -16,6 +16,8 @@ public final class Stage {
     private long addedCount;
     private long byteCount;
     private long maxTimeMs;
+    private long maxMessageTimeMs;
+    private int messageCount;
 
     private record Item(StagedEvent event, long timeMs, long index) implements Comparable<Item> {
         @Override
@@ -31,12 +33,17 @@ public final class Stage {
         lastItemsBySender.put(event.sender(), item);
         byteCount += event.getByteCount();
         maxTimeMs = Math.max(maxTimeMs, event.timeMs());
+        if (event.isMessage()) {
+            maxMessageTimeMs = Math.max(maxMessageTimeMs, event.timeMs());
+            messageCount++;
+        }
     }
 
     public StagedEvent removeFirst() {
         Item item = items.remove();
         lastItemsBySender.remove(item.event.sender(), item);
         byteCount -= item.event.getByteCount();
+        messageCount -= item.event.isMessage() ? 1 : 0;
         return item.event;
     }
 
@@ -64,6 +71,14 @@ public final class Stage {
 
     public long getMaxTimeMs() {
         return maxTimeMs;
+    }
+
+    public long getMaxMessageTimeMs() {
+        return maxMessageTimeMs;
+    }
+
+    public int getMessageCount() {
+        return messageCount;
     }
 
     public int getEventCount() {

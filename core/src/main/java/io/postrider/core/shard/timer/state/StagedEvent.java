@@ -6,7 +6,7 @@ import io.postrider.protocol.model.TimeFlags;
 /**
  * A saved message that has no offset yet, or with {@code postponementMs} the postponement of its sender's timers.
  *
- * @param timeMs its event time
+ * @param timeMs its event time, or the start of the block
  * @param flags its {@code TimeFlags}
  * @param sentAtMs the time that its sender has supplied, the send time of a late message, or 0
  */
