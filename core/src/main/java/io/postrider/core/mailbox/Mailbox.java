@@ -11,6 +11,7 @@ import io.postrider.core.shard.outbox.state.Route;
 import io.postrider.core.shard.subscription.state.ReaderOffsets;
 import io.postrider.core.shard.subscription.state.Subscription;
 import io.postrider.core.shard.timer.state.HandOver;
+import io.postrider.core.shard.timer.state.Marks;
 import io.postrider.core.shard.timer.state.Stage;
 import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.core.shard.timer.state.TimerHold;
@@ -42,6 +43,7 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     public static final int MAX_TOLERANCE_MS = 1000;
     private static final int TOLERANCE_DIVISOR = 20;
     private static final int TEMPORARY_SUBSCRIPTION_MINUTES = 2;
+    private static final long PASSED_MARK_LIFETIME_MS = TimeUnit.HOURS.toMillis(1);
 
     private static final int RECOVERY_CHANNEL_ID_GAP = 1 << 22;
 
@@ -86,8 +88,11 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     /** The mark of the events up to that limit. */
     public int releaseMark;
 
-    /** A blocked sender might have reset the timers that are due before this time. */
+    /** Only entries of format 4 set it. A blocked sender might have reset the timers that are due before this time. */
     public long blockedUntilMs;
+
+    /** The intervals in which a relay's events had marks, for the mailboxes downstream that lag. No event depends on them. */
+    public Marks passedMarks = Marks.NONE;
 
     /** The shortest delay with which a handler has set a timer, or 0 if none has. */
     public long shortestTimeoutMs;
@@ -546,6 +551,7 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
             }
         }
         requests.sweep(maxIdleMinutes);
+        passedMarks = passedMarks.removeEnded(lastEventTimeMs - PASSED_MARK_LIFETIME_MS);
         removeHandOvers(handOver -> lastEventTimeMs - handOver.savedAtMs() > TimeUnit.MINUTES.toMillis(maxIdleMinutes));
         removeEffectDetaches(detach -> detach.isFinished(this));
         if (diagnostics != null) {

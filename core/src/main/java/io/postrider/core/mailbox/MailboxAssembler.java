@@ -8,6 +8,7 @@ import io.postrider.core.shard.outbox.state.OutboxEntry;
 import io.postrider.core.shard.outbox.state.Route;
 import io.postrider.core.shard.replay.state.Replay;
 import io.postrider.core.shard.subscription.state.ReaderOffsets;
+import io.postrider.core.shard.timer.state.Marks;
 import io.postrider.protocol.model.GroupCode;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -136,6 +137,8 @@ public final class MailboxAssembler {
         mailbox.hasHadSuppliedTimes = times.hasHadSuppliedTimes();
         mailbox.provisionalSinceMs = times.provisionalSinceMs();
         mailbox.setHandOvers(times.handOvers());
+        mailbox.pendingMarks = Marks.of(times.pendingMarks());
+        mailbox.passedMarks = Marks.of(times.passedMarks());
     }
 
     private Group restoreGroup(Mailbox mailbox, MailboxPart.GroupImage image) {

@@ -2,6 +2,7 @@ package io.postrider.core.mailbox;
 
 import io.postrider.core.shard.history.state.RetainedHistory;
 import io.postrider.core.shard.inbox.state.MessageStore;
+import io.postrider.core.shard.timer.state.Marks;
 import io.postrider.core.shard.timer.state.Stage;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ public abstract class MailboxClock extends MailboxExecution {
 
     /** Null unless events wait for the promises of other inputs. */
     public @Nullable Stage stage;
+
+    /** The intervals that its events have yet to pass. Only commands that are never predicted add to them. */
+    public Marks pendingMarks = Marks.NONE;
 
     /** Null without retention. */
     public @Nullable RetainedHistory history;

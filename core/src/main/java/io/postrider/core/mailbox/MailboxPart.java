@@ -24,6 +24,7 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.DeadLetter;
 import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.LogLine;
+import io.postrider.protocol.model.MarkInterval;
 import io.postrider.protocol.model.RequestId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -137,8 +138,10 @@ public sealed interface MailboxPart {
             long blockedUntilMs,
             boolean hasHadSuppliedTimes,
             long provisionalSinceMs,
-            List<HandOver> handOvers) {
-        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false, 0, List.of());
+            List<HandOver> handOvers,
+            @Field(11) List<MarkInterval> pendingMarks,
+            @Field(12) List<MarkInterval> passedMarks) {
+        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false, 0, List.of(), List.of(), List.of());
     }
 
     @Tag(190)

@@ -293,7 +293,9 @@ public final class MailboxWriter {
                 mailbox.blockedUntilMs,
                 mailbox.hasHadSuppliedTimes,
                 mailbox.provisionalSinceMs,
-                mailbox.getHandOvers());
+                mailbox.getHandOvers(),
+                mailbox.pendingMarks.intervals(),
+                mailbox.passedMarks.intervals());
         return times.equals(MailboxPart.Times.NONE) ? null : times;
     }
 

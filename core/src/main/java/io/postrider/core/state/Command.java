@@ -23,6 +23,7 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.LimitsRevision;
+import io.postrider.protocol.model.MarkInterval;
 import io.postrider.protocol.model.Uncertainty;
 import io.postrider.protocol.rpc.CodeMapper;
 import io.postrider.protocol.rpc.DataRequest;
@@ -188,6 +189,7 @@ public sealed interface Command {
      *
      * @param uncertainty from format 4 {@code NONE}, because {@code mark} replaces it
      * @param blockedMs the blocked time of the only input, by which {@code timeMs} is behind the true time
+     * @param marks what the relays upstream have reported, on the mailbox's clock
      */
     @Tag(40)
     record Tick(
@@ -195,15 +197,21 @@ public sealed interface Command {
             long timeMs,
             Uncertainty uncertainty,
             @Field(3) int mark,
-            @Field(4) long blockedMs) implements Command {
+            @Field(4) long blockedMs,
+            @Field(5) List<MarkInterval> marks)
+            implements Command {
         public Tick(long mailboxId, long timeMs, int mark, long blockedMs) {
-            this(mailboxId, timeMs, Uncertainty.NONE, mark, blockedMs);
+            this(mailboxId, timeMs, Uncertainty.NONE, mark, blockedMs, List.of());
         }
     }
 
-    /** Gives offsets to the staged events up to {@code limitMs}, and lets later messages up to it pass. They get {@code mark}. */
+    /** Gives offsets to the staged events up to {@code limitMs}, and lets later messages up to it pass. They get {@code mark}, and {@code marks} are as in {@link Tick}. */
     @Tag(190)
-    record RaiseLimit(long mailboxId, long limitMs, int mark) implements Command {}
+    record RaiseLimit(
+            long mailboxId,
+            long limitMs,
+            int mark,
+            @Field(3) List<MarkInterval> marks) implements Command {}
 
     /**
      * Records that the clock of a channel's sender showed {@code senderNowMs} between two times of the shard's clock.

@@ -36,6 +36,11 @@ public final class TimeFlags {
         return (flags & HOP_MASK) == 0 ? NO_MARK : getMark(flags) - 1;
     }
 
+    /** Returns a mark that the next mailbox applies, but does not pass on. */
+    public static int limitToNextMailbox(int mark) {
+        return (mark & HOP_MASK) == 0 ? NO_MARK : (mark & ~HOP_MASK) | 1;
+    }
+
     public static int addMark(int flags, int mark) {
         return (flags & ~MARK_MASK) | Math.max(getMark(flags), mark);
     }

@@ -1,6 +1,7 @@
 package io.postrider.protocol.rpc;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
 import io.postrider.protocol.history.HistoryGap;
@@ -12,6 +13,7 @@ import io.postrider.protocol.model.HandlerError;
 import io.postrider.protocol.model.LogLine;
 import io.postrider.protocol.model.MailboxDescription;
 import io.postrider.protocol.model.MailboxLocation;
+import io.postrider.protocol.model.MarkInterval;
 import io.postrider.protocol.model.RecordedEffects;
 import io.postrider.protocol.model.Uncertainty;
 import java.util.List;
@@ -168,7 +170,8 @@ public sealed interface OperationResult
             List<Long> tentativeLeadsMs,
             long upstreamMask,
             int mark,
-            int lagMs)
+            int lagMs,
+            @Field(8) List<MarkInterval> marks)
             implements OperationResult {}
 
     @Tag(12)

@@ -1,5 +1,8 @@
 package io.postrider.core.shard.timer;
 
+import io.postrider.core.mailbox.Mailbox;
+import io.postrider.core.shard.timer.state.Marks;
+import io.postrider.protocol.model.MarkInterval;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.rpc.OperationResult;
 import java.util.ArrayList;
@@ -22,6 +25,9 @@ final class Frontier {
 
     /** Why an input is not awaited, here or upstream. */
     int mark = TimeFlags.NO_MARK;
+
+    /** The intervals that the relays upstream have reported, and that the mailbox's events have not passed. */
+    Marks marks = Marks.NONE;
 
     /** Whether the wall clock contradicts the mailbox's, which may have stood still. Each input is then asked for a reading of its clock. */
     boolean hasWallError;
@@ -59,6 +65,13 @@ final class Frontier {
 
     void addMark(int added) {
         mark = Math.max(mark, added);
+    }
+
+    /** Returns the intervals that the log must have before events up to {@code limitMs} get {@link #mark}. */
+    List<MarkInterval> listNewMarks(Mailbox mailbox, long limitMs) {
+        return marks.listIntervals(interval -> interval.fromMs() < limitMs
+                && !(Marks.hasSameReason(interval.mark(), mark) && interval.untilMs() <= limitMs)
+                && !mailbox.pendingMarks.coversInterval(interval));
     }
 
     void addLaggingLink(LaggingLink link) {

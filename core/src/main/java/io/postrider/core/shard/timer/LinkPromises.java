@@ -7,6 +7,7 @@ import io.postrider.core.shard.timer.InputQueries.Reading;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MarkInterval;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.rpc.Failure;
@@ -54,6 +55,11 @@ final class LinkPromises {
             frontier.blockedMs = mailbox.isMerging() ? 0 : measureNewLagMs(channel, progress);
         }
         frontier.addMark(mark);
+        if (progress != null && !progress.marks.isEmpty()) {
+            long offsetMs = getOffsetMs(mailbox, channel) - mailbox.getLookaheadMs();
+            progress.marks = progress.marks.removeEnded(mailbox.lastEventTimeMs - offsetMs);
+            frontier.marks = frontier.marks.addIntervals(progress.marks.intervals(), offsetMs);
+        }
         frontier.awaitsAlignment |= progress != null && progress.awaitsAlignment;
         long timeMs = stampMs <= 0 ? 0 : stampMs + getOffsetMs(mailbox, channel);
         boolean needsReading = frontier.hasWallError
@@ -168,6 +174,14 @@ final class LinkPromises {
                 || answer.tentativeLeadsMs().size()
                         > previous.tentativeLeadsMs().size();
         progress.answer = answer;
+        progress.marks = progress.marks.addInterval(
+                TimeFlags.forwardMark(answer.mark()),
+                Math.max(progress.promiseMs, channel.getLastStampMs()),
+                promiseMs + mailbox.getLookaheadMs());
+        for (MarkInterval interval : answer.marks()) {
+            progress.marks = progress.marks.addInterval(
+                    TimeFlags.forwardMark(interval.mark()), interval.fromMs(), interval.untilMs());
+        }
         mailbox.isInCycle |= mailbox.feedsTimers()
                 && (answer.upstreamMask() & getMaskBit(mailbox)) != 0
                 && (Long.bitCount(answer.upstreamMask()) > 1

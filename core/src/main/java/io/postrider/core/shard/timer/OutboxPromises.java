@@ -99,7 +99,11 @@ public final class OutboxPromises {
                         frontier, promiseMs, relay.feedsTimers() ? Math.min(pendingMs, frontier.tentativeMs) : 0),
                 LinkPromises.computeUpstreamMask(relay, frontier),
                 mark,
-                relay.lagMs);
+                relay.lagMs,
+                relay.passedMarks
+                        .addIntervals(relay.pendingMarks.intervals(), 0)
+                        .addIntervals(frontier.marks.intervals(), 0)
+                        .intervals());
     }
 
     private boolean isRefused(Route route) {

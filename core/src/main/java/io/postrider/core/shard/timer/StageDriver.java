@@ -9,6 +9,7 @@ import io.postrider.core.shard.timer.state.Stage;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.MarkInterval;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
@@ -18,6 +19,7 @@ import io.postrider.protocol.rpc.MessageRun;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Cancellable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 
 /**
  * Keeps the release limit of each mailbox with several inputs at its frontier plus its tolerance. The limit is raised just ahead of
@@ -238,15 +240,16 @@ public final class StageDriver {
             return;
         }
         mailbox.proposedLimitMs = Math.max(mailbox.proposedLimitMs, limitMs);
-        Command command = new Command.RaiseLimit(mailbox.id, limitMs, frontier.mark);
+        List<MarkInterval> marks = frontier.listNewMarks(mailbox, limitMs);
+        Command command = new Command.RaiseLimit(mailbox.id, limitMs, frontier.mark, marks);
         if (mailbox.stage == null) {
             leadership.proposeLazily(command);
         } else {
             leadership.propose(command);
         }
-        if (frontier.mark != merge.proposedMark) {
+        if (frontier.mark != merge.proposedMark || !marks.isEmpty() || !mailbox.pendingMarks.isEmpty()) {
             merge.proposedMark = frontier.mark;
-            // Predicted records would have the earlier mark.
+            // Predicted records would have the earlier marks, and lack the tick at the end of an interval.
             mailbox.predictionBarrier = leadership.entries.getStartedEntryCount();
         }
     }

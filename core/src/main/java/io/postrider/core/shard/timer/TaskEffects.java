@@ -6,6 +6,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.inbox.state.Inbox;
+import io.postrider.core.shard.outbox.state.Route;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.timer.state.Expirations;
 import io.postrider.core.shard.timer.state.SenderHash;
@@ -246,6 +247,24 @@ public final class TaskEffects {
                 send.mailbox(),
                 send.body(),
                 0,
-                new SendStamp(timeMs, TimeFlags.addMark(flags, SiblingOrder.findMark(group, timeMs)), lagMs));
+                new SendStamp(
+                        timeMs,
+                        TimeFlags.addMark(
+                                flags, Math.max(SiblingOrder.findMark(group, timeMs), findPassedMark(send, timeMs))),
+                        lagMs));
+    }
+
+    /** A stamp is also a promise for the time since the previous one, and the destination may not have asked about that. */
+    private int findPassedMark(Effect.Send send, long timeMs) {
+        Mailbox mailbox = group.mailbox;
+        Route route = mailbox.passedMarks.isEmpty() || mailbox.outbox == null
+                ? null
+                : mailbox.outbox.findRoute(send.mailbox());
+        if (route == null) {
+            return TimeFlags.NO_MARK;
+        }
+        int mark = mailbox.passedMarks.findMark(route.markedUntilMs, timeMs);
+        route.markedUntilMs = timeMs;
+        return TimeFlags.limitToNextMailbox(mark);
     }
 }

@@ -316,6 +316,8 @@ public final class AppendApplier {
             boolean isPredicted) {
         EventTimes times = stamper.times;
         if (stamper.readStamp(mailbox, stamp, stampPosition)) {
+            boolean hasMark = TimeFlags.getMark(times.flags) != TimeFlags.NO_MARK;
+            long previousStampMs = hasMark ? mailbox.getSelectedChannel().getLastStampMs() : 0;
             mailbox.recordSelectedStamp(stamper.stampMs);
             if (mailbox.isSelectedChannelLink() && stamper.stampMs != 0) {
                 mailbox.getSelectedChannel().mark = TimeFlags.getMark(times.flags);
@@ -324,6 +326,13 @@ public final class AppendApplier {
                 }
             }
             if (mailbox.isMerging() && StageApplier.mustStage(mailbox, times.eventTimeMs, stamper.lastEventTimeMs)) {
+                if (hasMark && state.getFormatVersion() >= 5) {
+                    // The messages of other senders can run the timers that are due before this one.
+                    mailbox.pendingMarks = mailbox.pendingMarks.addInterval(
+                            TimeFlags.getMark(times.flags),
+                            previousStampMs + mailbox.getSelectedOffsetMs(),
+                            times.eventTimeMs);
+                }
                 StageApplier.stageMessage(state, mailbox, times, sequence, body, bodyPosition, length);
                 return;
             }

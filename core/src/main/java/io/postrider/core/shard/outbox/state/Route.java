@@ -32,6 +32,9 @@ public final class Route {
     /** The latest channel that the route had before a reset or a recovery. Its messages and those of earlier ones are accounted for. */
     private @Nullable ChannelKey knownChannel;
 
+    /** The event time up to which this leader's sends have passed on the marks of their mailbox. Not replicated. */
+    public long markedUntilMs;
+
     /** The leader's sender for this route. Not replicated. */
     public @Nullable Cancellable sender;
 

@@ -8,6 +8,8 @@ import io.postrider.core.shard.timer.state.BlockReport;
 import io.postrider.core.shard.timer.state.SenderClock;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
+import io.postrider.protocol.model.TimeFlags;
+import io.postrider.protocol.model.Uncertainty;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +141,9 @@ public final class ClockAligner {
         alignChannel(
                 state, mailbox, channel, command.senderNowMs(), command.minShardClockMs(), command.maxShardClockMs());
         if (command.sequence() == channel.getLastSequence()) {
-            long untilMs = state.clockMs + mailbox.clockOffsetMs + mailbox.getLongestKnownTimeoutMs();
+            long endMs = command.blockEndMs() == 0
+                    ? state.clockMs + mailbox.clockOffsetMs
+                    : command.blockEndMs() + channel.getOffsetMs();
             applyBlock(
                     state,
                     mailbox,
@@ -149,7 +153,7 @@ public final class ClockAligner {
                             command.blockEndMs(),
                             channel.getOffsetMs(),
                             command.promiseMs() + channel.getOffsetMs(),
-                            untilMs));
+                            endMs + mailbox.getLongestKnownTimeoutMs()));
         }
         state.finishUpdate(mailbox);
     }
@@ -169,7 +173,10 @@ public final class ClockAligner {
         // A repeated close finds its channel closed, and another one may be the only input.
         if (mailbox.isMerging() || (!channel.isInput() && mailbox.hasOneInput())) {
             StageApplier.addPostponement(state, mailbox, channel, startMs, newMs);
-            markBlock(mailbox, Math.max(newMs, channel.isLink() ? 0 : blockedMs), block.nextMessageMs());
+            long totalMs = Math.max(newMs, channel.isLink() ? 0 : blockedMs);
+            long fromMs =
+                    block.hasExactEnd() ? block.endMs() - totalMs : channel.getLastStampMs() + channel.getOffsetMs();
+            markBlock(state, mailbox, totalMs, fromMs, block.nextMessageMs());
         } else {
             // Without another sender, an unknown start changes the time of an expiration, but not whether it takes
             // place.
@@ -181,8 +188,14 @@ public final class ClockAligner {
     }
 
     /** The sender might have reset the other timers too, or those downstream, so their expirations get a mark. */
-    private static void markBlock(Mailbox mailbox, long totalDelayMs, long untilMs) {
-        if (totalDelayMs > mailbox.getToleranceMs()) {
+    private static void markBlock(ShardState state, Mailbox mailbox, long totalDelayMs, long fromMs, long untilMs) {
+        if (totalDelayMs <= mailbox.getToleranceMs()) {
+            return;
+        }
+        if (state.getFormatVersion() >= 5) {
+            mailbox.pendingMarks =
+                    mailbox.pendingMarks.addInterval(TimeFlags.createMark(Uncertainty.BLOCKED_CLIENT), fromMs, untilMs);
+        } else {
             mailbox.blockedUntilMs = Math.max(mailbox.blockedUntilMs, untilMs);
         }
     }
@@ -209,7 +222,7 @@ public final class ClockAligner {
             // The sender's clock has stood still.
             long untilMs = state.clockMs + mailbox.clockOffsetMs + mailbox.getLongestKnownTimeoutMs();
             StageApplier.addPostponement(state, mailbox, channel, 0, -errorMs);
-            markBlock(mailbox, -errorMs, untilMs);
+            markBlock(state, mailbox, -errorMs, channel.getLastStampMs() + channel.getOffsetMs(), untilMs);
         }
         mailbox.setChannelOffset(channel, channel.getOffsetMs() - errorMs);
         // A relay's clock may have stood still too, which only another input would show.

@@ -48,6 +48,11 @@ public final class RunStamper {
     private long presentMs;
     private long wallClockMs;
 
+    // The greatest mark of the events that the mailbox does not have yet, and the interval that the marked ones cover.
+    private int passedMark;
+    private long passedFromMs;
+    private long passedUntilMs;
+
     public enum Mode {
         UNTIMED,
         /** A late message keeps its time, so the silences among such messages still count. */
@@ -85,6 +90,7 @@ public final class RunStamper {
 
     public void loadTimes(Mailbox mailbox) {
         if (mode != Mode.UNTIMED) {
+            passedMark = TimeFlags.NO_MARK;
             lastEventTimeMs = mailbox.lastEventTimeMs;
             lastNowMs = mailbox.lastNowMs;
         }
@@ -288,6 +294,15 @@ public final class RunStamper {
     }
 
     void setNowMs(Mailbox mailbox, long nowMs) {
+        if (!mailbox.pendingMarks.isEmpty()) {
+            times.flags =
+                    TimeFlags.addMark(times.flags, mailbox.pendingMarks.findMark(lastEventTimeMs, times.eventTimeMs));
+        }
+        if (TimeFlags.getMark(times.flags) != TimeFlags.NO_MARK) {
+            passedFromMs = passedMark == TimeFlags.NO_MARK ? lastEventTimeMs : passedFromMs;
+            passedUntilMs = Math.max(lastEventTimeMs, times.eventTimeMs);
+            passedMark = Math.max(passedMark, TimeFlags.getMark(times.flags));
+        }
         times.nowMs = lastNowMs > wallClockMs + MAX_NOW_LEAD_MS ? nowMs : Math.max(nowMs, lastNowMs);
         times.lagMs = mailbox.feedsTimers() || mailbox.hasHadSuppliedTimes ? mailbox.lagMs : 0;
         lastNowMs = times.nowMs;
@@ -295,11 +310,11 @@ public final class RunStamper {
     }
 
     /** Adds a tick between the events of a stamper from {@link #createForMailbox}. */
-    void addTick(Mailbox mailbox, long timeMs) {
+    void addTick(Mailbox mailbox, long timeMs, int mark) {
         times.acceptedAtMs = wallClockMs;
         times.sentAtMs = SuppliedTimes.NONE;
         times.eventTimeMs = timeMs;
-        times.flags = 0;
+        times.flags = mark;
         finishTimes(mailbox);
         mailbox.inbox.addTick(times, timeMs, Uncertainty.NONE);
     }
@@ -307,6 +322,13 @@ public final class RunStamper {
     /** Gives the mailbox the times of the events so far. */
     public void storeTimes(Mailbox mailbox) {
         if (mode != Mode.UNTIMED) {
+            if (passedMark != TimeFlags.NO_MARK && mailbox.feedsTimers()) {
+                mailbox.passedMarks = mailbox.passedMarks.addInterval(passedMark, passedFromMs, passedUntilMs);
+            }
+            passedMark = TimeFlags.NO_MARK;
+            if (!mailbox.pendingMarks.isEmpty()) {
+                mailbox.pendingMarks = mailbox.pendingMarks.removeEnded(lastEventTimeMs);
+            }
             mailbox.lastEventTimeMs = lastEventTimeMs;
             mailbox.lastNowMs = lastNowMs;
         }

@@ -10,10 +10,12 @@ import io.postrider.core.shard.timer.state.StagedEvent;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.codec.Slice;
+import io.postrider.protocol.model.MarkInterval;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Sorts the messages of a mailbox with several inputs. A message beyond the release limit is saved and acknowledged, but gets its
@@ -86,9 +88,7 @@ public final class StageApplier {
     /** Precedes a postponement that starts at {@code startMs}. */
     static void runTimersBefore(ShardState state, Mailbox mailbox, long startMs) {
         if (needsTick(mailbox, startMs, mailbox.lastEventTimeMs)) {
-            RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
-            stamper.addTick(mailbox, startMs);
-            stamper.storeTimes(mailbox);
+            addTick(state, mailbox, startMs, TimeFlags.NO_MARK);
         }
     }
 
@@ -110,10 +110,38 @@ public final class StageApplier {
                 ClockAligner.updateWallOffset(state, mailbox, true);
             }
             long limitMs = ProvisionalOffsets.restrictLimit(mailbox, command.limitMs());
-            if (releaseEvents(state, mailbox, limitMs, TimeFlags.NO_MARK) || isConfirmed) {
+            boolean hasEndedMark =
+                    passMarks(state, mailbox, command.marks(), limitMs - mailbox.getToleranceMs(), command.mark());
+            if (releaseEvents(state, mailbox, limitMs, TimeFlags.NO_MARK) || isConfirmed || hasEndedMark) {
                 state.finishUpdate(mailbox);
             }
         }
+    }
+
+    /**
+     * Adds {@code marks}, and ends each interval up to {@code frontierMs} with an event. The next event would otherwise mark later timers too.
+     * Returns whether it has added an event.
+     */
+    static boolean passMarks(
+            ShardState state, Mailbox mailbox, List<MarkInterval> marks, long frontierMs, int frontierMark) {
+        if (marks.isEmpty() && mailbox.pendingMarks.isEmpty()) {
+            return false;
+        }
+        mailbox.pendingMarks = mailbox.pendingMarks.addIntervals(marks, 0).removeEnded(mailbox.lastEventTimeMs);
+        long nextOffset = mailbox.inbox.getNextOffset();
+        for (MarkInterval interval : mailbox.pendingMarks.listIntervals(pending -> pending.untilMs() < frontierMs)) {
+            releaseEvents(state, mailbox, interval.untilMs(), TimeFlags.NO_MARK);
+            if (mailbox.lastEventTimeMs < interval.untilMs() && !mailbox.deleting) {
+                addTick(state, mailbox, interval.untilMs(), frontierMark);
+            }
+        }
+        return mailbox.inbox.getNextOffset() != nextOffset;
+    }
+
+    private static void addTick(ShardState state, Mailbox mailbox, long timeMs, int mark) {
+        RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
+        stamper.addTick(mailbox, timeMs, mark);
+        stamper.storeTimes(mailbox);
     }
 
     /** Precedes a change that must follow all acknowledged messages. */
@@ -160,7 +188,7 @@ public final class StageApplier {
                 if (state.getFormatVersion() >= 5
                         && mark == TimeFlags.NO_MARK
                         && needsTick(mailbox, event.timeMs(), stamper.lastEventTimeMs)) {
-                    stamper.addTick(mailbox, event.timeMs());
+                    stamper.addTick(mailbox, event.timeMs(), mark);
                 }
                 mailbox.inbox.addPostponement(
                         event.acceptedAtMs(), SenderHash.hashName(sender), event.postponementMs());

@@ -36,6 +36,7 @@ public final class TimerApplier {
         }
         EventTimes times = EventTimes.createUnstamped(state.timeMs);
         if (state.getFormatVersion() >= 4) {
+            StageApplier.passMarks(state, mailbox, tick.marks(), tick.timeMs(), tick.mark());
             StageApplier.releaseEvents(state, mailbox, tick.timeMs(), tick.mark());
             ClockAligner.updateWallOffset(state, mailbox, false);
             RunStamper stamper = RunStamper.createForMailbox(state, mailbox);

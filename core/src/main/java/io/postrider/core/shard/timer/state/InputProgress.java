@@ -26,6 +26,9 @@ public final class InputProgress {
     public OperationResult.@Nullable Promised answer;
     public long minOffsetMs;
 
+    /** The intervals that its answers have marked. */
+    public Marks marks = Marks.NONE;
+
     /** Whether the outbox no longer uses the channel. */
     public boolean isAbandoned;
 
