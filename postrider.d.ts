@@ -177,7 +177,7 @@ declare function listGlobSubscriptions(
   options?: CallOptions,
 ): { glob: string; name: string; owner: string; sinkOrigin: string | null }[];
 
-/** Ends a sink, and discards the messages that it has yet to post. */
+/** Ends a sink, and discards the messages that it has yet to post. Throws NO_MATCH if it finds none, unless `allowEmpty`. */
 declare function deleteSink(selector: Selector, name: string, options?: CallOptions): void;
 
 /**

@@ -22,7 +22,7 @@ poll at every data shard, and the leader grants a lease when a matching mailbox 
 ## Limits
 
 - Each reader sends one request a second to every data shard, also to those without a match.
-- A reader learns of a new shard within 10 s. At first it relied on the client's own refresh, whose interval grows with the cluster; the random workload's final drain found that.
+- A reader learns of a new shard within 10 s, or [when a mailbox moves there](../bugs/n221-lease-on-new-shard.md). At first it relied on the client's own refresh, whose interval grows with the cluster; the random workload's final drain found that.
 - Each shard balances alone, and a mailbox that is never fully acknowledged stays with its holder.
 - A client that waits for a reply in this poll does not count as [blocked](blocked-senders.md).
 

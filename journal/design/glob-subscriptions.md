@@ -13,8 +13,8 @@ That holds for scripts, handlers and templates alike.
 | Question | Choice | Not built, and why |
 |---|---|---|
 | Where are the globs? | In the directory, which orders all creations | In templates, which would miss other creations. In the data shards, whose set changes. |
-| A concurrent creation | The change answers after the reservations that were proposed before it applied, and the caller then lists the names. | |
-| A present mailbox refuses | The caller opens the present mailboxes first, then changes the directory, then opens those that appeared meanwhile. | The directory first. A failed call would leave a glob without a reader, whose backlogs block senders. |
+| A concurrent creation | Creations wait for an unapplied change, whose entry records the first id that has it. The caller then lists the names, and opens the earlier ones. | |
+| A present mailbox refuses | The caller opens the present mailboxes first, then changes the directory, then opens those that appeared meanwhile. [A later opening](../bugs/n303-exclusive-opening-needs-every-mailbox.md) tolerates it. | The directory first. A failed call would leave a glob without a reader, whose backlogs block senders. |
 | `allowSubscribe` | The directory's leader asks. After a veto the mailbox lacks that subscription. | Refusing the creation, with which a device's glob could block all creations |
 | Late copies | A change has a ticket from its shard, and does not apply after a later change that it could undo. | The versions of templates. A device could choose one that no removal exceeds. |
 | Devices | Their globs apply within their token's patterns, after all sinks, and have a limit of their own. | |
@@ -24,7 +24,6 @@ At first the second listing compared locations, so one call opened a moved mailb
 
 ## Limits
 
-- A deletion during the opening call can still be undone in a mailbox that was created during that call.
-- A name without `*` in a selector is not stored. A reader opens that mailbox when it is offered.
+- A name without `*` in a selector is stored only if it is missing at the opening. Otherwise a reader opens its successor when that is offered.
 - A revoked device's globs stay until an operator deletes them, like its other subscriptions.
-- `listGlobSubscriptions` reads the first shard. A forced recovery of a directory shard can lose its globs; opening them again restores them.
+- A forced recovery of a directory shard can lose its globs; opening them again restores them.

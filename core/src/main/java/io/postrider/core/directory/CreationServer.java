@@ -9,16 +9,13 @@ import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxParams;
 import io.postrider.protocol.model.RequestId;
-import io.postrider.protocol.rpc.DeviceAccess;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.DirectoryResponse.NameResult;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.GlobSubscription;
-import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Refusals;
 import io.postrider.protocol.rpc.Response;
-import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,6 +51,8 @@ final class CreationServer {
     /** For each reservation that is proposed and not yet applied, oldest first, the fences that wait for it. */
     private final ArrayDeque<List<Runnable>> fencesByProposal = new ArrayDeque<>();
 
+    final GlobSubscriptionServer globSubscriptions;
+
     private boolean isStopped;
 
     CreationServer(
@@ -70,6 +69,7 @@ final class CreationServer {
         this.proposer = proposer;
         tickets = new CreationTickets(term, state.getCreations(), context.loop());
         installer = new Installer(context, state, proposer);
+        globSubscriptions = new GlobSubscriptionServer(context, state, log, admission, proposer);
         shortageProbe = new ShortageProbe(context);
     }
 
@@ -106,32 +106,7 @@ final class CreationServer {
         }
     }
 
-    void changeGlobSubscription(
-            DirectoryRequest.ChangeGlobSubscription request, Principal principal, Consumer<Response> responder) {
-        var opening = (Operation.OpenSubscription) DeviceAccess.bindOwner(request.opening(), principal);
-        var change = new DirectoryCommand.ChangeGlobSubscription(
-                new GlobSubscription(request.glob(), opening, principal.token()),
-                request.isRemoval(),
-                request.ticket());
-        Response refusal = request.isRemoval() ? null : admission.checkSubscription(change.subscription());
-        GlobSubscriptionTable table = state.getGlobSubscriptions();
-        refusal = refusal != null ? refusal : table.checkChange(change);
-        refusal = refusal != null
-                ? refusal
-                : CreationAdmission.checkTableGrowth(
-                        context.pages().getHeapBudget(),
-                        table.applyChange(change).measureBytes() - table.measureBytes());
-        if (refusal != null) {
-            responder.accept(refusal);
-            return;
-        }
-        proposer.accept(change, () -> {
-            Response result = state.getLastSubscriptionResult();
-            awaitReservations(() -> responder.accept(result));
-        });
-    }
-
-    /** A reservation that was proposed before a fence or a change of subscriptions has passed its checks, so the caller must see its names. */
+    /** A reservation that was proposed before a fence has passed its checks, so the caller must see its names. */
     private void awaitReservations(Runnable callback) {
         if (fencesByProposal.isEmpty()) {
             log.confirmLeadership(callback);
@@ -213,14 +188,16 @@ final class CreationServer {
         });
     }
 
-    /** The reservation has the subscriptions that have applied when it is proposed. */
+    /** The reservation has the subscriptions that precede it in the log. */
     private void admitSubscriptions(DirectoryRequest.Create request, @Nullable Failure[] failures) {
         List<GlobSubscription> subscriptions = state.getGlobSubscriptions().subscriptions();
         admission.admitSubscriptions(request, subscriptions, failures, admitted -> {
             if (isStopped) {
                 return;
             }
-            if (subscriptions.equals(state.getGlobSubscriptions().subscriptions())) {
+            if (globSubscriptions.isChanging()) {
+                globSubscriptions.awaitChanges(() -> admitSubscriptions(request, failures));
+            } else if (subscriptions.equals(state.getGlobSubscriptions().subscriptions())) {
                 reserveNames(request, failures, admitted);
             } else {
                 admitSubscriptions(request, failures);

@@ -85,10 +85,17 @@ public sealed interface DirectoryCommand {
     @Tag(235)
     record PutTemplate(String glob, @Nullable MailboxTemplate template, long version) implements DirectoryCommand {}
 
-    /** A removal uses the glob, name, kind and owner of {@code subscription}. */
+    /**
+     * A removal uses the glob, name, kind, owner and token of {@code subscription}.
+     *
+     * @param formatVersion 0 before format 5
+     */
     @Tag(238)
-    record ChangeGlobSubscription(GlobSubscription subscription, boolean isRemoval, long ticket)
-            implements DirectoryCommand {}
+    record ChangeGlobSubscription(
+            GlobSubscription subscription,
+            boolean isRemoval,
+            long ticket,
+            @Field(3) int formatVersion) implements DirectoryCommand {}
 
     @Tag(60)
     record ChangeCodes(CodeTable.Change change) implements DirectoryCommand {}

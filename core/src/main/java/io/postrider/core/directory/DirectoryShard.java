@@ -119,7 +119,12 @@ public final class DirectoryShard implements ShardService {
             case DirectoryRequest.PutTemplate put -> putTemplate(put, responder);
             case DirectoryRequest.ChangeGlobSubscription change ->
                 Objects.requireNonNull(creations)
-                        .changeGlobSubscription(change, principal.resolveDelegate(change.token()), responder);
+                        .globSubscriptions
+                        .changeEntry(change, principal.resolveDelegate(change.token()), responder);
+            case DirectoryRequest.FindGlobSubscriptions find ->
+                Objects.requireNonNull(creations)
+                        .globSubscriptions
+                        .findEntries(find, principal.resolveDelegate(find.token()), responder);
             case DirectoryRequest.ListGlobSubscriptions _ ->
                 getLog().confirmLeadership(() -> responder.accept(
                         new DirectoryResponse.GlobSubscriptions(state.getGlobSubscriptions().subscriptions().stream()
@@ -466,6 +471,11 @@ public final class DirectoryShard implements ShardService {
                 ? List.of()
                 : List.of("a forced recovery has lost the mailboxes of " + names.size() + " names in directory shard "
                         + context.shardId() + ", such as '" + names.getFirst() + "': delete them with force");
+    }
+
+    @Override
+    public long getStateBytes() {
+        return heapCharge.getBytes();
     }
 
     @Override

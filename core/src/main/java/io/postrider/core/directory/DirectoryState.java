@@ -17,6 +17,7 @@ import io.postrider.protocol.rpc.DataRequest.NamedId;
 import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.DirectoryRequest.NamedLocation;
 import io.postrider.protocol.rpc.DirectoryRequest.NewMailbox;
+import io.postrider.protocol.rpc.DirectoryResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.CounterFloors;
@@ -148,6 +149,10 @@ final class DirectoryState {
         return names;
     }
 
+    long getNextMailboxId() {
+        return counter * ShardIds.DIRECTORY_COUNT + shardId;
+    }
+
     long getHeapBytes() {
         return names.getHeapBytes() + tableBytes;
     }
@@ -217,8 +222,11 @@ final class DirectoryState {
             }
             case DirectoryCommand.ChangeGlobSubscription change -> {
                 Response refusal = globSubscriptions.checkChange(change);
-                globSubscriptions = refusal == null ? globSubscriptions.applyChange(change) : globSubscriptions;
-                lastSubscriptionResult = refusal == null ? Response.DONE : refusal;
+                globSubscriptions =
+                        refusal == null ? globSubscriptions.applyChange(change, getNextMailboxId()) : globSubscriptions;
+                lastSubscriptionResult = refusal == null
+                        ? new DirectoryResponse.GlobChanged(globSubscriptions.findFirstMailboxId(change.subscription()))
+                        : refusal;
                 measureTables();
             }
             case DirectoryCommand.IncrementGeneration _ -> counter++;
@@ -317,7 +325,7 @@ final class DirectoryState {
     /** Returns the outcome of a request that has only {@code mailbox}. */
     private List<DirectoryCommand.Omission> reserveName(
             NewMailbox mailbox, @Nullable Failure refusal, Map<Integer, List<NamedId>> createdByShard) {
-        long mailboxId = counter * ShardIds.DIRECTORY_COUNT + shardId;
+        long mailboxId = getNextMailboxId();
         if (refusal != null
                 || !names.addName(mailbox.name(), new MailboxLocation(mailboxId, mailbox.shardId(), INITIAL_EPOCH))) {
             return List.of(new DirectoryCommand.Omission(

@@ -5,13 +5,16 @@ import io.postrider.core.state.Ownership;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.DirectoryResponse.Coverage;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.GlobSubscription;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.DeviceToken;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,8 @@ record GlobSubscriptionTable(List<GlobSubscription> subscriptions, long addition
 
     /** Applies to operators and to devices separately. */
     private static final int MAX_COUNT = 1024;
+
+    private static final int MAX_TOKEN_COUNT = MAX_COUNT / 4;
 
     /** A device's subscription must not take the name of a sink. */
     private static final Comparator<GlobSubscription> SINKS_FIRST =
@@ -63,25 +68,90 @@ record GlobSubscriptionTable(List<GlobSubscription> subscriptions, long addition
                                 + " sinks and exclusive subscriptions with a glob; the limit is " + MAX_COUNT);
     }
 
-    GlobSubscriptionTable applyChange(ChangeGlobSubscription change) {
+    /** Returns null unless {@code added} would give one issued token too much of the space that all devices share. */
+    @Nullable
+    Failure checkTokenLimit(GlobSubscription added) {
+        String owner = added.opening().owner();
+        long count = subscriptions.stream()
+                .filter(other -> other.opening().owner().equals(owner))
+                .count();
+        return count < MAX_TOKEN_COUNT
+                        || added.token() == null
+                        || owner.equals(DeviceToken.SHARED.name())
+                        || findIndex(added) >= 0
+                ? null
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "token '" + owner + "' has " + count + " exclusive subscriptions with a glob; the limit is "
+                                + MAX_TOKEN_COUNT);
+    }
+
+    /** Returns how far the entries that the owner of {@code subject} may read, or may remove, cover its glob. */
+    Coverage findCoverage(GlobSubscription subject, boolean isRemoval) {
+        if (isRemoval) {
+            return subscriptions.stream().anyMatch(entry -> isRemovedBy(entry, subject, true))
+                    ? Coverage.FULL
+                    : Coverage.NONE;
+        }
+        return subscriptions.stream()
+                .filter(entry -> hasSameNameAndKind(entry, subject)
+                        && new Glob(entry.glob()).matchesName(subject.glob())
+                        && Ownership.mayAccess(
+                                entry.opening().reader().isEmpty()
+                                        ? entry.opening().owner()
+                                        : entry.opening().reader(),
+                                subject.opening().owner()))
+                .map(entry -> entry.hasInScope(subject.glob()) || Objects.equals(entry.token(), subject.token())
+                        ? Coverage.FULL
+                        : Coverage.PARTIAL)
+                .max(Comparator.naturalOrder())
+                .orElse(Coverage.NONE);
+    }
+
+    /** Returns the id from which mailboxes have had the entry of {@code subject}, or 0. */
+    long findFirstMailboxId(GlobSubscription subject) {
+        int index = findIndex(subject);
+        return index < 0 ? 0 : subscriptions.get(index).firstMailboxId();
+    }
+
+    GlobSubscriptionTable applyChange(ChangeGlobSubscription change, long nextMailboxId) {
         GlobSubscription subject = change.subscription();
+        boolean isFormat5 = change.formatVersion() >= 5;
         List<GlobSubscription> updated = new ArrayList<>(subscriptions);
         int index = findIndex(subject);
+        // A reader that sets no delegate keeps the earlier one, as in a mailbox.
+        boolean keepsOpening = index >= 0 && isOpening(change);
+        GlobSubscription entry = new GlobSubscription(
+                subject.glob(),
+                keepsOpening ? updated.get(index).opening() : subject.opening(),
+                subject.token(),
+                isFormat5 ? nextMailboxId : 0);
         if (change.isRemoval()) {
-            updated.removeIf(other -> isRemovedBy(other, subject));
-        } else if (index >= 0 && isOpening(change)) {
-            // A reader that sets no delegate keeps the earlier one, as in a mailbox.
-            updated.set(
-                    index,
-                    new GlobSubscription(subject.glob(), updated.get(index).opening(), subject.token()));
-        } else {
-            updated.removeIf(other -> hasSameKey(other, subject));
-            updated.add(subject);
-            updated.sort(SINKS_FIRST);
+            updated.removeIf(other -> isRemovedBy(other, subject, isFormat5));
+        } else if (index < 0 || !isFormat5 || !isRepeat(index, entry, keepsOpening)) {
+            if (keepsOpening) {
+                updated.set(index, entry);
+            } else {
+                updated.removeIf(other -> hasSameKey(other, subject));
+                updated.add(entry);
+                updated.sort(SINKS_FIRST);
+            }
         }
         return isOpening(change)
                 ? new GlobSubscriptionTable(List.copyOf(updated), getVersion() + 1, removalVersion)
                 : new GlobSubscriptionTable(List.copyOf(updated), additionVersion, getVersion() + 1);
+    }
+
+    /** The last entry of a name decides its webhook or delegate, so only the repetition of that one changes nothing. */
+    private boolean isRepeat(int index, GlobSubscription entry, boolean keepsPosition) {
+        GlobSubscription previous = subscriptions.get(index);
+        return previous.firstMailboxId() != 0
+                && previous.opening().equals(entry.opening())
+                && Objects.equals(previous.token(), entry.token())
+                && (keepsPosition
+                        || subscriptions.stream()
+                                .skip(index + 1L)
+                                .noneMatch(other -> hasSameNameAndKind(other, entry)));
     }
 
     /** Plain openings commute, so many readers can start at once. */
@@ -111,10 +181,16 @@ record GlobSubscriptionTable(List<GlobSubscription> subscriptions, long addition
     }
 
     /** A glob that matches the text of another matches all its names. */
-    private static boolean isRemovedBy(GlobSubscription subscription, GlobSubscription removal) {
+    private static boolean isRemovedBy(GlobSubscription subscription, GlobSubscription removal, boolean checksScope) {
         return hasSameNameAndKind(subscription, removal)
                 && new Glob(removal.glob()).matchesName(subscription.glob())
                 && Ownership.mayAccess(
-                        subscription.opening().owner(), removal.opening().owner());
+                        subscription.opening().owner(), removal.opening().owner())
+                && (!checksScope
+                        || removal.hasInScope(subscription.glob())
+                        || subscription
+                                .opening()
+                                .owner()
+                                .equals(removal.opening().owner()));
     }
 }

@@ -13,6 +13,17 @@ public final class Glob {
         return literals[0];
     }
 
+    /** Returns whether some name matches both patterns. */
+    public boolean overlapsGlob(Glob other) {
+        if (literals.length == 1 || other.literals.length == 1) {
+            return literals.length == 1 ? other.matchesName(getPrefix()) : matchesName(other.getPrefix());
+        }
+        String suffix = literals[literals.length - 1];
+        String otherSuffix = other.literals[other.literals.length - 1];
+        return (getPrefix().startsWith(other.getPrefix()) || other.getPrefix().startsWith(getPrefix()))
+                && (suffix.endsWith(otherSuffix) || otherSuffix.endsWith(suffix));
+    }
+
     public boolean matchesName(String name) {
         if (literals.length == 1) {
             return name.equals(literals[0]);

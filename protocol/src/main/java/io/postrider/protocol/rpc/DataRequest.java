@@ -107,6 +107,8 @@ public sealed interface DataRequest extends Request {
      * @param receipt that of the last response which the reader has kept, or 0. After any other, the leader starts again at the cursors.
      * @param maxBytes one message may exceed it
      * @param token that of the device for which a node reads, or null
+     * @param needsAdmission whether the reader's opening has left out mailboxes, so that the leader must ask their controllers
+     * @param skippedNames the mailboxes that it leaves to other readers
      */
     @Tag(172)
     record PollLeases(
@@ -116,15 +118,19 @@ public sealed interface DataRequest extends Request {
             long receipt,
             Kind kind,
             int maxBytes,
-            @Nullable DeviceToken token)
+            @Nullable DeviceToken token,
+            boolean needsAdmission,
+            List<String> skippedNames)
             implements DataRequest {
         public static final int HOLD_MS = 1000;
 
         public enum Kind {
             /** Waits up to {@link #HOLD_MS} for messages. */
             FETCH,
-            /** Only shows that the reader is alive. */
+            /** Shows that the reader is alive. The response has the receipt of the last pages, unless one of their leases has ended. */
             RENEW,
+            /** Gets the receipt of the last pages, once the leader has sent all that it has. */
+            PROBE,
             /** Ends the reader's leases. */
             RELEASE
         }

@@ -88,9 +88,16 @@ public sealed interface DataResponse extends Response {
      * Answers {@code PollLeases}.
      *
      * @param unopened matching mailboxes in which the reader has yet to open the subscription
+     * @param hasAcknowledged whether one of the reader's leases was acknowledged since the last response, perhaps through another node
+     * @param maxDestinationShardId the newest shard to which a mailbox has left, or 0
      */
     @Tag(173)
-    record Leased(long receipt, List<LeasedPage> pages, List<DirectoryRequest.NamedLocation> unopened)
+    record Leased(
+            long receipt,
+            List<LeasedPage> pages,
+            List<DirectoryRequest.NamedLocation> unopened,
+            boolean hasAcknowledged,
+            int maxDestinationShardId)
             implements DataResponse {}
 
     /** {@code records} has the layout of a {@link Page}. */

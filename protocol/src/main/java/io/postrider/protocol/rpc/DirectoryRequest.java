@@ -21,6 +21,7 @@ public sealed interface DirectoryRequest extends Request {
         return switch (this) {
             case LookUp _, AllocateGeneration _, CreateFromTemplate _ -> Role.DEVICE;
             case ChangeGlobSubscription change -> change.opening().isExclusive() ? Role.DEVICE : Role.OPERATOR;
+            case FindGlobSubscriptions find -> find.opening().isExclusive() ? Role.DEVICE : Role.OPERATOR;
             case ListNames _,
                     ListTombstones _,
                     Create _,
@@ -112,7 +113,7 @@ public sealed interface DirectoryRequest extends Request {
 
     /**
      * Makes the later mailboxes of {@code glob} apply {@code opening}. A removal ends that for all globs that {@code glob} covers.
-     * Answered with {@code Done} once a listing has all earlier creations, or with a {@code Generation} to use as the next {@code ticket}.
+     * Answered with {@code GlobChanged}, or with a {@code Generation} to use as the next {@code ticket}.
      *
      * @param ticket 0 in the first transmission
      * @param token that of the device for which a node acts, or null
@@ -125,6 +126,14 @@ public sealed interface DirectoryRequest extends Request {
             long ticket,
             @Nullable DeviceToken token)
             implements DirectoryRequest {}
+
+    /** Asks for the entries that cover each of {@code patterns}, or that its removal would remove. Answered with {@code Coverages}. */
+    @Tag(243)
+    record FindGlobSubscriptions(
+            List<String> patterns,
+            Operation.OpenSubscription opening,
+            boolean isRemoval,
+            @Nullable DeviceToken token) implements DirectoryRequest {}
 
     /** Answered with {@code GlobSubscriptions}. */
     @Tag(239)

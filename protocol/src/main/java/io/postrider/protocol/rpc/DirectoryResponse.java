@@ -62,6 +62,21 @@ public sealed interface DirectoryResponse extends Response {
     @Tag(235)
     record Templates(List<MailboxTemplate> templates) implements DirectoryResponse {}
 
+    /** The shard's mailboxes from {@code firstMailboxId} are created with the change, and a listing has all earlier ones. */
+    @Tag(238)
+    record GlobChanged(long firstMailboxId) implements DirectoryResponse {}
+
+    @Tag(243)
+    record Coverages(List<Coverage> coverages) implements DirectoryResponse {}
+
+    /** For how many of a pattern's mailboxes an earlier call has opened a subscription. */
+    enum Coverage {
+        NONE,
+        /** Those within the patterns of another token. */
+        PARTIAL,
+        FULL
+    }
+
     @Tag(239)
     record GlobSubscriptions(List<GlobSubscriptionInfo> subscriptions) implements DirectoryResponse {}
 

@@ -1,5 +1,6 @@
 package io.postrider.protocol.rpc;
 
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.GlobSubscriptionInfo;
 import io.postrider.protocol.model.Webhook;
@@ -14,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param opening has its owner resolved
  * @param token that of the device that has opened it, whose patterns limit it
+ * @param firstMailboxId the shard's first mailbox that is created with it, or 0 if that is unknown
  */
 public record GlobSubscription(
         String glob,
         Operation.OpenSubscription opening,
-        @Nullable DeviceToken token) {
+        @Nullable DeviceToken token,
+        @Field(3) long firstMailboxId) {
     private static final int ENTRY_BYTES = 384;
     private static final int PATTERN_BYTES = 64;
 
@@ -50,6 +53,16 @@ public record GlobSubscription(
         Webhook webhook = opening.webhook();
         return new GlobSubscriptionInfo(
                 glob, opening.name(), opening.owner(), webhook == null ? null : webhook.getOrigin());
+    }
+
+    /** Returns whether the token may read any match of the glob. */
+    public boolean overlapsScope() {
+        return token == null || token.subscribe().stream().map(Glob::new).anyMatch(new Glob(glob)::overlapsGlob);
+    }
+
+    /** Returns whether the token may read all matches of {@code pattern}. A glob that matches the text of another matches all its names. */
+    public boolean hasInScope(String pattern) {
+        return token == null || token.subscribe().stream().anyMatch(scope -> new Glob(scope).matchesName(pattern));
     }
 
     public Predicate<String> createNameFilter() {

@@ -522,11 +522,16 @@ public class ClusterClient {
     /** {@code reader} is as in {@code openSubscription}. */
     public final CompletableFuture<ExclusiveSubscription> openExclusiveSubscription(
             Selector selector, String name, @Nullable String reader) {
-        return openExclusiveReader(selector, name, reader, ReaderSettings.DEFAULT, options);
+        return openExclusiveReader(selector, name, reader, ReaderSettings.DEFAULT, options, opened -> opened);
     }
 
-    protected final CompletableFuture<ExclusiveSubscription> openExclusiveReader(
-            Selector selector, String name, @Nullable String reader, ReaderSettings settings, CallOptions callOptions) {
+    protected final <T> CompletableFuture<T> openExclusiveReader(
+            Selector selector,
+            String name,
+            @Nullable String reader,
+            ReaderSettings settings,
+            CallOptions callOptions,
+            Function<ExclusiveReader, T> wrapper) {
         String owner = settings.token() == null ? "" : settings.token().name();
         Operation.OpenSubscription opening = new Operation.OpenSubscription(
                 name, false, owner, Objects.requireNonNullElse(reader, ""), false, null, true);
@@ -537,7 +542,9 @@ public class ClusterClient {
             }
             ExclusiveCursors cursors =
                     new ExclusiveCursors(router, runner, sessions, callOptions, selector, opening, settings);
-            cursors.openExisting(call, () -> call.complete(new ExclusiveReader(router, runner, callOptions, cursors)));
+            cursors.openExisting(
+                    call,
+                    () -> call.complete(wrapper.apply(new ExclusiveReader(router, runner, callOptions, cursors))));
         });
     }
 
@@ -548,10 +555,10 @@ public class ClusterClient {
                 "createSink",
                 options,
                 call -> new GlobSubscriptionCalls(router, runner, sessions, selector, opening, null)
-                        .openSubscription(call, () -> call.complete(null)));
+                        .openSubscription(call, _ -> call.complete(null)));
     }
 
-    /** Ends a sink, which discards the messages that it has yet to post. */
+    /** Ends a sink, which discards the messages that it has yet to post. Fails with {@code NO_MATCH} if there is none, unless {@code allowEmpty}. */
     public final CompletableFuture<Void> deleteSink(Selector selector, String name) {
         return runner.runCall(
                 "deleteSink",
@@ -563,8 +570,7 @@ public class ClusterClient {
 
     /** Returns the sinks and exclusive subscriptions that new mailboxes get. */
     public final CompletableFuture<List<GlobSubscriptionInfo>> listGlobSubscriptions() {
-        return runner.runCall(
-                "listGlobSubscriptions", options, call -> GlobSubscriptionCalls.listSubscriptions(router, call));
+        return runner.runCall("listGlobSubscriptions", options, call -> GlobTableCalls.listEntries(router, call));
     }
 
     /** Follows the messages that {@code mailbox} accepts from now on, without consuming them. */

@@ -22,6 +22,9 @@ final class ExclusiveCursors {
     final String name;
     final ReaderSettings settings;
 
+    /** Whether the opening has left out mailboxes, whose controllers the leaders must then ask. */
+    boolean needsAdmission;
+
     private final Router router;
     private final CallRunner runner;
     private final SessionPool sessions;
@@ -50,7 +53,10 @@ final class ExclusiveCursors {
     }
 
     void openExisting(Call<?> call, Runnable onOpened) {
-        createGlobCalls().openSubscription(call, onOpened);
+        createGlobCalls().openSubscription(call, isComplete -> {
+            needsAdmission = !isComplete;
+            onOpened.run();
+        });
     }
 
     /** {@code onInterrupted} runs if some of {@code offers} need another attempt. */

@@ -14,6 +14,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.routing.access.Router;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,19 +28,26 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Keeps one poll at each data shard, and so follows moves without locating a mailbox. See journal/design/exclusive-subscriptions.md. */
-final class ExclusiveReader extends ExclusiveSubscription {
+public final class ExclusiveReader extends ExclusiveSubscription {
     /** Without a call for this long the renewals stop, so that a blocked application loses its leases. */
     private static final long MAX_IDLE_MS = 30_000;
 
     /** The leases at a shard that has not answered by then expire instead. */
     private static final long RELEASE_TIMEOUT_MS = 1000;
 
-    /** A mailbox on a new shard is not read until the next refresh. */
+    /** A mailbox that is created on a new shard is not read until the next refresh. */
     private static final long TOPOLOGY_INTERVAL_MS = 10_000;
 
     private static final long MAX_POLL_TIMEOUT_MS = TimeUnit.DAYS.toMillis(365);
 
     private static final int MAX_FAILURE_COUNT = 16;
+    private static final long SKIP_DURATION_MS = 30_000;
+
+    /** Pages are returned for this long after a request that has confirmed them. Their leases last a second longer. */
+    private static final long CONFIRMATION_MS = 3000;
+
+    /** A shorter poll asks the shards before it returns no message, and waits this long for them. */
+    private static final long PROBE_TIMEOUT_MS = 1000;
 
     private final Router router;
     private final CallRunner runner;
@@ -55,12 +63,17 @@ final class ExclusiveReader extends ExclusiveSubscription {
     /** Those whose pages found the buffer full of large messages. The first may exceed it, so that none starves. */
     private final LinkedHashSet<ShardPoll> deferredShards = new LinkedHashSet<>();
 
+    private final Map<String, Long> skipEndsMs = new LinkedHashMap<>();
+
     private Cancellable timer = Cancellable.NONE;
+    private int maxKnownShardId;
+    private int maxHintedShardId;
+    private long hintEndMs = Long.MIN_VALUE;
     private long bufferedBytes;
     private long lastCallMs;
     private long lastResponseMs;
     private long nextRefreshMs = Long.MIN_VALUE;
-    private boolean isActive;
+    private volatile boolean isActive;
     private boolean isClosed;
 
     /** What the application has received under a lease. A new leader starts at the cursor, and repeats it. */
@@ -80,8 +93,15 @@ final class ExclusiveReader extends ExclusiveSubscription {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             polls.add(call);
-            Cancellable expiry = router.getLoop()
-                    .schedule(Math.min(timeoutMs, MAX_POLL_TIMEOUT_MS), TimeUnit.MILLISECONDS, () -> expirePoll(call));
+            CancellableSlot expiry = new CancellableSlot();
+            expiry.setStep(router.getLoop()
+                    .schedule(Math.min(timeoutMs, MAX_POLL_TIMEOUT_MS), TimeUnit.MILLISECONDS, () -> {
+                        if (timeoutMs < PROBE_TIMEOUT_MS) {
+                            expiry.setStep(probeShards(call));
+                        } else {
+                            expirePoll(call);
+                        }
+                    }));
             call.setStep(() -> {
                 expiry.cancel();
                 polls.remove(call);
@@ -90,6 +110,7 @@ final class ExclusiveReader extends ExclusiveSubscription {
             if (!isActive && !isClosed) {
                 isActive = true;
                 lastResponseMs = getNowMs();
+                shardPolls.values().forEach(ShardPoll::stop);
                 checkActivity();
             }
             deliverMessages();
@@ -134,6 +155,31 @@ final class ExclusiveReader extends ExclusiveSubscription {
         return close().thenCompose(_ -> cursors.deleteCursors());
     }
 
+    /** Returns whether it renews its leases. Any thread may call it. */
+    public boolean isActive() {
+        return isActive;
+    }
+
+    /** Leaves the mailbox of {@code first}, which a poll has returned, to other readers for a while. It then continues at that message. */
+    public void skipMailbox(LeasedMessage first) {
+        router.getLoop().execute(() -> skipEndsMs.put(first.mailbox(), getNowMs() + SKIP_DURATION_MS));
+        returnMessages(List.of(first));
+    }
+
+    /** Takes back the last {@code messages} of their mailboxes. Polls return those again that are still leased to this reader. */
+    public void returnMessages(List<LeasedMessage> messages) {
+        router.getLoop().execute(() -> {
+            messages.reversed()
+                    .forEach(leased -> positions.computeIfPresent(
+                            leased.mailbox(),
+                            (_, last) -> new Position(
+                                    last.location(),
+                                    leased.leaseId(),
+                                    leased.message().offset())));
+            shardPolls.values().forEach(isActive ? ShardPoll::restart : ShardPoll::stop);
+        });
+    }
+
     private SelectedMailbox selectMailbox(String name) {
         Position position = positions.get(name);
         return new SelectedMailbox(name, position == null ? null : position.location(), false);
@@ -162,9 +208,39 @@ final class ExclusiveReader extends ExclusiveSubscription {
         return router.getLoop().getMonotonicMs();
     }
 
+    /** Ends {@code call} once the shards have confirmed that they have nothing for it. A silent one does not delay each short poll. */
+    private Cancellable probeShards(Call<List<LeasedMessage>> call) {
+        List<ShardPoll> shards = shardPolls.values().stream()
+                .filter(shard -> getNowMs() - shard.lastAnswerMs < CONFIRMATION_MS)
+                .toList();
+        int[] remainingCount = {shards.size()};
+        List<Cancellable> steps = new ArrayList<>();
+        shards.forEach(shard -> steps.add(shard.confirmReceipt(PollLeases.Kind.PROBE, isCurrent -> {
+            if (isCurrent && shard.pages.isEmpty() && --remainingCount[0] == 0 && !call.hasEnded()) {
+                expirePoll(call);
+            }
+        })));
+        steps.add(router.getLoop()
+                .schedule(shards.isEmpty() ? 0 : PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS, () -> expirePoll(call)));
+        return () -> steps.forEach(Cancellable::cancel);
+    }
+
+    private void onStatus(DataResponse.Leased leased) {
+        if (leased.hasAcknowledged()) {
+            lastCallMs = getNowMs();
+        }
+        if (leased.maxDestinationShardId() > Math.max(maxKnownShardId, maxHintedShardId)) {
+            maxHintedShardId = leased.maxDestinationShardId();
+            hintEndMs = getNowMs() + TOPOLOGY_INTERVAL_MS;
+            router.getTopology().refresh(this::updateShards);
+        }
+    }
+
     private void expirePoll(Call<List<LeasedMessage>> call) {
         long silenceMs = getNowMs() - lastResponseMs;
-        if (silenceMs > Math.max(options.timeoutMs(), CallOptions.DEFAULT.timeoutMs())) {
+        long maxSilenceMs = cursors.settings.maxSilenceMs();
+        if (silenceMs
+                > (maxSilenceMs > 0 ? maxSilenceMs : Math.max(options.timeoutMs(), CallOptions.DEFAULT.timeoutMs()))) {
             call.abort(new Failure(ErrorCode.TIMEOUT, "no shard has responded for " + silenceMs + " ms"));
         } else {
             call.complete(List.of());
@@ -176,7 +252,11 @@ final class ExclusiveReader extends ExclusiveSubscription {
             stopPolling();
             return;
         }
-        if (getNowMs() >= nextRefreshMs) {
+        if (skipEndsMs.values().removeIf(endMs -> endMs <= getNowMs())) {
+            // A leader that has not heard of the skip would continue after the dropped pages.
+            shardPolls.values().forEach(ShardPoll::stop);
+        }
+        if (getNowMs() >= nextRefreshMs || (maxHintedShardId > maxKnownShardId && getNowMs() < hintEndMs)) {
             nextRefreshMs = getNowMs() + TOPOLOGY_INTERVAL_MS;
             router.getTopology().refresh(this::updateShards);
         }
@@ -231,10 +311,10 @@ final class ExclusiveReader extends ExclusiveSubscription {
         }
     }
 
-    /** Returns false if no page is buffered. */
+    /** Returns false if no confirmed page is buffered. */
     private boolean deliverPages() {
         List<ShardPoll> ready = shardPolls.values().stream()
-                .filter(shard -> !shard.pages.isEmpty())
+                .filter(ShardPoll::hasConfirmedPages)
                 .toList();
         List<LeasedMessage> messages = new ArrayList<>();
         Map<String, Position> newPositions = new LinkedHashMap<>();
@@ -257,6 +337,9 @@ final class ExclusiveReader extends ExclusiveSubscription {
     private void readNewMessages(
             DataResponse.LeasedPage page, Map<String, Position> newPositions, List<LeasedMessage> messages) {
         String mailbox = page.mailbox().name();
+        if (skipEndsMs.containsKey(mailbox)) {
+            return;
+        }
         Position position = newPositions.getOrDefault(mailbox, positions.get(mailbox));
         long nextOffset = position != null && position.leaseId() == page.leaseId() ? position.nextOffset() : 0;
         ByteReader reader = new ByteReader(page.records());
@@ -274,13 +357,20 @@ final class ExclusiveReader extends ExclusiveSubscription {
     private final class ShardPoll {
         final int shardId;
         List<DataResponse.LeasedPage> pages = List.of();
+        long lastAnswerMs = getNowMs();
         private long receipt;
         private Cancellable request = Cancellable.NONE;
+        private Cancellable extraRenewal = Cancellable.NONE;
+        private long requestStartMs;
+        private long fetchCount;
+        private long roundTripMs;
+        private long confirmedUntilMs = Long.MIN_VALUE;
         private boolean isRequestOpen;
         private boolean needsOffers;
 
         ShardPoll(int shardId) {
             this.shardId = shardId;
+            maxKnownShardId = Math.max(maxKnownShardId, shardId);
         }
 
         Cancellable sendRequest(PollLeases.Kind kind, Consumer<Response> callback) {
@@ -293,7 +383,9 @@ final class ExclusiveReader extends ExclusiveSubscription {
                             receipt,
                             kind,
                             cursors.settings.maxBufferBytes() / Math.max(1, shardPolls.size()),
-                            cursors.settings.token()),
+                            cursors.settings.token(),
+                            cursors.needsAdmission,
+                            List.copyOf(skipEndsMs.keySet())),
                     callback);
         }
 
@@ -301,6 +393,8 @@ final class ExclusiveReader extends ExclusiveSubscription {
             request.cancel();
             setPages(List.of());
             isRequestOpen = true;
+            requestStartMs = getNowMs();
+            fetchCount++;
             request = sendRequest(PollLeases.Kind.FETCH, this::onFetched);
         }
 
@@ -311,22 +405,81 @@ final class ExclusiveReader extends ExclusiveSubscription {
                 stop();
             }
             if (isRequestOpen) {
-                return;
-            }
-            if (pages.isEmpty()) {
+                if (getNowMs() - requestStartMs > PollLeases.HOLD_MS) {
+                    // The response may be a long download, or wait behind one.
+                    extraRenewal.cancel();
+                    extraRenewal = confirmReceipt(PollLeases.Kind.RENEW, _ -> {});
+                }
+            } else if (pages.isEmpty()) {
                 fetchPages();
             } else {
-                isRequestOpen = true;
-                request = sendRequest(PollLeases.Kind.RENEW, _ -> isRequestOpen = false);
+                renewLeases();
             }
+        }
+
+        private void renewLeases() {
+            isRequestOpen = true;
+            requestStartMs = getNowMs();
+            long renewedFetchCount = fetchCount;
+            request = confirmReceipt(PollLeases.Kind.RENEW, isCurrent -> {
+                if (fetchCount != renewedFetchCount) {
+                    // The confirmation has released the pages to a poll.
+                    return;
+                }
+                isRequestOpen = false;
+                if (!isCurrent) {
+                    restart();
+                }
+            });
+        }
+
+        /** Reports whether the leader's last pages are those that this reader has, and their leases continue. */
+        Cancellable confirmReceipt(PollLeases.Kind kind, Consumer<Boolean> callback) {
+            long startMs = getNowMs();
+            return sendRequest(kind, response -> {
+                recordResponse(response);
+                boolean isCurrent = response instanceof DataResponse.Leased leased && leased.receipt() == receipt;
+                if (isCurrent && kind == PollLeases.Kind.RENEW) {
+                    confirmPages(startMs);
+                    deliverMessages();
+                }
+                callback.accept(isCurrent);
+            });
+        }
+
+        private void recordResponse(Response response) {
+            lastResponseMs = getNowMs();
+            lastAnswerMs = lastResponseMs;
+            if (response instanceof DataResponse.Leased leased) {
+                onStatus(leased);
+            }
+        }
+
+        /** One late response proves nothing, but a link on which all are late must still deliver. */
+        private void confirmPages(long startMs) {
+            long previousRoundTripMs = roundTripMs;
+            roundTripMs = getNowMs() - startMs;
+            confirmedUntilMs =
+                    Math.max(confirmedUntilMs, startMs + CONFIRMATION_MS + Math.min(previousRoundTripMs, roundTripMs));
+        }
+
+        boolean hasConfirmedPages() {
+            return !pages.isEmpty() && getNowMs() < confirmedUntilMs;
+        }
+
+        void restart() {
+            stop();
+            fetchPages();
         }
 
         void stop() {
             deferredShards.remove(this);
             request.cancel();
+            extraRenewal.cancel();
             isRequestOpen = false;
             setPages(List.of());
             receipt = 0;
+            lastAnswerMs = getNowMs();
         }
 
         private void setPages(List<DataResponse.LeasedPage> newPages) {
@@ -340,7 +493,7 @@ final class ExclusiveReader extends ExclusiveSubscription {
 
         private void onFetched(Response response) {
             isRequestOpen = false;
-            lastResponseMs = getNowMs();
+            recordResponse(response);
             if (!(response instanceof DataResponse.Leased leased)) {
                 reportFailure((Failure) response);
                 return;
@@ -354,9 +507,12 @@ final class ExclusiveReader extends ExclusiveSubscription {
             deferredShards.remove(this);
             receipt = leased.receipt();
             setPages(leased.pages());
+            confirmPages(requestStartMs);
             cursors.openOffered(leased.unopened(), ExclusiveReader.this::reportFailure, () -> needsOffers = true);
             if (pages.isEmpty()) {
                 fetchPages();
+            } else if (!hasConfirmedPages()) {
+                renewLeases();
             } else {
                 deliverMessages();
             }

@@ -1,30 +1,29 @@
 package io.postrider.protocol.calls;
 
+import io.postrider.protocol.client.BulkException;
+import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
-import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
-import io.postrider.protocol.model.GlobSubscriptionInfo;
 import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DeviceAccess;
-import io.postrider.protocol.rpc.DirectoryRequest;
-import io.postrider.protocol.rpc.DirectoryRequest.ChangeGlobSubscription;
-import io.postrider.protocol.rpc.DirectoryResponse;
+import io.postrider.protocol.rpc.DirectoryResponse.Coverage;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
-import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.Principal;
 import io.postrider.routing.access.Router;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +39,14 @@ record GlobSubscriptionCalls(
         Operation.OpenSubscription opening,
         @Nullable DeviceToken token) {
 
-    /** A refusal by a present mailbox leaves the directory unchanged. The second listing has those that were created meanwhile. */
-    void openSubscription(Call<?> call, Runnable onOpened) {
+    /** A later reader does not wait longer for a silent mailbox. */
+    private static final long MAX_REOPENING_WAIT_MS = 3000;
+
+    /**
+     * The first opening of a glob needs every present mailbox, and a refusal leaves the directory unchanged. A later one leaves those that
+     * fail to the leaders' offers. {@code onOpened} learns whether the controllers of all present mailboxes have allowed this caller.
+     */
+    void openSubscription(Call<?> call, Consumer<Boolean> onOpened) {
         Arguments.checkOperation(opening, router.getTopology().getSnapshot().getLimits());
         listGlobs()
                 .forEach(glob -> Arguments.checkName(
@@ -50,148 +55,199 @@ record GlobSubscriptionCalls(
                 && (opening.isExclusive() || !call.getOptions().allowEmpty())) {
             throw new PostriderException(ErrorCode.NO_MATCH, "selector is an empty list");
         }
-        listReadable(
-                call,
-                present -> executeOperation(
-                        call,
-                        present,
-                        opening,
-                        () -> changeDirectory(call, listGlobs(), false, () -> openRemaining(call, present, onOpened))));
+        new Opening(call, onOpened).start();
     }
 
+    /** A caller that may not list names is refused before any change. */
     void deleteSubscription(Call<Void> call) {
-        Operation deletion = new Operation.DeleteSubscription(
-                opening.name(), opening.owner(), !opening.isExclusive(), opening.isExclusive());
         if (selector.patterns().isEmpty() && !call.getOptions().allowEmpty()) {
             throw new PostriderException(ErrorCode.NO_MATCH, "selector is an empty list");
         }
-        changeDirectory(
-                call,
-                listGlobs(),
-                true,
-                () -> new NameLister(router)
-                        .expandSelector(
-                                call,
-                                selector,
-                                true,
-                                mailboxes -> executeOperation(call, mailboxes, deletion, () -> call.complete(null))));
-    }
-
-    static void listSubscriptions(Router router, Call<List<GlobSubscriptionInfo>> call) {
-        call.setStep(router.callUntilAvailable(
-                ShardIds.CATALOG + 1, new DirectoryRequest.ListGlobSubscriptions(), response -> {
-                    if (response
-                            instanceof DirectoryResponse.GlobSubscriptions(List<GlobSubscriptionInfo> subscriptions)) {
-                        call.complete(subscriptions);
-                    } else {
-                        call.finish((Failure) response);
-                    }
-                }));
+        GlobTableCalls table = new GlobTableCalls(router, call, opening, token);
+        List<String> patterns =
+                opening.isExclusive() ? selector.patterns().stream().distinct().toList() : listGlobs();
+        Runnable start = () -> table.findEntries(patterns, true, coverages -> {
+            boolean hasEntry = coverages.containsValue(Coverage.FULL);
+            // The removal of a glob without an entry still fences the late copies of its openings.
+            List<String> removed = patterns.stream()
+                    .filter(pattern -> Selector.isGlob(pattern) || coverages.get(pattern) == Coverage.FULL)
+                    .toList();
+            table.changeEntries(
+                    removed,
+                    true,
+                    () -> new NameLister(router)
+                            .expandSelector(
+                                    call, selector, true, mailboxes -> deleteCursors(call, mailboxes, hasEntry)));
+        });
+        if (listGlobs().isEmpty()) {
+            start.run();
+        } else {
+            new NameLister(router).listMatches(call, listGlobs().getFirst(), 1, _ -> start.run());
+        }
     }
 
     private List<String> listGlobs() {
         return selector.patterns().stream().filter(Selector::isGlob).distinct().toList();
     }
 
-    private void openRemaining(Call<?> call, List<SelectedMailbox> opened, Runnable onOpened) {
-        Set<Long> openedIds = opened.stream()
-                .map(SelectedMailbox::location)
-                .filter(Objects::nonNull)
-                .map(MailboxLocation::mailboxId)
-                .collect(Collectors.toSet());
-        listReadable(
-                call,
-                mailboxes -> executeOperation(
-                        call,
-                        mailboxes.stream()
-                                .filter(mailbox -> mailbox.location() != null
-                                        && !openedIds.contains(
-                                                mailbox.location().mailboxId()))
-                                .toList(),
-                        opening,
-                        onOpened));
+    private void deleteCursors(Call<Void> call, List<SelectedMailbox> mailboxes, boolean hasRemovedEntry) {
+        Operation deletion = new Operation.DeleteSubscription(
+                opening.name(), opening.owner(), !opening.isExclusive(), opening.isExclusive());
+        new BulkRun<OperationResult>(router, sessions, call, selectPermitted(call, mailboxes), results -> {
+                    if (hasRemovedEntry
+                            || call.getOptions().allowEmpty()
+                            || results.containsValue(OperationResult.COMPLETED)) {
+                        call.complete(null);
+                    } else {
+                        call.finish(new Failure(
+                                ErrorCode.NO_MATCH,
+                                "no mailbox or glob of the selector has a sink '" + opening.name() + "'"));
+                    }
+                })
+                .startItems(item -> {
+                    if (hasRemovedEntry) {
+                        item.markChanged();
+                    }
+                    item.executeOperation(deletion, item::succeed);
+                });
     }
 
-    /** A device may not list names, so only the leaders' offers resolve its globs. */
-    private void listReadable(Call<?> call, Consumer<List<SelectedMailbox>> callback) {
-        CompletableFuture<List<SelectedMailbox>> listing = runner.runCall(
-                call.getName(),
-                call.getOptions(),
-                new CompletableFuture<>(),
-                listCall -> new NameLister(router).expandSelector(listCall, selector, true, listCall::complete));
-        call.setStep(() -> listing.cancel(false));
-        var _ = listing.whenComplete((matches, error) -> {
-            if (error != null
-                    && !(error instanceof PostriderException refusal && refusal.getCode() == ErrorCode.UNAUTHORIZED)) {
-                call.fail((RuntimeException) error);
-            } else if (!call.hasEnded()) {
-                callback.accept(
-                        error == null
-                                ? matches
-                                : selector.patterns().stream()
-                                        .filter(pattern -> !Selector.isGlob(pattern))
-                                        .distinct()
-                                        .map(pattern -> new SelectedMailbox(pattern, null, true))
-                                        .toList());
-            }
-        });
-    }
-
-    private void executeOperation(Call<?> call, List<SelectedMailbox> mailboxes, Operation operation, Runnable onDone) {
+    private List<SelectedMailbox> selectPermitted(Call<?> call, List<SelectedMailbox> mailboxes) {
         boolean allowsMissingNames = opening.isExclusive() || call.getOptions().allowEmpty();
         Principal principal = Principal.NODE.resolveDelegate(token);
-        List<SelectedMailbox> selected = mailboxes.stream()
+        return mailboxes.stream()
                 .filter(mailbox -> DeviceAccess.checkSubscribe(principal, mailbox.name()) == null)
                 .map(mailbox -> mailbox.location() == null
                         ? new SelectedMailbox(mailbox.name(), null, allowsMissingNames)
                         : mailbox)
                 .toList();
-        new BulkRun<OperationResult>(router, sessions, call, selected, _ -> onDone.run())
-                .startItems(item -> item.executeOperation(operation, item::succeed));
     }
 
-    private void changeDirectory(Call<?> call, List<String> globs, boolean isRemoval, Runnable onChanged) {
-        if (globs.isEmpty()) {
-            onChanged.run();
-            return;
-        }
-        Map<Integer, Cancellable> requests = new TreeMap<>();
-        call.setAbortHandler(failure -> new PostriderException(failure, true));
-        for (int shardId = ShardIds.CATALOG + 1; shardId < ShardIds.FIRST_DATA_SHARD; shardId++) {
-            sendChange(
-                    call,
-                    shardId,
-                    new ChangeGlobSubscription(globs.getFirst(), opening, isRemoval, 0, token),
-                    requests,
-                    () -> changeDirectory(call, globs.subList(1, globs.size()), isRemoval, onChanged));
-        }
-        call.setStep(() -> requests.values().forEach(Cancellable::cancel));
-    }
+    /** Opens the present mailboxes, changes the directory, and then opens those that were created in between. */
+    private final class Opening {
+        private final Call<?> call;
+        private final Consumer<Boolean> onOpened;
+        private final GlobTableCalls table;
+        private final Set<Long> attemptedIds = new HashSet<>();
+        private Coverage coverage = Coverage.NONE;
+        private boolean isComplete = true;
 
-    private void sendChange(
-            Call<?> call,
-            int shardId,
-            ChangeGlobSubscription change,
-            Map<Integer, Cancellable> requests,
-            Runnable onChanged) {
-        requests.put(shardId, router.callUntilAvailable(shardId, change, response -> {
-            switch (response) {
-                case Failure failure -> call.finish(failure);
-                case DirectoryResponse.Generation(long ticket) ->
-                    sendChange(
+        Opening(Call<?> call, Consumer<Boolean> onOpened) {
+            this.call = call;
+            this.onOpened = onOpened;
+            table = new GlobTableCalls(router, call, opening, token);
+        }
+
+        void start() {
+            List<SelectedMailbox> named = selector.patterns().stream()
+                    .filter(pattern -> !Selector.isGlob(pattern))
+                    .distinct()
+                    .map(name -> new SelectedMailbox(name, null, true))
+                    .toList();
+            // A webhook or a delegate must reach every mailbox.
+            boolean isPlainReader = opening.isExclusive() && opening.reader().isEmpty();
+            table.findEntries(isPlainReader ? listGlobs() : List.of(), false, coverages -> {
+                coverage = coverages.values().stream()
+                        .min(Comparator.naturalOrder())
+                        .orElse(Coverage.NONE);
+                openNamed(named, missing -> openMatches(() -> addEntries(missing)));
+            });
+        }
+
+        private void addEntries(List<SelectedMailbox> missing) {
+            List<SelectedMailbox> awaited = opening.isExclusive() ? missing : List.of();
+            table.changeEntries(
+                    Stream.concat(listGlobs().stream(), awaited.stream().map(SelectedMailbox::name))
+                            .toList(),
+                    false,
+                    () -> openNamed(awaited, _ -> openMatches(() -> onOpened.accept(isComplete))));
+        }
+
+        /** Reports those of {@code named} that do not exist. */
+        private void openNamed(List<SelectedMailbox> named, Consumer<List<SelectedMailbox>> onDone) {
+            List<SelectedMailbox> selected = selectPermitted(call, named);
+            new BulkRun<OperationResult>(
+                            router,
+                            sessions,
                             call,
-                            shardId,
-                            new ChangeGlobSubscription(change.glob(), opening, change.isRemoval(), ticket, token),
-                            requests,
-                            onChanged);
-                default -> {
-                    call.recordProgress();
-                    requests.remove(shardId);
-                    if (requests.isEmpty()) {
-                        onChanged.run();
-                    }
-                }
+                            selected,
+                            results -> onDone.accept(selected.stream()
+                                    .filter(mailbox -> !results.containsKey(mailbox.name()))
+                                    .toList()))
+                    .startItems(item -> item.executeOperation(opening, result -> {
+                        attemptedIds.add(item.getLocation().mailboxId());
+                        item.succeed(result);
+                    }));
+        }
+
+        /** Opens each mailbox at most once, so that it cannot undo a concurrent deletion. A device may not list names. */
+        private void openMatches(Runnable onDone) {
+            if (listGlobs().isEmpty()) {
+                onDone.run();
+                return;
             }
-        }));
+            this.<List<SelectedMailbox>>runStep(
+                    call.getOptions(),
+                    step -> new NameLister(router).expandSelector(step, Selector.of(listGlobs()), true, step::complete),
+                    failure -> failure.getCode() == ErrorCode.UNAUTHORIZED,
+                    matches -> openListed(
+                            selectPermitted(call, matches.orElse(List.of())).stream()
+                                    .filter(this::needsOpening)
+                                    .toList(),
+                            onDone));
+        }
+
+        private boolean needsOpening(SelectedMailbox mailbox) {
+            MailboxLocation location = Objects.requireNonNull(mailbox.location());
+            return attemptedIds.add(location.mailboxId()) && !table.wasCreatedWithEntry(mailbox.name(), location);
+        }
+
+        private void openListed(List<SelectedMailbox> mailboxes, Runnable onDone) {
+            if (coverage == Coverage.NONE) {
+                new BulkRun<OperationResult>(router, sessions, call, mailboxes, _ -> onDone.run())
+                        .startItems(item -> item.executeOperation(opening, item::succeed));
+                return;
+            }
+            long timeoutMs = call.getOptions().timeoutMs();
+            boolean isCovered = coverage == Coverage.FULL;
+            this.<Boolean>runStep(
+                    call.getOptions()
+                            .withTimeoutMs(isCovered ? Math.clamp(timeoutMs / 2, 1, MAX_REOPENING_WAIT_MS) : timeoutMs),
+                    step -> new BulkRun<OperationResult>(router, sessions, step, mailboxes, _ -> step.complete(true))
+                            .startItems(item -> item.attemptOperation(opening, result -> {
+                                call.recordProgress();
+                                if (result instanceof Failure failure) {
+                                    item.fail(failure);
+                                } else {
+                                    item.succeed(result);
+                                }
+                            })),
+                    failure -> isCovered || (failure instanceof BulkException bulk && hasOnlyRefusals(bulk)),
+                    _ -> onDone.run());
+        }
+
+        private static boolean hasOnlyRefusals(BulkException failure) {
+            return failure.getUnknown().isEmpty()
+                    && failure.getFailed().values().stream().noneMatch(PostriderException::isRetryable);
+        }
+
+        /** Runs {@code body} as a call of its own. A tolerated failure gives an empty result, and any other fails the opening. */
+        private <T> void runStep(
+                CallOptions options,
+                Consumer<Call<T>> body,
+                Predicate<PostriderException> isTolerated,
+                Consumer<Optional<T>> onDone) {
+            CompletableFuture<T> step = runner.runCall(call.getName(), options, new CompletableFuture<>(), body);
+            call.setStep(() -> step.cancel(false));
+            var _ = step.whenComplete((result, error) -> {
+                if (error != null && !(error instanceof PostriderException failure && isTolerated.test(failure))) {
+                    call.fail((RuntimeException) error);
+                } else if (!call.hasEnded()) {
+                    isComplete &= error == null;
+                    call.recordProgress();
+                    onDone.accept(Optional.ofNullable(result));
+                }
+            });
+        }
     }
 }

@@ -5,9 +5,9 @@ import io.postrider.core.policy.RequestValidator;
 import io.postrider.protocol.calls.Arguments;
 import io.postrider.protocol.calls.Call;
 import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.calls.ExclusiveReader;
 import io.postrider.protocol.calls.ReaderSettings;
 import io.postrider.protocol.client.CallOptions;
-import io.postrider.protocol.client.ExclusiveSubscription;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
@@ -59,9 +59,9 @@ final class Gateway extends ClusterClient {
         return name;
     }
 
-    CompletableFuture<ExclusiveSubscription> openReader(
+    CompletableFuture<ExclusiveReader> openReader(
             Selector selector, String name, ReaderSettings settings, CallOptions options) {
-        return openExclusiveReader(selector, name, null, settings, options);
+        return openExclusiveReader(selector, name, null, settings, options, opened -> opened);
     }
 
     <T> CompletableFuture<T> runCall(String name, CallOptions options, Consumer<Call<T>> body) {

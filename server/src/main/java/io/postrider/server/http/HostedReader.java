@@ -1,6 +1,6 @@
 package io.postrider.server.http;
 
-import io.postrider.protocol.client.ExclusiveSubscription;
+import io.postrider.protocol.calls.ExclusiveReader;
 import io.postrider.protocol.client.LeasedMessage;
 import io.postrider.protocol.runtime.Principal;
 import java.util.ArrayDeque;
@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** An exclusive reader that a node runs for an HTTP client. It keeps each message until a request starts after it. It is thread-safe. */
 final class HostedReader {
-    final ExclusiveSubscription subscription;
+    final ExclusiveReader subscription;
     final Principal principal;
 
     private final ArrayDeque<LeasedMessage> messages = new ArrayDeque<>();
@@ -18,7 +18,7 @@ final class HostedReader {
     private CompletableFuture<Void> poll = CompletableFuture.completedFuture(null);
     private volatile long lastRequestNs = System.nanoTime();
 
-    HostedReader(ExclusiveSubscription subscription, Principal principal) {
+    HostedReader(ExclusiveReader subscription, Principal principal) {
         this.subscription = subscription;
         this.principal = principal;
     }
@@ -38,8 +38,21 @@ final class HostedReader {
         return copyMessages(fromIndex);
     }
 
+    /** Drops the messages of the mailbox of {@code first}, which no response can hold, so that the other mailboxes are read. */
+    synchronized void skipMailbox(LeasedMessage first) {
+        if (first.equals(messages.peekFirst())) {
+            messages.removeIf(message -> message.mailbox().equals(first.mailbox()));
+            subscription.skipMailbox(first);
+        }
+    }
+
     private synchronized CompletableFuture<Void> awaitMessages(long fromIndex, long waitMs) {
         discardMessages(fromIndex);
+        if (!messages.isEmpty() && !subscription.isActive()) {
+            // Their leases may have passed to another reader.
+            subscription.returnMessages(List.copyOf(messages));
+            messages.clear();
+        }
         if (!messages.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }

@@ -32,10 +32,15 @@ final class ReaderEndpoints {
     /** A reader with full buffers and the largest messages takes about a quarter of this. */
     private static final long HEAP_BYTES_PER_READER = 48 << 20;
 
+    /** The client of a node that is cut off then changes to another. */
+    private static final long MAX_SILENCE_MS = 8000;
+
     private static final int MIN_READER_LIMIT = 4;
 
     /** Above the longest request. */
     private static final long IDLE_TIMEOUT_MS = 70_000;
+
+    private static final long ACTIVITY_CHECK_INTERVAL_MS = 10_000;
 
     private final Gateway gateway;
     private final long maxReaderCount =
@@ -60,7 +65,8 @@ final class ReaderEndpoints {
         }
         String name = gateway.getName(parameters, "name");
         CallOptions options = parameters.getCallOptions();
-        ReaderSettings settings = new ReaderSettings(principal.token(), MAX_BUFFER_BYTES, MAX_POSITION_COUNT);
+        ReaderSettings settings =
+                new ReaderSettings(principal.token(), MAX_BUFFER_BYTES, MAX_POSITION_COUNT, MAX_SILENCE_MS);
         return () -> parameters.lease().memory.runListing(options.timeoutMs(), () -> {
             if (readers.size() >= maxReaderCount) {
                 throw new PostriderException(
@@ -86,8 +92,7 @@ final class ReaderEndpoints {
         parameters.lease().beginRead(timeoutMs);
         return () -> {
             List<LeasedMessage> leased = reader.readMessages(fromIndex, waitMs);
-            List<JsonMessage> converted = SubscriptionEndpoints.convertMessages(
-                    leased.stream().map(LeasedMessage::message).toList(), parameters.lease().memory);
+            List<JsonMessage> converted = convertMessages(reader, leased, parameters.lease().memory);
             return new Page(
                     IntStream.range(0, converted.size())
                             .mapToObj(index -> new JsonLeasedMessage(
@@ -97,6 +102,22 @@ final class ReaderEndpoints {
                             .toList(),
                     fromIndex + converted.size());
         };
+    }
+
+    private static List<JsonMessage> convertMessages(
+            HostedReader reader, List<LeasedMessage> leased, RequestMemory memory) {
+        try {
+            return SubscriptionEndpoints.convertMessages(
+                    leased.stream().map(LeasedMessage::message).toList(), memory);
+        } catch (PostriderException refusal) {
+            if (refusal.isRetryable()) {
+                throw refusal;
+            }
+            reader.skipMailbox(leased.getFirst());
+            throw new PostriderException(
+                    refusal.getCode(),
+                    "mailbox '" + leased.getFirst().mailbox() + "' is not read: " + refusal.getMessage());
+        }
     }
 
     /** The lease fences a late copy of this request. */
@@ -148,7 +169,9 @@ final class ReaderEndpoints {
         if (reader == null) {
             return;
         }
-        long remainingMs = IDLE_TIMEOUT_MS - reader.getIdleMs();
+        // Acknowledgements through any node keep the subscription active.
+        long remainingMs = Math.max(
+                IDLE_TIMEOUT_MS - reader.getIdleMs(), reader.subscription.isActive() ? ACTIVITY_CHECK_INTERVAL_MS : 0);
         if (remainingMs > 0) {
             CompletableFuture.delayedExecutor(remainingMs, TimeUnit.MILLISECONDS)
                     .execute(() -> closeIfIdle(readerId));

@@ -1,6 +1,9 @@
 package io.postrider.server.sink;
 
 import java.net.Socket;
+import java.security.NoSuchAlgorithmException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.DnsResolver;
 import org.apache.hc.client5.http.SchemePortResolver;
 import org.apache.hc.client5.http.config.ConnectionConfig;
@@ -12,6 +15,7 @@ import org.apache.hc.client5.http.impl.io.DefaultHttpClientConnectionOperator;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.io.HttpClientConnectionOperator;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.util.TimeValue;
@@ -29,6 +33,8 @@ final class SharedHttpClient {
                     // SinkDriver limits the requests.
                     .setMaxConnTotal(Integer.MAX_VALUE)
                     .setMaxConnPerRoute(Integer.MAX_VALUE)
+                    .setTlsSocketStrategy((socket, host, port, attachment, context) ->
+                            createTlsStrategy().upgrade(socket, host, port, attachment, context))
                     .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
                             .http1Config(Http1Config.custom()
                                     .setMaxLineLength(16 << 10)
@@ -61,6 +67,20 @@ final class SharedHttpClient {
             .build();
 
     private SharedHttpClient() {}
+
+    /** A store that cannot be loaded is the error of each HTTPS sink. In the initializer of this class it would halt the node. */
+    private static TlsSocketStrategy createTlsStrategy() throws SSLException {
+        try {
+            // Otherwise the library falls back to other stores.
+            var _ = SSLContext.getDefault();
+            return DefaultClientTlsStrategy.createSystemDefault();
+        } catch (NoSuchAlgorithmException exception) {
+            throw new SSLException(
+                    "the node cannot load the stores that javax.net.ssl.trustStore and keyStore name: "
+                            + exception.getCause(),
+                    exception);
+        }
+    }
 
     private static final class PoolBuilder extends PoolingHttpClientConnectionManagerBuilder {
         @Override

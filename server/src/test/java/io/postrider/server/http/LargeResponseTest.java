@@ -7,6 +7,7 @@ import io.postrider.protocol.model.GroupCode;
 import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.protocol.value.Values;
 import java.io.InputStream;
@@ -32,6 +33,47 @@ class LargeResponseTest {
     private static final List<String> JVM_OPTIONS = List.of("-Xms64m", "-Xmx256m", "-XX:+ExitOnOutOfMemoryError");
     private static final int SUBSCRIBER_COUNT = 120;
     private static final int MESSAGE_BYTES = 3_000_000;
+
+    @Test
+    void oversizedMessageStopsNeitherTheOtherMailboxesOfAReaderNorANodeWithSinks() throws Exception {
+        try (TestCluster cluster = new TestCluster(JVM_OPTIONS)) {
+            String token = cluster.file.deriveToken(Role.DEVICE);
+            cluster.client.createMailbox("alerts/1").join();
+            cluster.client.createMailbox("alerts/2").join();
+            for (int index = 0; index < 3; index++) {
+                cluster.client
+                        .createSink(
+                                Selector.of("alerts/1"),
+                                "sink-" + index,
+                                Webhook.of("http://127.0.0.1:" + (index + 1), Map.of()))
+                        .join();
+            }
+            String poll = "GET /v1/readers/messages?fromIndex=0&waitMs=20000&readerId="
+                    + cluster.sendRequest(0, token, "POST /v1/readers?selector=alerts/*&name=w", "")
+                            .readField("/readerId")
+                            .asText();
+            cluster.client
+                    .sendMessage(
+                            "alerts/1",
+                            IntStream.range(0, 1_000_000)
+                                    .mapToObj(index -> List.of(index % 100, 1))
+                                    .toList())
+                    .join();
+            assertThat(cluster.sendRequest(0, token, poll, "").text())
+                    .contains("LIMIT_EXCEEDED", "mailbox 'alerts/1' is not read");
+
+            cluster.client.sendMessage("alerts/2", "overheated").join();
+            assertThat(cluster.sendRequest(0, token, poll, "")
+                            .readField("/messages")
+                            .findValuesAsText("body"))
+                    .containsExactly("overheated");
+            for (int index = 0; index < cluster.local.listNodes().size(); index++) {
+                assertThat(cluster.sendRequest(index, token, "GET /v1/nodes", "")
+                                .status())
+                        .isEqualTo(200);
+            }
+        }
+    }
 
     @Test
     void allSubscribersReceiveALargeMessage() throws Exception {

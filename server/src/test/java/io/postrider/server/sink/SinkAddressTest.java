@@ -10,42 +10,68 @@ import io.postrider.protocol.client.Message;
 import io.postrider.protocol.model.Webhook;
 import io.postrider.server.view.Trees;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Posts from a new JVM, because one reads {@code jdk.net.hosts.file} only at its start. */
+/** Posts from a new JVM, because one reads its hosts file and trust store only once. */
 @Timeout(120)
 class SinkAddressTest {
-    @Test
-    void postReachesTheSecondAddressOfItsHost(@TempDir Path directory) throws IOException, InterruptedException {
-        Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.2 pager.test\n127.0.0.1 pager.test\n");
-        HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
-            exchange.sendResponseHeaders(204, -1);
-            exchange.close();
-        });
+    @TempDir
+    Path directory;
+
+    private final HttpServer server =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                exchange.sendResponseHeaders(204, -1);
+                exchange.close();
+            });
+
+    SinkAddressTest() throws IOException {
         server.start();
-        try {
-            Process poster = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java")
-                                    .toString(),
-                            "-Djdk.net.hosts.file=" + hosts,
-                            "-cp",
-                            System.getProperty("java.class.path"),
-                            Poster.class.getName(),
-                            "http://pager.test:" + server.getAddress().getPort())
-                    .redirectErrorStream(true)
-                    .start();
-            assertThat(poster.getInputStream().readAllBytes()).asString().contains("error: null");
-            assertThat(poster.waitFor()).isZero();
-        } finally {
-            server.stop(0);
-        }
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @Test
+    void postReachesTheSecondAddressOfItsHost() throws IOException, InterruptedException {
+        Path hosts = Files.writeString(directory.resolve("hosts"), "127.0.0.2 pager.test\n127.0.0.1 pager.test\n");
+        assertThat(runPoster("-Djdk.net.hosts.file=" + hosts, "http://pager.test"))
+                .contains("error: null");
+    }
+
+    @Test
+    void damagedTrustStoreIsTheErrorOfHttpsSinksOnly() throws IOException, InterruptedException {
+        String option = "-Djavax.net.ssl.trustStore=" + Files.writeString(directory.resolve("trust.p12"), "damaged");
+        assertThat(runPoster(option, "https://127.0.0.1"))
+                .contains("cannot load the stores that javax.net.ssl.trustStore");
+        assertThat(runPoster(option, "http://127.0.0.1")).contains("error: null");
+    }
+
+    private String runPoster(String option, String host) throws IOException, InterruptedException {
+        Process poster = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        option,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Poster.class.getName(),
+                        host + ":" + server.getAddress().getPort())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(poster.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(poster.waitFor()).as(output).isZero();
+        return output;
     }
 
     static final class Poster {
@@ -59,7 +85,7 @@ class SinkAddressTest {
                             new WebhookClient.Post(
                                     Webhook.of(arguments[0], Map.of()), "key", "alerts", "pager", message),
                             error::complete);
-            System.out.println("error: " + error.join());
+            System.out.println("error: " + error.orTimeout(1, TimeUnit.MINUTES).join());
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.postrider.simulator.workload;
 
 import io.postrider.protocol.calls.ClusterClient;
+import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.model.Webhook;
@@ -10,7 +11,6 @@ import io.postrider.simulator.environment.Scheduler;
 import io.postrider.simulator.harness.SimulatedWebhooks;
 import io.postrider.simulator.history.HistoryListener;
 import io.postrider.simulator.history.MailboxHistory;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,7 +24,6 @@ final class SinkActions implements HistoryListener {
     private final CallTracker calls;
     private final SimulatedWebhooks webhooks;
     private final NavigableMap<Integer, Glob> globsByIndex = new TreeMap<>();
-    private final Map<Integer, CompletableFuture<Void>> globCreationsByIndex = new HashMap<>();
     private int createdCount;
     private int deletedCount;
 
@@ -45,9 +44,6 @@ final class SinkActions implements HistoryListener {
         // The glob matches few mailboxes, which are deleted and created again.
         String pattern = index % 2 == 1 ? selector + "*" : selector;
         CompletableFuture<Void> creation = client.createSink(Selector.of(pattern), "sink-" + index, webhook);
-        if (Selector.isGlob(pattern)) {
-            globCreationsByIndex.put(index, creation);
-        }
         calls.trackCall("createSink", pattern, creation, _ -> {
             if (Selector.isGlob(pattern)) {
                 globsByIndex.put(index, new Glob(pattern));
@@ -55,11 +51,14 @@ final class SinkActions implements HistoryListener {
         });
     }
 
-    /** Deletes the oldest sink. A running call with a glob could open it again in a new mailbox, and {@code SinkChecker} allows no reuse. */
+    /** Deletes the oldest sink. A running {@code createSink} must not open it again, and {@code SinkChecker} allows no reuse. */
     void deleteSink(ClusterClient client, String selector) {
-        CompletableFuture<Void> creation = globCreationsByIndex.get(deletedCount);
-        if (deletedCount < createdCount && (creation == null || creation.isDone())) {
-            calls.trackCall("deleteSink", selector, client.deleteSink(Selector.of(selector), "sink-" + deletedCount++));
+        if (deletedCount < createdCount) {
+            calls.trackCall(
+                    "deleteSink",
+                    selector,
+                    client.withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
+                            .deleteSink(Selector.of(selector), "sink-" + deletedCount++));
         }
     }
 

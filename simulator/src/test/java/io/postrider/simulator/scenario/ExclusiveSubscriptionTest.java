@@ -2,12 +2,19 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.calls.ControllerScope;
+import io.postrider.protocol.calls.ExclusiveReader;
 import io.postrider.protocol.client.ExclusiveSubscription;
 import io.postrider.protocol.client.LeasedMessage;
+import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.client.Subscription;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataRequest.PollLeases;
 import io.postrider.protocol.rpc.DataResponse;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.rpc.ResponseFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.check.LeaseChecker;
 import io.postrider.simulator.harness.SimulatedClient;
@@ -16,8 +23,11 @@ import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
 import io.postrider.simulator.history.SendStream;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -224,6 +234,181 @@ class ExclusiveSubscriptionTest {
         Worker device = new Worker(Role.DEVICE);
         scenario.assertFailure(device.subscription.poll(5000), ErrorCode.UNAUTHORIZED, "belongs to 'operator'");
         assertThat(device.pollMessages()).isEmpty();
+    }
+
+    @Test
+    void liveReaderKeepsItsLeaseOnANewShard() {
+        Worker holder = new Worker(Role.OPERATOR);
+        SimulatedMachine added = cluster.addMachine();
+        List<LeasedMessage> messages = holder.pollMessages();
+        added.start();
+        scenario.scheduler.runFor(2000);
+        scenario.moveMailbox(MAILBOX, added);
+        new Worker(Role.OPERATOR).startLoop();
+        scenario.scheduler.runFor(15_000);
+        assertThat(listSequences()).containsExactly(1L);
+        cluster.await(holder.subscription.acknowledge(messages));
+    }
+
+    @Test
+    void movesDoNotRenewTheLeaseOfAKilledReader() {
+        Worker killed = new Worker(Role.OPERATOR);
+        killed.pollMessages();
+        new Worker(Role.OPERATOR).startLoop();
+        killed.client.kill();
+        for (int index = 1; index <= 6; index++) {
+            scenario.moveMailbox(MAILBOX, scenario.getMachine(index % 4));
+            scenario.scheduler.runFor(1000);
+        }
+        assertThat(listSequences()).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void acknowledgementsThroughAnotherClientKeepTheLease() {
+        scenario.sendMessages(stream, 9);
+        List<LeasedMessage> messages = new Worker(Role.OPERATOR).pollMessages();
+        Worker other = new Worker(Role.OPERATOR).startLoop();
+        for (LeasedMessage message : messages) {
+            scenario.scheduler.runFor(10_000);
+            checker.startAcknowledgement(NAME, List.of(message));
+            cluster.await(other.subscription.acknowledge(List.of(message)));
+        }
+        assertThat(listSequences()).hasSize(10);
+    }
+
+    @Test
+    void pollWithoutATimeoutReturnsEachAcceptedMessage() {
+        Worker worker = new Worker(Role.OPERATOR);
+        for (int index = 0; index < 5; index++) {
+            List<LeasedMessage> messages = cluster.await(worker.subscription.poll(0));
+            assertThat(messages).hasSize(1);
+            cluster.await(worker.subscription.acknowledge(messages));
+            long startMs = scenario.scheduler.getNowMs();
+            assertThat(cluster.await(worker.subscription.poll(0))).isEmpty();
+            assertThat(scenario.scheduler.getNowMs() - startMs).isLessThan(200);
+            scenario.sendMessages(stream, 1);
+        }
+    }
+
+    @Test
+    void deviceWithAGlobGetsNoLeaseWhileAControllerRefuses() {
+        cluster.await(cluster.await(scenario.operator.openExclusiveSubscription(SELECTOR, NAME, "device"))
+                .close());
+        cluster.await(scenario.operator.setController(ControllerScope.CLUSTER, "allowSubscribe"));
+        Worker device = new Worker(Role.DEVICE);
+        scenario.assertFailure(device.subscription.poll(5000), ErrorCode.VETOED, MAILBOX);
+        assertThat(device.pollMessages()).isEmpty();
+
+        cluster.await(scenario.operator.setController(ControllerScope.CLUSTER, null));
+        assertThat(cluster.await(device.subscription.poll(20_000))).hasSize(1);
+    }
+
+    @Test
+    void laterReaderOpensDespiteARefusingMailboxAndCanDeleteTheGlob() {
+        cluster.await(new Worker(Role.OPERATOR).subscription.close());
+        scenario.createMailbox("alerts/1", scenario.getMachine(1));
+        cluster.await(cluster.await(scenario.operator.openExclusiveSubscription(Selector.of("alerts/1"), NAME))
+                .delete());
+        cluster.await(scenario.operator.openSubscription("alerts/1", NAME));
+
+        Worker worker = new Worker(Role.OPERATOR);
+        scenario.assertFailure(
+                worker.subscription.poll(5000).thenCompose(_ -> worker.subscription.poll(5000)),
+                ErrorCode.INVALID_ARGUMENT,
+                "'alerts/1' is not read");
+        cluster.await(worker.subscription.delete());
+        assertThat(cluster.await(scenario.operator.listGlobSubscriptions())).isEmpty();
+    }
+
+    @Test
+    void laterReaderOpensWhileAMailboxIsUnreachable() {
+        int silentShardId = scenario.createMailbox("alerts/1", scenario.getMachine(1)).shardId;
+        cluster.await(new Worker(Role.OPERATOR).subscription.close());
+        AtomicBoolean isSilent = new AtomicBoolean(true);
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> !(isSilent.get()
+                        && type == FrameType.REQUEST
+                        && RequestFrame.CODEC.decode(frame).shardId() == silentShardId));
+        try {
+            assertThat(new Worker(Role.OPERATOR).pollMessages()).hasSize(1);
+        } finally {
+            isSilent.set(false);
+        }
+    }
+
+    @Test
+    void skippedMailboxPassesToAnotherReaderOrContinuesWithoutAGap() {
+        scenario.sendMessages(stream, 2);
+        ExclusiveReader reader = (ExclusiveReader) new Worker(Role.OPERATOR).subscription;
+        List<LeasedMessage> messages = cluster.await(reader.poll(10_000));
+        reader.skipMailbox(messages.get(1));
+        scenario.sendMessages(stream, 1);
+        assertThat(cluster.await(reader.poll(20_000))).isEmpty();
+        List<LeasedMessage> resumed = cluster.await(reader.poll(20_000));
+        assertThat(resumed).extracting(leased -> leased.message().sequence()).containsExactly(2L, 3L, 4L);
+
+        reader.skipMailbox(resumed.getFirst());
+        assertThat(cluster.await(new Worker(Role.OPERATOR).subscription.poll(10_000)))
+                .hasSize(4);
+    }
+
+    @Test
+    void readerKeepsItsLeaseWhileItsPageIsInTransit() {
+        Worker slow = new Worker(Role.OPERATOR);
+        AtomicBoolean isDownloading = new AtomicBoolean(true);
+        // The download holds up every later response, and the caller does not repeat a request that makes progress.
+        Set<Integer> fetchedShardIds = new HashSet<>();
+        cluster.getNetwork().addFilter((source, destination, type, frame, _) -> {
+            if (type == FrameType.REQUEST && isDownloading.get() && source == slow.client.endpoint()) {
+                RequestFrame request = RequestFrame.CODEC.decode(frame);
+                return !(request.request() instanceof PollLeases poll && poll.kind() == PollLeases.Kind.FETCH)
+                        || fetchedShardIds.add(request.shardId());
+            }
+            return !(isDownloading.get()
+                    && destination == slow.client.endpoint()
+                    && type == FrameType.RESPONSE
+                    && ResponseFrame.CODEC.decode(frame).response() instanceof DataResponse.Leased);
+        });
+        CompletableFuture<List<LeasedMessage>> poll = slow.subscription.poll(60_000);
+        scenario.scheduler.runFor(500);
+        new Worker(Role.OPERATOR).startLoop();
+        scenario.scheduler.runFor(10_000);
+        isDownloading.set(false);
+
+        assertThat(deliveries).isEmpty();
+        cluster.await(slow.subscription.acknowledge(cluster.await(poll)));
+    }
+
+    @Test
+    void formerHolderDropsThePageThatItHasFetchedAhead() {
+        Worker former = new Worker(Role.OPERATOR);
+        former.pollMessages();
+        scenario.sendMessages(stream, 1);
+        scenario.scheduler.runFor(100);
+        cluster.getNetwork().isolateHost(former.client.host());
+        new Worker(Role.OPERATOR).startLoop();
+        waitUntilAcknowledged();
+        assertThat(cluster.await(former.subscription.poll(1000))).isEmpty();
+
+        cluster.getNetwork().healPartitions();
+        scenario.scheduler.runFor(8000);
+        assertThat(former.pollMessages()).isEmpty();
+    }
+
+    @Test
+    void repeatedAcknowledgementIsInDoubtAfterTwoFurtherLeases() {
+        Worker first = new Worker(Role.OPERATOR);
+        List<LeasedMessage> messages = first.pollMessages();
+        checker.startAcknowledgement(NAME, messages);
+        cluster.await(first.subscription.acknowledge(messages));
+        cluster.await(first.subscription.close());
+        scenario.sendMessages(stream, 1);
+        assertThat(new Worker(Role.OPERATOR).pollMessages()).hasSize(1);
+
+        assertThat(scenario.assertFailure(
+                                first.subscription.acknowledge(messages), ErrorCode.LEASE_LOST, "not delivered again")
+                        .getOutcome())
+                .isEqualTo(PostriderException.Outcome.UNKNOWN);
     }
 
     private List<Long> listSequences() {

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.WebhookClient;
 import io.postrider.core.shard.subscription.state.Subscription;
+import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GlobSubscriptionInfo;
 import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.rpc.DirectoryRequest.ChangeGlobSubscription;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.Response;
+import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.MailboxHistory;
@@ -24,9 +28,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A glob of a sink or an exclusive subscription covers later mailboxes from their first message. */
 class GlobSubscriptionTest {
@@ -36,6 +40,7 @@ class GlobSubscriptionTest {
 
     private final Scenario scenario = new Scenario(1, Scenario.createSpec(4));
     private final SimulatedCluster cluster = scenario.cluster;
+    private final SimulatedClient delegate = cluster.addClient(Role.OPERATOR);
 
     @AfterEach
     void finishAndCheck() {
@@ -136,7 +141,6 @@ class GlobSubscriptionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N172", withExceptions = AssertionError.class)
     void slowCallOpensALaterMailboxOnlyOnce() {
         int delayedShardId = ShardIds.getDirectoryShard("rig/1") == 1 ? 2 : 1;
         AtomicBoolean isDelayed = new AtomicBoolean(true);
@@ -185,6 +189,77 @@ class GlobSubscriptionTest {
         assertThat(createAndListSubscriptions("rig/1"))
                 .extracting(Subscription::webhook)
                 .containsExactly(PAGER, null);
+    }
+
+    @Test
+    void missingNameIsCoveredFromItsFirstMessageUntilTheDeletion() {
+        var reader = cluster.await(scenario.operator.openExclusiveSubscription(Selector.of("rig/1"), "workers"));
+        scenario.createMailbox("rig/1", scenario.getMachine(0), "a");
+        scenario.openStream("rig/1");
+        scenario.waitUntilHandled("rig/1");
+        assertThat(cluster.await(reader.poll(10_000))).hasSize(1);
+        assertThat(cluster.await(scenario.operator.listGlobSubscriptions()))
+                .extracting(GlobSubscriptionInfo::glob)
+                .containsExactly("rig/1");
+
+        cluster.await(reader.delete());
+        assertThat(cluster.await(scenario.operator.listGlobSubscriptions())).isEmpty();
+    }
+
+    @Test
+    void refusedDeletionLeavesTheGlob() {
+        var reader =
+                cluster.await(cluster.addClient(Role.DEVICE).operations().openExclusiveSubscription(RIGS, "workers"));
+        scenario.assertFailure(reader.delete(), ErrorCode.UNAUTHORIZED, "");
+        assertThat(createAndListSubscriptions("rig/1")).hasSize(1);
+    }
+
+    @Test
+    void tokenRemovesOnlyTheGlobsWithinItsPatterns() {
+        cluster.await(cluster.addClient(Role.DEVICE).operations().openExclusiveSubscription(RIGS, "workers"));
+        changeAsToken("commands/*", "*", true, "rig/1");
+        assertThat(createAndListSubscriptions("rig/1")).hasSize(1);
+        changeAsToken("r*", "*", true, "rig/2");
+        assertThat(createAndListSubscriptions("rig/2")).isEmpty();
+    }
+
+    @Test
+    void oneTokenCannotFillTheTable() {
+        for (int index = 0; index < 300; index++) {
+            assertThat(changeAsToken("commands/*", "run-" + index + "/*", false, "rig/1"))
+                    .isNotInstanceOf(Failure.class);
+        }
+        assertThat(cluster.await(scenario.operator.listGlobSubscriptions())).isEmpty();
+        assertThat(IntStream.range(0, 300)
+                        .mapToObj(index -> changeAsToken("commands/*", "commands/" + index + "*", false, "rig/1")))
+                .filteredOn(Failure.class::isInstance)
+                .hasSize(300 - 256);
+    }
+
+    @Test
+    void deletionOfAMistypedSinkFails() {
+        scenario.createMailbox("rig/1", scenario.getMachine(0));
+        cluster.await(scenario.operator.createSink(RIGS, "pager", PAGER));
+        scenario.assertFailure(scenario.operator.deleteSink(RIGS, "pagr"), ErrorCode.NO_MATCH, "'pagr'");
+        scenario.assertFailure(
+                scenario.operator.deleteSink(Selector.of("rigs/*"), "pager"), ErrorCode.NO_MATCH, "'pager'");
+        cluster.await(scenario.operator
+                .withOptions(CallOptions.DEFAULT.withAllowEmpty(true))
+                .deleteSink(RIGS, "pagr"));
+        cluster.await(scenario.operator.deleteSink(Selector.of("rig/1"), "pager"));
+        cluster.await(scenario.operator.deleteSink(RIGS, "pager"));
+    }
+
+    private Response changeAsToken(String scope, String glob, boolean isRemoval, String mailbox) {
+        var token = new DeviceToken(1, "gateway", List.of(), List.of(scope), 0);
+        var opening = new Operation.OpenSubscription("workers", false, "gateway", "", false, null, true);
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        delegate.router()
+                .callShard(
+                        ShardIds.getDirectoryShard(mailbox),
+                        new ChangeGlobSubscription(glob, opening, isRemoval, Long.MAX_VALUE, token),
+                        response::complete);
+        return cluster.await(response);
     }
 
     private void runAmongCreations(String prefix, Supplier<CompletableFuture<Void>> change) {

@@ -145,6 +145,19 @@ class SinkTest {
     }
 
     @Test
+    void isolatedLeaderPostsNothingAfterTheDeletion() {
+        scenario.sendMessages(stream, 2000);
+        cluster.await(createSink(NAME, PAGER));
+        scenario.scheduler.runFor(100);
+        cluster.getNetwork()
+                .isolateHost(scenario.getLeaderMachine(mailbox.shardId).getHost());
+        cluster.await(scenario.operator.deleteSink(Selector.of(NAME), SINK));
+        int postCount = posts.size();
+        scenario.scheduler.runFor(10_000);
+        assertThat(posts).hasSize(postCount);
+    }
+
+    @Test
     void drainsItsBacklogOnFullDisks() {
         cluster.getWebhooks().setBehavior(_ -> Outcome.REFUSED);
         cluster.await(createSink(NAME, PAGER));

@@ -7,11 +7,13 @@ import io.postrider.core.shard.term.DeferredTask;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,6 +32,7 @@ public final class LeaseServer {
     private static final int CHECKS_PER_TIMEOUT = 16;
 
     private static final long MAX_READER_BYTES = 8 << 20;
+    private static final int MAX_SILENT_READER_COUNT = 1024;
 
     /** A JavaScript number holds each id. */
     private static final long MAX_LEASE_ID = 1L << 53;
@@ -43,6 +46,12 @@ public final class LeaseServer {
     /** For each mailbox, its exclusive subscriptions that have readers. */
     private final Long2ObjectLinkedOpenHashMap<List<LeasedCursor>> cursorsByMailboxId =
             new Long2ObjectLinkedOpenHashMap<>();
+
+    /** Since when readers have not polled this shard. They poll every shard, so that also holds for a mailbox that arrives later. */
+    private final Long2LongLinkedOpenHashMap silenceStartsMs = new Long2LongLinkedOpenHashMap();
+
+    /** Tells readers of a new shard before their leases expire there. */
+    int maxDestinationShardId;
 
     private long readerBytes;
     private long grantCount;
@@ -63,7 +72,7 @@ public final class LeaseServer {
         }
         boolean isNew = reader == null;
         if (reader == null) {
-            reader = new LeaseReader(leadership, reads, request, principal);
+            reader = new LeaseReader(leadership, this, reads, request, principal);
             if (request.kind() == DataRequest.PollLeases.Kind.RELEASE) {
                 releaseLeases(reader, responder);
                 return;
@@ -73,6 +82,7 @@ public final class LeaseServer {
                 responder.accept(refusal);
                 return;
             }
+            silenceStartsMs.remove(reader.id);
             readerBytes += reader.byteCount;
             readersByName
                     .computeIfAbsent(reader.name, _ -> new LinkedHashMap<>())
@@ -119,6 +129,17 @@ public final class LeaseServer {
         if (cursors != null) {
             cursors.forEach(cursor -> cursor.setReader(null));
         }
+        MailboxLocation destination = leadership.state.findHint(mailbox.id);
+        boolean isNewDestination = destination != null && destination.shardId() > maxDestinationShardId;
+        maxDestinationShardId = Math.max(maxDestinationShardId, destination == null ? 0 : destination.shardId());
+        readersByName
+                .values()
+                .forEach(readers -> readers.values().forEach(reader -> {
+                    reader.removeMailbox(mailbox);
+                    if (isNewDestination) {
+                        reader.endPoll();
+                    }
+                }));
     }
 
     private Map<Long, LeaseReader> getReaders(String name) {
@@ -160,7 +181,7 @@ public final class LeaseServer {
         cursor.setReader(holder);
         boolean isInUse = lease.holderId() != 0 && unreadOffset < cursor.exposedOffset;
         LeaseReader successor = null;
-        if (!isInUse || (holder == null && reads.getUnreadMs(mailbox, subscription) >= timeoutMs)) {
+        if (!isInUse || (holder == null && hasExpired(mailbox, subscription, lease))) {
             successor = findLeastLoadedReader(mailbox, subscription);
         }
         if (holder != null && (successor == null || successor.getCursorCount() + 1 >= holder.getCursorCount())) {
@@ -173,10 +194,27 @@ public final class LeaseServer {
         }
     }
 
+    private boolean hasExpired(Mailbox mailbox, Subscription subscription, Lease lease) {
+        return reads.getUnreadMs(mailbox, subscription) >= timeoutMs
+                || (!getReaders(subscription.name()).containsKey(lease.holderId())
+                        && recordSilence(lease.holderId(), 0) >= timeoutMs);
+    }
+
+    /** Returns for how long the reader has been silent, which is {@code silenceMs} unless it was known to be. */
+    private long recordSilence(long readerId, long silenceMs) {
+        long startMs = silenceStartsMs.getOrDefault(readerId, leadership.getMonotonicMs() - silenceMs);
+        silenceStartsMs.putAndMoveToLast(readerId, startMs);
+        if (silenceStartsMs.size() > MAX_SILENT_READER_COUNT) {
+            silenceStartsMs.removeFirstLong();
+        }
+        return leadership.getMonotonicMs() - startMs;
+    }
+
     private @Nullable LeaseReader findLeastLoadedReader(Mailbox mailbox, Subscription subscription) {
         return getReaders(subscription.name()).values().stream()
-                .filter(reader -> reader.mayRead(mailbox, subscription))
+                .filter(reader -> reader.mayTakeLease(mailbox, subscription))
                 .min(LeaseReader.LOAD_ORDER)
+                .filter(reader -> reader.requestAdmission(mailbox))
                 .orElse(null);
     }
 
@@ -211,7 +249,7 @@ public final class LeaseServer {
                 leadership.propose(createGrant(mailbox, reader.name, lease, 0));
             }
         }
-        responder.accept(new DataResponse.Leased(0, List.of(), List.of()));
+        responder.accept(new DataResponse.Leased(0, List.of(), List.of(), false, 0));
     }
 
     private void checkLiveness() {
@@ -220,6 +258,7 @@ public final class LeaseServer {
                 .toList()
                 .forEach(reader -> {
                     if (++reader.silentCheckCount > CHECKS_PER_TIMEOUT) {
+                        recordSilence(reader.id, timeoutMs);
                         removeReader(reader);
                     }
                 });

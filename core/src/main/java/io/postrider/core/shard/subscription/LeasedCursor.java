@@ -34,6 +34,8 @@ final class LeasedCursor {
             leaseId = lease.id();
             nextOffset = cursor;
             exposedOffset = leaseId == proposedLeaseId ? cursor : mailbox.inbox.getNextOffset();
+        } else if (reader != null && cursor > acknowledgedOffset) {
+            reader.hasAcknowledged = true;
         }
         acknowledgedOffset = cursor;
     }
@@ -56,6 +58,10 @@ final class LeasedCursor {
         if (newReader != null) {
             newReader.addCursor(this);
         }
+    }
+
+    boolean hasSentUnacknowledged() {
+        return acknowledgedOffset < nextOffset;
     }
 
     boolean awaitsReader() {

@@ -42,6 +42,9 @@ public final class SinkDriver {
     /** The thread and the buffers of a request. */
     private static final int POST_BYTES = 32 << 10;
 
+    /** Posts continue for this long without a new confirmation, so that a round trip does not precede each. */
+    private static final int CONFIRMATION_MS = 250;
+
     private final Leadership leadership;
     private final SubscriptionSettings settings;
     private final Long2ObjectOpenHashMap<Map<String, Delivery>> deliveriesByMailboxId = new Long2ObjectOpenHashMap<>();
@@ -51,10 +54,15 @@ public final class SinkDriver {
     private final DeferredTask posting;
     private final DeferredTask acknowledgement;
 
+    /** The start of the last confirmation of the leadership. */
+    private long confirmedAtMs = Long.MIN_VALUE;
+
+    private boolean isConfirming;
+
     SinkDriver(Leadership leadership) {
         this.leadership = leadership;
         settings = leadership.context.settings().subscriptions();
-        posting = new DeferredTask(leadership, 0, this::startPosts);
+        posting = new DeferredTask(leadership, 0, this::confirmAndPost);
         acknowledgement = new DeferredTask(leadership, settings.sinkAcknowledgeDelayMs(), this::proposeCursors);
     }
 
@@ -89,6 +97,22 @@ public final class SinkDriver {
 
     private static boolean hasMessage(Mailbox mailbox, long offset) {
         return mailbox.inbox.findMessage(offset) < mailbox.inbox.getNextOffset();
+    }
+
+    /** A deposed leader must not go on posting beside its successor, or after the deletion of a sink. */
+    private void confirmAndPost() {
+        long nowMs = leadership.getMonotonicMs();
+        if (nowMs < confirmedAtMs + CONFIRMATION_MS) {
+            startPosts();
+        }
+        if (!isConfirming && nowMs >= confirmedAtMs + CONFIRMATION_MS / 4) {
+            isConfirming = true;
+            leadership.log.confirmLeadership(() -> leadership.execute(() -> {
+                isConfirming = false;
+                confirmedAtMs = nowMs;
+                startPosts();
+            }));
+        }
     }
 
     private void startPosts() {

@@ -133,8 +133,9 @@ public final class OperationApplier {
                 yield OperationResult.COMPLETED;
             }
             case Operation.OpenSubscription open -> SubscriptionApplier.openSubscription(mailbox, open);
-            case Operation.Acknowledge acknowledge -> SubscriptionApplier.acknowledgeOffset(mailbox, acknowledge);
-            case Operation.DeleteSubscription delete -> SubscriptionApplier.deleteSubscription(mailbox, delete);
+            case Operation.Acknowledge acknowledge ->
+                SubscriptionApplier.acknowledgeOffset(state, mailbox, acknowledge);
+            case Operation.DeleteSubscription delete -> SubscriptionApplier.deleteSubscription(state, mailbox, delete);
             case Operation.DeleteDeadLetters delete -> DeadLetterApplier.deleteLetters(mailbox, delete.selection());
             case Operation.ReplayDeadLetters replay -> DeadLetterApplier.replayLetters(state, mailbox, replay);
             case Operation.SetParams set -> updateGroup(mailbox, set.group(), group -> groups.setParams(group, set));

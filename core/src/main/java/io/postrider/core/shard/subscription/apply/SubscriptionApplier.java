@@ -108,7 +108,8 @@ public final class SubscriptionApplier {
         };
     }
 
-    public static OperationResult acknowledgeOffset(Mailbox mailbox, Operation.Acknowledge acknowledge) {
+    public static OperationResult acknowledgeOffset(
+            ShardState state, Mailbox mailbox, Operation.Acknowledge acknowledge) {
         Subscription subscription = mailbox.findSubscription(acknowledge.name());
         if (subscription == null) {
             return Failures.describeMissingSubscription(mailbox, acknowledge.name());
@@ -119,7 +120,7 @@ public final class SubscriptionApplier {
                 && (acknowledge.leaseId() == 0
                         ? lease != null
                         : lease == null || lease.id() != acknowledge.leaseId())) {
-            return answerFormerHolder(mailbox, subscription, acknowledge);
+            return answerFormerHolder(state, mailbox, subscription, acknowledge);
         }
         refusal = refusal == null ? RestartGuard.checkOffset(mailbox, subscription, acknowledge.offset() + 1) : refusal;
         if (refusal != null) {
@@ -149,7 +150,7 @@ public final class SubscriptionApplier {
     }
 
     private static OperationResult answerFormerHolder(
-            Mailbox mailbox, Subscription subscription, Operation.Acknowledge acknowledge) {
+            ShardState state, Mailbox mailbox, Subscription subscription, Operation.Acknowledge acknowledge) {
         if (acknowledge.leaseId() == 0) {
             return describeExclusivity(mailbox, subscription);
         }
@@ -160,10 +161,19 @@ public final class SubscriptionApplier {
                 && acknowledge.offset() < mailbox.readerOffsets.toReaderOffset(lease.startOffset())) {
             return OperationResult.COMPLETED;
         }
+        // Only the end of the previous lease is recorded, so an older one may have applied a copy of this request.
+        boolean isInDoubt = state.getFormatVersion() >= 5
+                && lease != null
+                && lease.previousId() != acknowledge.leaseId()
+                && acknowledge.offset() < mailbox.readerOffsets.toReaderOffset(lease.startOffset());
         return new Failure(
                 ErrorCode.LEASE_LOST,
                 "lease " + acknowledge.leaseId() + " on subscription '" + subscription.name() + "' of '" + mailbox.name
-                        + "' has ended; the next holder gets the unacknowledged messages");
+                        + "' has ended; "
+                        + (isInDoubt
+                                ? "this lease or a later one has acknowledged the messages, so they are not delivered again"
+                                : "the next holder gets the unacknowledged messages"),
+                isInDoubt);
     }
 
     public static void grantLease(ShardState state, Command.GrantLease grant) {
@@ -188,8 +198,12 @@ public final class SubscriptionApplier {
                                 : "exclusive; open it with exclusive: true"));
     }
 
-    public static OperationResult deleteSubscription(Mailbox mailbox, Operation.DeleteSubscription delete) {
+    public static OperationResult deleteSubscription(
+            ShardState state, Mailbox mailbox, Operation.DeleteSubscription delete) {
         Subscription subscription = mailbox.findSubscription(delete.name());
+        if (subscription == null && delete.requiresSink() && state.getFormatVersion() >= 5) {
+            return new OperationResult.Counted(0);
+        }
         if (subscription == null || (delete.isExclusive() && subscription.lease() == null)) {
             return OperationResult.COMPLETED;
         }
