@@ -289,6 +289,11 @@ public final class HeapBudget {
         return byteCount > getMaxMovingBytes() ? oversizedMovingBytes : movingBytes;
     }
 
+    /** Returns by how much a mailbox may outgrow the heap that its destination has reserved, and still depart. */
+    public long getMaxUnreservedMoveBytes() {
+        return maxHeapBytes / 256;
+    }
+
     private long getMaxMovingBytes() {
         return maxHeapBytes / 32;
     }

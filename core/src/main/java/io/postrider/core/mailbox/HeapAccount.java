@@ -104,18 +104,28 @@ public final class HeapAccount {
     }
 
     /** Measures what the shard holds besides the mailboxes that it serves. */
-    public void measureUnservedState(Stream<Mailbox> copies, long codeBytes, int recordCount) {
+    public void measureUnservedState(Stream<Mailbox> copies, long otherBytes, int recordCount) {
         long byteCount =
-                copies.mapToLong(HeapAccount::measureCopy).sum() + codeBytes + (long) RECORD_BYTES * recordCount;
+                copies.mapToLong(HeapAccount::measureCopy).sum() + otherBytes + (long) RECORD_BYTES * recordCount;
         charge.addBytes(byteCount - unservedBytes);
         unservedBytes = byteCount;
     }
 
     /** Releases the charge of an unserved copy before the next {@link #measureUnservedState}. */
     public void removeCopy(Mailbox mailbox) {
-        long byteCount = Math.min(unservedBytes, measureCopy(mailbox));
-        charge.addBytes(-byteCount);
-        unservedBytes -= byteCount;
+        addUnservedBytes(-measureCopy(mailbox));
+    }
+
+    /** Changes the charge of the unserved state until the next {@link #measureUnservedState}. */
+    public void addUnservedBytes(long byteCount) {
+        long addedBytes = Math.max(-unservedBytes, byteCount);
+        charge.addBytes(addedBytes);
+        unservedBytes += addedBytes;
+    }
+
+    /** Returns the heap that each replica of another shard would need for {@code mailbox}, without its code. */
+    public static long measureArrival(Mailbox mailbox) {
+        return measureCopy(mailbox) + HeapBudget.EVENT_BYTES * mailbox.inbox.getEventCount();
     }
 
     /** Charges what only an unfinished snapshot retains. */

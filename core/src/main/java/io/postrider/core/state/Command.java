@@ -328,7 +328,12 @@ public sealed interface Command {
             boolean isCommitFailure) implements RunCommand {}
 
     @Tag(13)
-    record ReserveMailbox(long mailboxId, long moveId, String name, int sourceShardId) implements MoveCommand {}
+    record ReserveMailbox(
+            long mailboxId,
+            long moveId,
+            String name,
+            int sourceShardId,
+            @Field(4) long heapBytes) implements MoveCommand {}
 
     @Tag(14)
     record ApplyChunk(DataRequest.CopyChunk chunk) implements MoveCommand {}

@@ -173,7 +173,10 @@ public final class ShardState {
                                 reservations.values().stream().map(Reservation::mailbox),
                                 recovery.suspendedCopies.values().stream().map(SuspendedCopy::mailbox))
                         .flatMap(Function.identity()),
-                codes.measureCodes(),
+                codes.measureCodes()
+                        + reservations.values().stream()
+                                .mapToLong(Reservation::measureUnusedBytes)
+                                .sum(),
                 hints.size() + deletions.size() + deletionNotices.size() + closures.size() + history.getEntryCount());
     }
 

@@ -154,6 +154,7 @@ public sealed interface DataRequest extends Request {
      * @param destinations some of the mailboxes to which the groups send, where the source believes them to be
      * @param costPercent the part of a core that the mailbox takes at the source
      * @param isUrgent whether the source already refuses the mailbox's messages, so that the response awaits no preparation
+     * @param heapBytes the heap that each replica needs for the mailbox
      */
     @Tag(5)
     record Reserve(
@@ -167,7 +168,8 @@ public sealed interface DataRequest extends Request {
             List<RunSample> samples,
             List<DirectoryRequest.NamedLocation> destinations,
             int costPercent,
-            boolean isUrgent)
+            boolean isUrgent,
+            long heapBytes)
             implements DataRequest {
         Reserve withGroups(List<GroupSpec> newGroups) {
             return new Reserve(
@@ -181,7 +183,8 @@ public sealed interface DataRequest extends Request {
                     samples,
                     destinations,
                     costPercent,
-                    isUrgent);
+                    isUrgent,
+                    heapBytes);
         }
     }
 
@@ -193,6 +196,7 @@ public sealed interface DataRequest extends Request {
      * @param mayUseReserve whether a full disk accepts it, because the source can no longer abort
      * @param hasDeparted whether a full disk accepts it while half of its reserve remains
      * @param limits those of the source, in the last chunk
+     * @param heapBytes replaces that of {@link Reserve}. The destination can refuse it only before the departure.
      */
     @Tag(6)
     record CopyChunk(
@@ -205,7 +209,8 @@ public sealed interface DataRequest extends Request {
             List<GroupCode> codes,
             boolean mayUseReserve,
             boolean hasDeparted,
-            @Field(9) @Nullable LimitsRevision limits)
+            @Field(9) @Nullable LimitsRevision limits,
+            @Field(10) long heapBytes)
             implements DataRequest {
         CopyChunk withCodes(List<GroupCode> newCodes) {
             return new CopyChunk(
@@ -218,7 +223,8 @@ public sealed interface DataRequest extends Request {
                     newCodes,
                     mayUseReserve,
                     hasDeparted,
-                    limits);
+                    limits,
+                    heapBytes);
         }
     }
 

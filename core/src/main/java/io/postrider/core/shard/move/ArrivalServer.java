@@ -35,7 +35,7 @@ public final class ArrivalServer {
 
     private static final long AUDIT_INTERVAL_MS = 3000;
 
-    /** Replicas poll their free space, so a move that starts just after space was freed waits for their next reports. */
+    /** Replicas poll their free space and report their heaps, so a move that starts just after space was freed waits for their next reports. */
     private static final long SPACE_CHECK_DELAY_MS = 1000;
 
     private final Leadership leadership;
@@ -43,6 +43,8 @@ public final class ArrivalServer {
     private final DeferredTask audit;
     private final Set<Long> queriedReservationIds = new HashSet<>();
     private long highestAuditedId;
+    /** The heap of the admitted reservations that have not applied yet. */
+    private long pendingHeapBytes;
 
     public ArrivalServer(Leadership leadership, MoveDriver moves) {
         this.leadership = leadership;
@@ -113,8 +115,7 @@ public final class ArrivalServer {
         }
     }
 
-    private void onPrepared(DataRequest.Reserve request, @Nullable Failure codeFailure, Consumer<Response> responder) {
-        Failure failure = codeFailure != null ? codeFailure : leadership.heap.checkSpace();
+    private void onPrepared(DataRequest.Reserve request, @Nullable Failure failure, Consumer<Response> responder) {
         if (HandlerEngine.WORKER_UNAVAILABLE.equals(failure)) {
             responder.accept(new Failure(
                     ErrorCode.MOVE_ABORTED,
@@ -122,7 +123,35 @@ public final class ArrivalServer {
                             + leadership.context.node().getName() + ": " + HandlerEngine.WORKER_UNAVAILABLE.message()));
         } else if (failure != null) {
             responder.accept(failure);
-        } else if (request.isUrgent()) {
+        } else if (checkHeap(request) == null) {
+            admitReservation(request, responder);
+        } else {
+            leadership.schedule(SPACE_CHECK_DELAY_MS, () -> {
+                Failure shortage = checkHeap(request);
+                if (shortage == null) {
+                    admitReservation(request, responder);
+                } else {
+                    responder.accept(shortage);
+                }
+            });
+        }
+    }
+
+    private @Nullable Failure checkHeap(DataRequest.Reserve request) {
+        return leadership.state.reservations.containsKey(request.mailboxId())
+                ? checkReservationGrowth(request.mailboxId(), request.heapBytes())
+                : leadership.heap.checkArrival(request.heapBytes(), pendingHeapBytes);
+    }
+
+    private @Nullable Failure checkReservationGrowth(long mailboxId, long heapBytes) {
+        Reservation reservation = leadership.state.reservations.get(mailboxId);
+        long reservedBytes = reservation == null ? 0 : reservation.header().heapBytes();
+        return leadership.heap.checkReservationGrowth(Math.max(0, heapBytes - reservedBytes));
+    }
+
+    private void admitReservation(DataRequest.Reserve request, Consumer<Response> responder) {
+        pendingHeapBytes += request.heapBytes();
+        if (request.isUrgent()) {
             reserve(request, responder);
             warmUp(request, () -> {});
         } else {
@@ -159,9 +188,14 @@ public final class ArrivalServer {
         leadership.rates.recordSourceCost(request.mailboxId(), request.costPercent());
         leadership.propose(
                 new Command.ReserveMailbox(
-                        request.mailboxId(), request.moveId(), request.name(), request.sourceShardId()),
+                        request.mailboxId(),
+                        request.moveId(),
+                        request.name(),
+                        request.sourceShardId(),
+                        request.heapBytes()),
                 0,
                 response -> {
+                    pendingHeapBytes -= request.heapBytes();
                     audit.request();
                     responder.accept(response);
                 });
@@ -169,11 +203,13 @@ public final class ArrivalServer {
 
     private boolean refuseIfOutOfSpace(DataRequest.CopyChunk chunk, Consumer<Response> responder) {
         boolean fitsInReserve = chunk.hasDeparted() && !leadership.log.isReserveLow();
-        return (!fitsInReserve && refuseIfDiskFull(responder)) || refuseIfHeapFull(responder);
+        // A departed mailbox cannot shrink or return, so a refusal for lack of heap might never end.
+        return (!fitsInReserve && refuseIfDiskFull(responder))
+                || (!chunk.hasDeparted() && refuseIfHeapFull(chunk, responder));
     }
 
-    private boolean refuseIfHeapFull(Consumer<Response> responder) {
-        Failure shortage = leadership.heap.checkSpace();
+    private boolean refuseIfHeapFull(DataRequest.CopyChunk chunk, Consumer<Response> responder) {
+        Failure shortage = checkReservationGrowth(chunk.mailboxId(), chunk.heapBytes());
         if (shortage != null) {
             responder.accept(shortage);
         }

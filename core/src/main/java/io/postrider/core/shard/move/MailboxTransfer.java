@@ -1,6 +1,7 @@
 package io.postrider.core.shard.move;
 
 import io.postrider.core.mailbox.ChangeTracker;
+import io.postrider.core.mailbox.HeapAccount;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxPart;
 import io.postrider.core.mailbox.MailboxWriter;
@@ -52,6 +53,9 @@ final class MailboxTransfer implements MoveLink.Flow {
     private long roundEndOffset;
     private long roundBytes;
     private long creditBytes;
+    /** The heap that the destination has been asked to reserve. */
+    private long reservedHeapBytes;
+
     private boolean hasUnsentData;
     private long lastProgressMs;
 
@@ -66,7 +70,14 @@ final class MailboxTransfer implements MoveLink.Flow {
         }
     }
 
-    MailboxTransfer(Leadership leadership, MoveLink link, Mailbox mailbox, int destinationShardId, long reservationId) {
+    MailboxTransfer(
+            Leadership leadership,
+            MoveLink link,
+            Mailbox mailbox,
+            int destinationShardId,
+            long reservationId,
+            long reservedHeapBytes) {
+        this.reservedHeapBytes = reservedHeapBytes;
         this.leadership = leadership;
         this.link = link;
         this.mailbox = mailbox;
@@ -104,6 +115,12 @@ final class MailboxTransfer implements MoveLink.Flow {
                 && outboxBytes <= MAX_PRE_COPIED_OUTBOX_BYTES;
     }
 
+    /** Returns whether the destination must agree to a larger size, which it does in a round, before the mailbox may depart. */
+    boolean hasOutgrownReservation() {
+        return HeapAccount.measureArrival(mailbox) - reservedHeapBytes
+                > reservedHeapBytes / 16 + leadership.growth.budget.getMaxUnreservedMoveBytes();
+    }
+
     /** Copies the current state of the mailbox, which keeps serving. */
     void copyRound(Runnable onCopied, Consumer<Failure> onFailure) {
         MailboxWriter writer = captureChanges();
@@ -121,6 +138,7 @@ final class MailboxTransfer implements MoveLink.Flow {
         beginStream();
         mailbox.changeTracker = null;
         copiedOutboxBytes = 0;
+        reservedHeapBytes = 0;
         onRefused = onFailure;
         startRound(0, onDiscarded);
     }
@@ -153,6 +171,7 @@ final class MailboxTransfer implements MoveLink.Flow {
     }
 
     private MailboxWriter captureChanges() {
+        reservedHeapBytes = HeapAccount.measureArrival(mailbox);
         List<GroupCode> codes = new ArrayList<>();
         headerCodes.add(codes);
         MailboxWriter writer = new MailboxWriter(
@@ -218,7 +237,8 @@ final class MailboxTransfer implements MoveLink.Flow {
                 onRefused == null,
                 onRefused == null && !hasUnsentData
                         ? leadership.context.getNodeLimits().getRevision()
-                        : null));
+                        : null,
+                reservedHeapBytes));
         unconfirmed.add(chunk);
         send(chunk);
         return content.length();

@@ -1,6 +1,7 @@
 package io.postrider.core.shard.move;
 
 import io.postrider.core.mailbox.Group;
+import io.postrider.core.mailbox.HeapAccount;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.mailbox.MailboxWriter;
 import io.postrider.core.shard.group.LanePolicy;
@@ -197,6 +198,7 @@ public final class OutgoingMove {
                 .toList();
         List<RunSample> samples =
                 isEvacuating || !deservesWarmUp(leadership, mailbox) ? List.of() : RunSampler.copySamples(mailbox);
+        long heapBytes = HeapAccount.measureArrival(mailbox);
         reservation.cancel();
         reservation = link.sendReservation(
                 new DataRequest.Reserve(
@@ -210,9 +212,10 @@ public final class OutgoingMove {
                         samples,
                         listDestinations(),
                         (int) leadership.rates.estimateCostPercent(mailbox),
-                        isThrottled()),
+                        isThrottled(),
+                        heapBytes),
                 !samples.isEmpty(),
-                this::onReserved);
+                response -> onReserved(response, heapBytes));
     }
 
     /** Omits the routes that this leader has not used, whose lookups would delay the move in vain. */
@@ -251,11 +254,13 @@ public final class OutgoingMove {
                         ? transfer.estimateRemainingBytes() - mailbox.inbox.getByteCount()
                         : remainingBytes)
                 <= (roundCount == 0 ? Math.min(chunkBytes, TcpSlowStart.INITIAL_WINDOW_BYTES) : 4L * chunkBytes);
-        if (tryEvacuate(remainingBytes)) {
+        boolean hasOutgrownReservation = transfer.hasOutgrownReservation();
+        if (!hasOutgrownReservation && tryEvacuate(remainingBytes)) {
             handlerWait.abandonRuns();
             proposeDeparture();
-        } else if ((!isRemainderSmall || (isLinkSlow() && transfer.hasOutboxOutgrownWindow()))
-                && roundCount < MAX_ROUNDS) {
+        } else if (hasOutgrownReservation
+                || ((!isRemainderSmall || (isLinkSlow() && transfer.hasOutboxOutgrownWindow()))
+                        && roundCount < MAX_ROUNDS)) {
             // A starved timer may await the messages that throttling would refuse.
             if ((++roundCount > ROUNDS_BEFORE_THROTTLING || !isConverging(remainingBytes)) && !awaitsTimer()) {
                 driver.throttledMailboxIds.add(mailbox.id);
@@ -475,7 +480,7 @@ public final class OutgoingMove {
             leadership.entries.onStreamRemoved();
         }
         if (transfer == null) {
-            transfer = new MailboxTransfer(leadership, link, mailbox, destinationShardId, departure.reservationId());
+            transfer = new MailboxTransfer(leadership, link, mailbox, destinationShardId, departure.reservationId(), 0);
         }
         // An unavailable destination must not block the moves to other shards.
         stallCheck = leadership.schedule(STALL_TIMEOUT_MS, heapReservation::cancel);
@@ -500,12 +505,12 @@ public final class OutgoingMove {
         }
     }
 
-    private void onReserved(Response response) {
+    private void onReserved(Response response, long heapBytes) {
         if (response instanceof DataResponse.Reserved reserved) {
             phase = Phase.COPYING;
             wasReservationSlow = leadership.getMonotonicMs() - roundStartMs >= SLOW_ROUND_MS;
             reservationId = reserved.reservationId();
-            transfer = new MailboxTransfer(leadership, link, mailbox, destinationShardId, reservationId);
+            transfer = new MailboxTransfer(leadership, link, mailbox, destinationShardId, reservationId, heapBytes);
             transfer.addCredit(isBusy ? leadership.context.settings().chunkBytes() : 0);
             advance();
         } else {

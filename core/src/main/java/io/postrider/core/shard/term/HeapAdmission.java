@@ -72,7 +72,7 @@ public final class HeapAdmission {
     /** Returns null unless a heap is too full for new mailboxes and groups. */
     public @Nullable Failure checkSpace() {
         Failure failure = budget.checkSpace();
-        HeapUsage follower = failure == null ? findFullFollower(0) : null;
+        HeapUsage follower = failure == null ? findFullFollower(getUnreportedBytes()) : null;
         return follower == null
                 ? failure
                 : new Failure(
@@ -92,7 +92,8 @@ public final class HeapAdmission {
         // The leaders of the node's other replicas admit as much at the same time.
         long pendingBytes = Membership.REPLICA_COUNT * (reservedBytes + byteCount);
         if (reservedBytes > 0
-                && (pendingBytes > budget.getFreeBytes(HeapLevel.CREATION) || findFullFollower(pendingBytes) != null)) {
+                && (pendingBytes > budget.getFreeBytes(HeapLevel.CREATION)
+                        || findFullFollower(getUnreportedBytes() + pendingBytes) != null)) {
             return new Failure(ErrorCode.UNAVAILABLE, "earlier creations may use up the heap of the mailbox's node");
         }
         if (byteCount > budget.getFreeBytes(HeapLevel.FOLLOWER_CREATION)) {
@@ -104,6 +105,30 @@ public final class HeapAdmission {
         reservations.add(new Reservation(byteCount, leadership.getMonotonicMs() + RESERVATION_MS));
         reservedBytes += byteCount;
         return null;
+    }
+
+    /** Returns null if the shard may reserve {@code byteCount} bytes for a mailbox that moves here, beside {@code pendingBytes} for others. */
+    public @Nullable Failure checkArrival(long byteCount, long pendingBytes) {
+        Failure failure = checkSpace();
+        return failure != null ? failure : checkCopy(byteCount, pendingBytes, getUnreportedBytes());
+    }
+
+    /** Returns null if a reservation may grow by {@code byteCount} bytes. The followers' reports may already include it. */
+    public @Nullable Failure checkReservationGrowth(long byteCount) {
+        return checkCopy(byteCount, 0, 0);
+    }
+
+    private @Nullable Failure checkCopy(long byteCount, long pendingBytes, long unreportedBytes) {
+        HeapLevel level = HeapLevel.FOLLOWER_CREATION;
+        boolean isOwnHeap = byteCount + pendingBytes > budget.getFreeBytes(level);
+        HeapUsage usage = isOwnHeap ? budget.getUsage() : findFullFollower(unreportedBytes + pendingBytes + byteCount);
+        return usage == null
+                ? null
+                : new Failure(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the mailbox needs " + byteCount + " more bytes at its destination, but "
+                                + (isOwnHeap ? "the node's heap " : FOLLOWER_HEAP)
+                                + HeapBudget.describeUsage(usage, level));
     }
 
     /** Call it when mailboxes of {@code byteCount} bytes have been installed. */
@@ -173,8 +198,7 @@ public final class HeapAdmission {
 
     private @Nullable HeapUsage findFullFollower(long growthBytes) {
         for (HeapUsage usage : followerUsages) {
-            if (usage.usedBytes() + getUnreportedBytes() + growthBytes
-                    > HeapLevel.FOLLOWER_CREATION.computeLimitBytes(usage.maxBytes())) {
+            if (usage.usedBytes() + growthBytes > HeapLevel.FOLLOWER_CREATION.computeLimitBytes(usage.maxBytes())) {
                 return usage;
             }
         }

@@ -145,8 +145,9 @@ public final class MoveApplier {
             // A source sends a higher move id only after its log has ended the earlier move.
             discardReservation(existing);
         }
-        Reservation.Header header =
-                new Reservation.Header(++state.lastReservationId, command.moveId(), command.sourceShardId(), 0, 0);
+        Reservation.Header header = new Reservation.Header(
+                ++state.lastReservationId, command.moveId(), command.sourceShardId(), 0, 0, command.heapBytes());
+        state.heap.addUnservedBytes(header.heapBytes());
         state.reservations.put(
                 command.mailboxId(),
                 new Reservation(header, new Mailbox(command.mailboxId(), command.name(), state.store)));
@@ -184,12 +185,13 @@ public final class MoveApplier {
                 request.mailboxId(),
                 new Reservation(
                         new Reservation.Header(
-                                request.reservationId(), request.moveId(), request.sourceShardId(), 0, 0),
+                                request.reservationId(), request.moveId(), request.sourceShardId(), 0, 0, 0),
                         new Mailbox(request.mailboxId(), request.name(), state.store)));
     }
 
     private void discardReservation(Reservation reservation) {
         state.reservations.remove(reservation.mailbox().id);
+        state.heap.addUnservedBytes(-reservation.header().heapBytes());
         state.discardContent(reservation.mailbox());
     }
 
@@ -205,7 +207,13 @@ public final class MoveApplier {
             return expectedIndex;
         }
         Reservation.Header nextHeader = new Reservation.Header(
-                header.id(), header.moveId(), header.sourceShardId(), chunk.streamId(), expectedIndex + 1);
+                header.id(),
+                header.moveId(),
+                header.sourceShardId(),
+                chunk.streamId(),
+                expectedIndex + 1,
+                chunk.heapBytes());
+        state.heap.addUnservedBytes((chunk.last() ? 0 : chunk.heapBytes()) - header.heapBytes());
         Mailbox mailbox = reservation.mailbox();
         if (chunk.chunkIndex() == 0) {
             state.discardContent(mailbox);

@@ -1,0 +1,97 @@
+package io.postrider.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
+import io.postrider.simulator.harness.ClusterSpec;
+import io.postrider.simulator.harness.SimulatedCluster;
+import io.postrider.simulator.history.SendStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** A destination reserves the heap for a whole mailbox before its departure, and never refuses it afterwards. */
+class MoveReservationTest {
+    private static final int HEAP_BYTES = 1 << 20;
+
+    private final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3).withHeapBytes(HEAP_BYTES));
+    private final SimulatedCluster cluster = scenario.cluster;
+
+    @Test
+    void stageThatDoesNotFitTwiceIsRefusedBeforeTheDeparture() {
+        SendStream camera = createStagingMailbox("rig", 0);
+        stageMessages(camera, 40);
+
+        scenario.assertFailure(
+                scenario.startMove("rig", scenario.getMachine(1)), ErrorCode.LIMIT_EXCEEDED, "at its destination");
+
+        scenario.sendMessages(camera, 1);
+        assertThat(scenario.history.findMailbox("rig").state.epoch).isEqualTo(1);
+    }
+
+    @Test
+    void stageThatOutgrowsItsReservationIsRefusedBeforeTheDeparture() {
+        SendStream camera = createStagingMailbox("rig", 0);
+        AtomicBoolean holdsReservation = new AtomicBoolean(true);
+        List<Runnable> deliveries = new ArrayList<>();
+        cluster.getNetwork().addFilter((_, _, type, frame, delivery) -> {
+            boolean isHeld = holdsReservation.get()
+                    && type == FrameType.REQUEST
+                    && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Reserve;
+            if (isHeld) {
+                deliveries.add(delivery);
+            }
+            return !isHeld;
+        });
+        CompletableFuture<?> move = scenario.startMove("rig", scenario.getMachine(1));
+        cluster.waitUntil("the reservation is requested", () -> !deliveries.isEmpty());
+        stageMessages(camera, 40);
+
+        holdsReservation.set(false);
+        deliveries.getFirst().run();
+
+        scenario.assertFailure(move, ErrorCode.LIMIT_EXCEEDED, "at its destination");
+    }
+
+    @Test
+    void concurrentArrivalsShareTheFreeHeap() {
+        List<String> names = List.of("rig/0", "rig/1");
+        for (int index = 0; index < names.size(); index++) {
+            stageMessages(createStagingMailbox(names.get(index), index), 21);
+        }
+
+        List<CompletableFuture<?>> moves = names.stream()
+                .<CompletableFuture<?>>map(name -> scenario.startMove(name, scenario.getMachine(2)))
+                .toList();
+
+        cluster.waitUntil("the moves end", () -> {
+            assertThat(cluster.getNodes())
+                    .allMatch(node -> node.getPages().getHeapBudget().getUsedBytes() < HEAP_BYTES / 100 * 70);
+            return moves.stream().allMatch(CompletableFuture::isDone);
+        });
+        assertThat(moves).anyMatch(move -> !move.isCompletedExceptionally());
+    }
+
+    /** Returns the stream of a live sender, whose messages wait for a buffered device. */
+    private SendStream createStagingMailbox(String name, int machineIndex) {
+        scenario.createMailbox(name, scenario.getMachine(machineIndex), "check");
+        SendStream device = scenario.openSender("device").getStream(name);
+        device.sendBufferedMessage(0);
+        scenario.waitUntilAnswered(device);
+        scenario.scheduler.runFor(1000);
+        return scenario.openStream(name);
+    }
+
+    private void stageMessages(SendStream stream, int heapPercent) {
+        for (int index = 0; index < heapPercent; index++) {
+            stream.sendMessage(HEAP_BYTES / 100 - 200);
+        }
+        scenario.waitUntilAnswered(stream);
+        scenario.scheduler.runFor(1000);
+    }
+}
