@@ -490,6 +490,11 @@ public final class DirectoryShard implements ShardService {
     }
 
     @Override
+    public long getHeapBytes() {
+        return heapCharge.getBytes();
+    }
+
+    @Override
     public void close() {
         heapCharge.setBytes(0);
     }

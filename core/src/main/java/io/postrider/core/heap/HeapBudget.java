@@ -31,6 +31,8 @@ public final class HeapBudget {
     /** A replica holds a log entry, its decoded commit, and parts that are in transit or cached. */
     private static final int RESULT_COPY_COUNT = 3;
 
+    private static final int MAX_REPLICA_PERCENT = 80;
+
     /** The retained events of all replicas. */
     public final SharedQuota backlogs = new SharedQuota();
 
@@ -51,6 +53,8 @@ public final class HeapBudget {
 
     /** Their JSON trees. A post waits for one while it holds its message, so they cannot share a quota. */
     public final OriginQuota postedTrees;
+
+    public final CatchUpOrder catchUpOrder = new CatchUpOrder(this);
 
     private final AtomicLong ordinaryResponseBytes = new AtomicLong();
     private final AtomicLong bulkResponseBytes = new AtomicLong();
@@ -111,6 +115,23 @@ public final class HeapBudget {
                 ? null
                 : new Failure(
                         ErrorCode.LIMIT_EXCEEDED, "the node's heap " + describeUsage(getUsage(), HeapLevel.CREATION));
+    }
+
+    /**
+     * Sets {@code charge} to {@code byteCount} for a new replica and returns null, or returns the reason for a refusal. The replica must
+     * restrict no other mailbox, or leave this node no fuller than its leader's, so that a lost machine can always be replaced.
+     */
+    public synchronized @Nullable String reserveReplica(HeapCharge charge, long byteCount, HeapUsage leaderUsage) {
+        HeapUsage usage = new HeapUsage(getUsedBytes() - charge.getBytes(), maxHeapBytes);
+        HeapUsage newUsage = new HeapUsage(usage.usedBytes() + byteCount, maxHeapBytes);
+        long maxPercent = Math.min(MAX_REPLICA_PERCENT, 100 * leaderUsage.usedBytes() / leaderUsage.maxBytes() + 2);
+        if (byteCount > HeapLevel.GROWTH.computeShareBytes(newUsage)
+                && newUsage.usedBytes() > maxHeapBytes / 100 * maxPercent) {
+            return "the replica needs " + Math.ceilDiv(byteCount, 1 << 20) + " MiB, but that node's heap "
+                    + describeUsage(usage, HeapLevel.GROWTH);
+        }
+        charge.setBytes(byteCount);
+        return null;
     }
 
     public static String describeUsage(HeapUsage usage, HeapLevel level) {
@@ -185,8 +206,8 @@ public final class HeapBudget {
         return Math.max(MIN_BACKLOG_COUNT, backlogs.computeShareBytes(limitBytes) / EVENT_BYTES);
     }
 
-    /** Returns the size up to which the staged messages of one shard count as ordinary growth. */
-    public long getMinStageBytes() {
+    /** Returns the size below which the stages, or the backlogs, of one shard are too small to be the cause of a shortage. */
+    public long getMinQueueBytes() {
         return maxHeapBytes / 64;
     }
 
@@ -203,6 +224,11 @@ public final class HeapBudget {
     /** Returns the size of a shard's unapplied commits above which its handlers wait for the log. */
     public long getCommitWindowBytes() {
         return Math.max(MIN_COMMIT_WINDOW_BYTES, maxHeapBytes / 128);
+    }
+
+    /** Bounds an estimate, so that one large commit does not pause the other groups of its shard. */
+    public long getMaxConcurrentGrowthBytes() {
+        return maxHeapBytes / 10;
     }
 
     /** Returns the size of results at which a batch ends. A single result above it needs {@link #tryReserveLargeResult}. */

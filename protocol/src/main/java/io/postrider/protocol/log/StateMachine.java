@@ -22,7 +22,13 @@ public interface StateMachine {
     /** Entries that were proposed and not yet applied may still apply, without their attachments. */
     void onLeadershipLost();
 
-    /** Returns whether entries should wait, because the output of earlier ones has yet to reach the disk. */
+    /** Says whether the replica is far behind its leader, or has not had one yet. It may repeat the last value. */
+    default void setCatchingUp(boolean isCatchingUp) {}
+
+    /** Shows the first entry after a snapshot before its first chunk. It may never be committed. Null means that the log has no entry to apply. */
+    default void previewEntry(@Nullable Slice entry) {}
+
+    /** Returns whether entries and snapshot chunks should wait: for the disk to take the output of earlier ones, or for heap. */
     default boolean isSaturated() {
         return false;
     }
@@ -39,6 +45,11 @@ public interface StateMachine {
 
     /** Returns the approximate size of the state, in the heap and outside. */
     default long getStateBytes() {
+        return 0;
+    }
+
+    /** Returns the part of {@link #getStateBytes} that the node's heap account has. */
+    default long getHeapBytes() {
         return 0;
     }
 

@@ -5,6 +5,7 @@ import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.cluster.RecoveryMode;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.codec.Tag;
+import io.postrider.protocol.log.HeapUsage;
 import io.postrider.protocol.model.Limits;
 import io.postrider.protocol.model.RebalancingPolicy;
 import io.postrider.protocol.runtime.DeviceToken;
@@ -232,6 +233,10 @@ public sealed interface ClusterRequest extends Request {
     /** Answered by any node with {@code Done}, or with the {@code Failure} that keeps it from leading shards. */
     @Tag(150)
     record CheckEligibility() implements ClusterRequest {}
+
+    /** Nodes only. Answered by any node with {@code Done} once it has reserved {@code heapBytes} for a replica of the shard, or with {@code LIMIT_EXCEEDED}. */
+    @Tag(166)
+    record ReserveReplica(long heapBytes, HeapUsage leaderUsage) implements ClusterRequest {}
 
     /** Answered by a follower with {@code NotLeader} once it knows that another node than {@code leaderId} leads. */
     @Tag(118)

@@ -80,6 +80,7 @@ final class ShardReplica implements ConsensusListener {
 
     void start() {
         handle.attachReplica(this);
+        stateMachine.setCatchingUp(true);
         log.setDurabilityListener(() -> {
             if (consensus != null) {
                 consensus.onEntriesDurable();
@@ -89,6 +90,8 @@ final class ShardReplica implements ConsensusListener {
         SnapshotInfo snapshot = log.getSnapshot();
         if (snapshot != null) {
             applier.restoreSnapshot(snapshot);
+        } else if (log.getIndex().getLastIndex() == 0) {
+            stateMachine.previewEntry(null);
         }
         applier.scheduleBatch();
         joinShard();
@@ -433,6 +436,7 @@ final class ShardReplica implements ConsensusListener {
 
     private void updateLag() {
         lag.onProgress(Math.min(applier.getAppliedIndex(), log.getDurableIndex()));
+        stateMachine.setCatchingUp(!isClosed && !applier.isLeader() && (lag.isLagging() || applier.hasBacklog()));
     }
 
     private void onApplied() {
@@ -587,6 +591,7 @@ final class ShardReplica implements ConsensusListener {
         compactor.cancelWork();
         log.setSnapshot(snapshot);
         applier.restoreSnapshot(snapshot);
+        stateMachine.setCatchingUp(true);
         // The answer to a heartbeat resumes the stream of entries.
         context.send(leader, new Message.HeartbeatRequest(log.getTerm()));
         return true;

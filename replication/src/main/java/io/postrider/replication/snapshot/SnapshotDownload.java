@@ -131,7 +131,7 @@ public final class SnapshotDownload implements Cancellable {
 
     private void verifyCopy() {
         if (!isFinished) {
-            verification = new SnapshotReader(context, copy, _ -> {}, this::onVerified, _ -> {
+            verification = new SnapshotReader(context, copy, () -> false, _ -> {}, this::onVerified, _ -> {
                 context.send(source, new Message.SnapshotDamaged(sourceFileId));
                 cancel();
             });

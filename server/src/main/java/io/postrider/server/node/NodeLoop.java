@@ -33,6 +33,7 @@ import io.postrider.server.node.config.ServiceFactory;
 import io.postrider.server.node.discovery.AddressBook;
 import io.postrider.server.node.discovery.CatalogClient;
 import io.postrider.server.node.placement.LoopContext;
+import io.postrider.server.node.placement.ReplicaReservations;
 import io.postrider.server.node.policy.ControllerPolicy;
 import io.postrider.server.node.policy.ControllerQuorum;
 import io.postrider.server.node.support.Stopwatch;
@@ -66,6 +67,7 @@ final class NodeLoop implements HostListener, LoopContext {
     private final RequestDispatcher dispatcher;
     private final Stopwatch uptime;
     private final HistoryVolume history;
+    private final ReplicaReservations reservations;
     private final Map<Integer, ShardSupervisor> supervisors = new ConcurrentSkipListMap<>();
     private @Nullable ReplicaHost host;
     private boolean isStopping;
@@ -90,6 +92,10 @@ final class NodeLoop implements HostListener, LoopContext {
         catalog = loopIndex == 0
                 ? agent.getCatalog()
                 : new CatalogClient(agent.getDiscovery(), agent.getAddresses(), router);
+        reservations = new ReplicaReservations(this, environment.pages().getHeapBudget(), shardId -> {
+            ShardSupervisor supervisor = supervisors.get(shardId);
+            return supervisor == null ? 0 : supervisor.getShard().getHeapBytes();
+        });
         dispatcher = new RequestDispatcher(agent, router, environment.network(), supervisors, this);
     }
 
@@ -145,6 +151,11 @@ final class NodeLoop implements HostListener, LoopContext {
     @Override
     public HistoryVolume getHistory() {
         return history;
+    }
+
+    @Override
+    public ReplicaReservations getReservations() {
+        return reservations;
     }
 
     @Override
@@ -346,6 +357,7 @@ final class NodeLoop implements HostListener, LoopContext {
     @Override
     public void onTick(long tickNumber) {
         history.onTick();
+        reservations.onTick();
         if (getHost().getDelayMonitor().isActive()) {
             supervisors.values().forEach(ShardSupervisor::selectLeader);
         }

@@ -1,5 +1,6 @@
 package io.postrider.server.node;
 
+import io.postrider.core.heap.CatchUpOrder;
 import io.postrider.protocol.cluster.NodeReport;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.Failure;
@@ -58,8 +59,15 @@ public final class NodeRuntime {
                 onFatalError.accept(Objects.requireNonNull(exception.getCause()));
                 return;
             }
+            CatchUpOrder order = fenced.getFirst().pages().getHeapBudget().catchUpOrder;
+            order.addOpeningStores(fenced.size());
             loops.openLoops(
-                    index -> NodeLoop.open(newAgent, index, fenced.get(index), factory, onFatalError), onFatalError);
+                    index -> {
+                        NodeLoop loop = NodeLoop.open(newAgent, index, fenced.get(index), factory, onFatalError);
+                        order.addOpeningStores(-1);
+                        return loop;
+                    },
+                    onFatalError);
             newAgent.start();
             agent = newAgent;
         });

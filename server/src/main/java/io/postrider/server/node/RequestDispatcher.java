@@ -198,6 +198,8 @@ final class RequestDispatcher implements Network.Receiver {
                         Objects.requireNonNullElse(agent.getRevocations().checkToken(principal), Response.DONE));
             case ClusterRequest.CheckEligibility _ ->
                 responder.accept(Objects.requireNonNullElse(loop.checkEligibility(), Response.DONE));
+            case ClusterRequest.ReserveReplica reserve ->
+                responder.accept(loop.getReservations().reserveReplica(shardId, reserve));
             case ClusterRequest.CatalogRequest _ -> dispatchToLeader(shardId, request, principal, responder);
 
             case ClusterRequest.Ping _,

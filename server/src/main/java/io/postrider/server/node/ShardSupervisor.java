@@ -36,6 +36,7 @@ import io.postrider.server.node.support.Stopwatch;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -240,7 +241,10 @@ final class ShardSupervisor {
                         .filter(ReplicaStatus.Follower::isColocated)
                         .map(follower -> follower.node().id())
                         .toList(),
-                shard.isLeader() ? service.listProblems() : List.of(),
+                reconciler == null
+                        ? List.of()
+                        : Stream.concat(service.listProblems().stream(), Stream.ofNullable(reconciler.findProblem()))
+                                .toList(),
                 history == null ? 0 : history.getCopiedBytes());
     }
 
@@ -354,7 +358,7 @@ final class ShardSupervisor {
         selection = shard.isLeader()
                 ? new LeaderSelection(loop, replica, shard, service, health, this::getPlanOrDefault)
                 : null;
-        reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica) : null;
+        reconciler = shard.isLeader() ? new MembershipReconciler(loop, replica, service) : null;
         scheduleCheck();
     }
 

@@ -34,6 +34,7 @@ public final class NodeMain {
         LOG_STREAM.write(OUT_OF_MEMORY_LINE, 0, 0);
         LOG_STREAM.awaitWritten(LOG_TIMEOUT_MS);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
+        HeapExhaustionGuard.start();
         NodeProcess node;
         try {
             node = new NodeProcess(NodeOptions.parseArgument(argument), settings, NodeMain::haltProcess);

@@ -176,6 +176,7 @@ final class ModelledShard implements StateMachine {
             var _ = new SnapshotReader(
                     context,
                     snapshot,
+                    () -> false,
                     chunk -> checkBytes(chunk, expected.next()),
                     () -> {
                         pendingReadCount--;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.DirectoryRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.simulator.harness.ClusterSpec;
@@ -65,16 +66,19 @@ class MoveReservationTest {
             stageMessages(createStagingMailbox(names.get(index), index), 21);
         }
 
-        List<CompletableFuture<?>> moves = names.stream()
-                .<CompletableFuture<?>>map(name -> scenario.startMove(name, scenario.getMachine(2)))
-                .toList();
+        // The sources keep their copies until the directory has the moves.
+        cluster.getNetwork()
+                .addFilter((_, _, type, frame, _) -> !(type == FrameType.REQUEST
+                        && RequestFrame.CODEC.decode(frame).request() instanceof DirectoryRequest.UpdateLocations));
 
-        cluster.waitUntil("the moves end", () -> {
-            assertThat(cluster.getNodes())
-                    .allMatch(node -> node.getPages().getHeapBudget().getUsedBytes() < HEAP_BYTES / 100 * 70);
-            return moves.stream().allMatch(CompletableFuture::isDone);
+        names.forEach(name -> {
+            var _ = scenario.startMove(name, scenario.getMachine(2));
         });
-        assertThat(moves).anyMatch(move -> !move.isCompletedExceptionally());
+        scenario.scheduler.runFor(5000);
+
+        assertThat(names)
+                .filteredOn(name -> scenario.history.findMailbox(name).state.epoch > 1)
+                .hasSize(1);
     }
 
     /** Returns the stream of a live sender, whose messages wait for a buffered device. */

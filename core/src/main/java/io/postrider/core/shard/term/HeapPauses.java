@@ -65,7 +65,12 @@ public final class HeapPauses {
             return admitGrowth(group, new RunGrowth(0, stateBytes + outputBytes), null, 1);
         }
         stateBytes += change == null ? 0 : MailboxSizes.measureGrowth(group, change);
-        return admitGrowth(group, new RunGrowth(Math.max(0, stateBytes), outputBytes), null, task.runCount);
+        RunGrowth growth = new RunGrowth(Math.max(0, stateBytes), outputBytes);
+        boolean isAdmitted = admitGrowth(group, growth, null, task.runCount);
+        if (isAdmitted && (change != null || !effects.isEmpty())) {
+            leadership.pendingCommits.addGrowth(growth.stateBytes());
+        }
+        return isAdmitted;
     }
 
     /** Like {@link #admitRuns}, for a failure that may keep a message of {@code recordBytes} in the heap. */
@@ -175,7 +180,9 @@ public final class HeapPauses {
                 || heap.isWithinShare(
                         HeapLevel.GROWTH,
                         mailbox.chargedHeapBytes + growth.stateBytes(),
-                        otherGrowthBytes + growth.stateBytes());
+                        otherGrowthBytes
+                                + growth.stateBytes()
+                                + leadership.pendingCommits.estimateConcurrentGrowthBytes());
     }
 
     private void pauseGroup(Group group, Pause pause) {

@@ -109,11 +109,13 @@ public final class MessageAdmission {
         }
     }
 
+    /** The quota of the backlogs follows this node's heap alone, so a large shard also asks for its share of the followers' heaps. */
     private boolean isBacklogFull(Mailbox mailbox, boolean isFromOutbox) {
         long eventCount = mailbox.inbox.getEventCount();
         return eventCount > HeapBudget.MIN_BACKLOG_COUNT
                 && (eventCount > budget.getMaxBacklogCount(isFromOutbox)
-                        || !heap.isWithinShare(HeapLevel.ESSENTIAL, HeapBudget.EVENT_BYTES * eventCount, 0));
+                        || (HeapBudget.EVENT_BYTES * leadership.state.store.getRecordCount() > budget.getMinQueueBytes()
+                                && !heap.isWithinShare(HeapLevel.ESSENTIAL, HeapBudget.EVENT_BYTES * eventCount, 0)));
     }
 
     private boolean hasStageSpace(Mailbox mailbox, int channelId, long byteCount) {
@@ -128,7 +130,7 @@ public final class MessageAdmission {
 
     /** A node that other state fills must still sort some messages. */
     private HeapLevel getStageLevel() {
-        return leadership.state.heap.getStagedBytes() < budget.getMinStageBytes()
+        return leadership.state.heap.getStagedBytes() < budget.getMinQueueBytes()
                 ? HeapLevel.GROWTH
                 : HeapLevel.AVOIDABLE;
     }

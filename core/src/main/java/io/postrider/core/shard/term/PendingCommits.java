@@ -4,6 +4,7 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.shard.outbox.state.OutboxEntry;
+import io.postrider.protocol.topology.Membership;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -13,8 +14,10 @@ public final class PendingCommits {
     private final HeapBudget budget;
     private final ArrayDeque<Charge> charges = new ArrayDeque<>();
     private long pendingBytes;
+    private long growthBytes;
+    private long nextGrowthBytes;
 
-    private record Charge(long entryCount, Group group, long byteCount, long effectBytes) {}
+    private record Charge(long entryCount, Group group, long byteCount, long effectBytes, long growthBytes) {}
 
     PendingCommits(EntryBuffer entries, HeapBudget budget) {
         this.entries = entries;
@@ -26,13 +29,24 @@ public final class PendingCommits {
         return pendingBytes > budget.getCommitWindowBytes();
     }
 
+    /** Records the state that the next commit adds. */
+    void addGrowth(long byteCount) {
+        nextGrowthBytes += byteCount;
+    }
+
+    /** Returns what the leaders of the node's other replicas may be admitting at the same time, which no account shows yet. */
+    long estimateConcurrentGrowthBytes() {
+        return Math.min((Membership.REPLICA_COUNT - 1) * growthBytes, budget.getMaxConcurrentGrowthBytes());
+    }
+
     /** Records the command that was proposed last. {@code byteCount} includes its {@code effects}. */
     public void addCommit(Group group, long byteCount, List<Effect> effects) {
         long effectBytes = 0;
         for (int index = 0; index < effects.size(); index++) {
             effectBytes += effects.get(index) instanceof Effect.Log ? 0 : OutboxEntry.measureEffect(effects.get(index));
         }
-        Charge charge = new Charge(entries.getStartedEntryCount(), group, byteCount, effectBytes);
+        Charge charge = new Charge(entries.getStartedEntryCount(), group, byteCount, effectBytes, nextGrowthBytes);
+        nextGrowthBytes = 0;
         charges.add(charge);
         countCharge(charge, 1);
     }
@@ -50,6 +64,7 @@ public final class PendingCommits {
 
     private void countCharge(Charge charge, int sign) {
         pendingBytes += sign * charge.byteCount;
+        growthBytes += sign * charge.growthBytes;
         if (charge.effectBytes != 0) {
             charge.group.proposedEffectBytes += sign * charge.effectBytes;
             charge.group.mailbox.proposedEffectBytes += sign * charge.effectBytes;

@@ -1,6 +1,7 @@
 package io.postrider.server.node.placement;
 
 import io.postrider.protocol.cluster.NodeInfo;
+import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.topology.ShardPlan;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a reachable node for a replica, by pinging candidates one at a time in the order of preference. */
+/** Finds a reachable node with space for a replica, by asking candidates one at a time in the order of preference. */
 public final class CandidateSearch {
     private static final int PROBE_TIMEOUT_MS = 2000;
     private static final int NEAREST_CANDIDATE_COUNT = 6;
@@ -26,11 +27,20 @@ public final class CandidateSearch {
     private final NodeInfo self;
     private final Router router;
     private final ShardPlan plan;
+    private final ClusterRequest probe;
     private final Predicate<NodeInfo> isUseful;
     /** Includes the addresses, because a plan may have an older one than the topology. */
     private final Set<NodeInfo> probedNodes = new HashSet<>();
 
+    private @Nullable String firstRefusal;
+
+    /** For a shard without state. */
     public CandidateSearch(NodeInfo self, Router router, ShardPlan plan, Predicate<NodeInfo> isUseful) {
+        this(self, router, plan, new ClusterRequest.Ping(), isUseful);
+    }
+
+    CandidateSearch(NodeInfo self, Router router, ShardPlan plan, ClusterRequest probe, Predicate<NodeInfo> isUseful) {
+        this.probe = probe;
         this.self = self;
         this.router = router;
         this.plan = plan;
@@ -56,11 +66,22 @@ public final class CandidateSearch {
                 () -> router.getTopology().refresh(() -> findNode(sampleTopology(), callback)));
     }
 
+    /** Returns the most preferred candidate that had too little heap, with its reason, or null. */
+    @Nullable
+    String findRefusal() {
+        return firstRefusal;
+    }
+
     private void probeNext(Iterator<NodeInfo> candidates, Consumer<@Nullable NodeInfo> onFound, Runnable onExhausted) {
         while (candidates.hasNext()) {
             NodeInfo node = candidates.next();
             if (isUseful.test(node) && probedNodes.add(node)) {
-                router.callNode(node, plan.getShardId(), new ClusterRequest.Ping(), PROBE_TIMEOUT_MS, response -> {
+                router.callNode(node, plan.getShardId(), probe, PROBE_TIMEOUT_MS, response -> {
+                    if (firstRefusal == null
+                            && response instanceof Failure failure
+                            && failure.code() == ErrorCode.LIMIT_EXCEEDED) {
+                        firstRefusal = node.getName() + " on " + node.machine() + ", " + failure.message();
+                    }
                     if (response instanceof Failure || !isUseful.test(node)) {
                         probeNext(candidates, onFound, onExhausted);
                     } else {

@@ -23,6 +23,8 @@ public interface LoopContext {
 
     HistoryVolume getHistory();
 
+    ReplicaReservations getReservations();
+
     long getUptimeMs();
 
     /** Returns why this node should lead no shard, which is a full disk or the lack of workers, or null. */

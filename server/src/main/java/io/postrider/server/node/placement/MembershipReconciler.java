@@ -3,6 +3,8 @@ package io.postrider.server.node.placement;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.history.HistoryState;
+import io.postrider.protocol.log.StateMachine;
+import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.topology.FailureDomain;
 import io.postrider.protocol.topology.Membership;
 import io.postrider.protocol.topology.ShardPlan;
@@ -41,6 +43,7 @@ public final class MembershipReconciler {
     private final LoopContext loop;
     private final NodeConfig config;
     private final Replica replica;
+    private final StateMachine stateMachine;
     private final Stopwatch lastSearchAge;
     private final Stopwatch leadershipAge;
 
@@ -49,6 +52,9 @@ public final class MembershipReconciler {
 
     /** A node with a hung disk answers pings, so the next search for a substitute skips it. */
     private long failedLearnerId;
+
+    /** Why the last search found no substitute, if a candidate had too little heap. */
+    private @Nullable String heapProblem;
 
     private boolean isSearching;
     private boolean isSiteLimited;
@@ -62,7 +68,8 @@ public final class MembershipReconciler {
         LOST
     }
 
-    public MembershipReconciler(LoopContext loop, Replica replica) {
+    public MembershipReconciler(LoopContext loop, Replica replica, StateMachine stateMachine) {
+        this.stateMachine = stateMachine;
         this.loop = loop;
         this.replica = replica;
         config = loop.getConfig();
@@ -79,6 +86,11 @@ public final class MembershipReconciler {
                 .filter(follower -> follower.silenceMs() >= minSilenceMs)
                 .map(Follower::node)
                 .toList();
+    }
+
+    /** Returns null unless a repair or drain waits for a node with enough heap. */
+    public @Nullable String findProblem() {
+        return heapProblem;
     }
 
     public void stop() {
@@ -226,6 +238,7 @@ public final class MembershipReconciler {
         }
         boolean needsSubstitute =
                 voters.size() < plan.getVoterCount() || voters.stream().anyMatch(voter -> isUnfit(plan, status, voter));
+        heapProblem = needsSubstitute ? heapProblem : null;
         if (!needsSubstitute && plan.desired().stream().allMatch(node -> node.isIn(voters))) {
             return;
         }
@@ -235,6 +248,7 @@ public final class MembershipReconciler {
                 config.node(),
                 loop.getRouter(),
                 plan,
+                new ClusterRequest.ReserveReplica(stateMachine.getHeapBytes(), stateMachine.getHeapUsage()),
                 node -> !isStopped
                         && !(needsSubstitute && node.id() == failedLearnerId)
                         && isImprovement(plan, replica.getStatus(), node)
@@ -253,6 +267,12 @@ public final class MembershipReconciler {
                 findSubstitute(plan, search);
                 return;
             }
+            String refusal = node == null ? search.findRefusal() : null;
+            heapProblem = refusal == null
+                    ? null
+                    : "shard " + replica.getShardId()
+                            + " needs a new replica, which fits on no node; add a machine, or delete mailboxes. On "
+                            + refusal;
             if (node == null && !isStopped) {
                 removeUnfitVoter(plan);
             }

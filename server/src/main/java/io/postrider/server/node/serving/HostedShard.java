@@ -180,6 +180,21 @@ public final class HostedShard implements StateMachine {
     }
 
     @Override
+    public long getHeapBytes() {
+        return service.getHeapBytes();
+    }
+
+    @Override
+    public void setCatchingUp(boolean isCatchingUp) {
+        service.setCatchingUp(isCatchingUp);
+    }
+
+    @Override
+    public void previewEntry(@Nullable Slice entry) {
+        service.previewEntry(entry);
+    }
+
+    @Override
     public HeapUsage getHeapUsage() {
         return service.getHeapUsage();
     }
