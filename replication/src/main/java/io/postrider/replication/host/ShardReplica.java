@@ -234,7 +234,7 @@ final class ShardReplica implements ConsensusListener {
         }
         stateMachine.setFollowerHeapUsages(
                 listFollowers().stream().map(FollowerHealth::getHeapUsage).toList());
-        snapshotServer.onTick();
+        snapshotServer.onTick(proposer == null ? -1 : getReplicatedIndex());
         lag.onTick();
         updateLag();
         evictEntries();

@@ -95,11 +95,12 @@ public final class SnapshotServer {
         return index;
     }
 
-    public void onTick() {
+    /** Every member has the entries up to {@code replicatedIndex}, so a read of an earlier snapshot is only a late copy. */
+    public void onTick(long replicatedIndex) {
         for (Iterator<Offer> iterator = offers.values().iterator(); iterator.hasNext(); ) {
             Offer offer = iterator.next();
             offer.idleTickCount++;
-            if (offer.idleTickCount > EXPIRY_TICKS) {
+            if (offer.idleTickCount > EXPIRY_TICKS || offer.snapshot.position().index() <= replicatedIndex) {
                 offer.file.close();
                 iterator.remove();
             }
