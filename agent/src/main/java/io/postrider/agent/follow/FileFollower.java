@@ -45,6 +45,7 @@ public final class FileFollower implements AutoCloseable {
     private final GenerationTracker tracker;
     private final Payloads payloads = new Payloads();
     private final Map<Long, Growth> growthById = new HashMap<>();
+    private final Map<Long, Long> supersededAtNsById = new HashMap<>();
     private @Nullable FileEntry rewrittenEntry;
     private @Nullable String problem;
     private boolean hasReportedEncoding;
@@ -54,6 +55,8 @@ public final class FileFollower implements AutoCloseable {
 
     private enum Step {
         PROGRESSED,
+        /** All lines that the file had are sent. */
+        CAUGHT_UP,
         DRAINED,
         BLOCKED
     }
@@ -107,19 +110,21 @@ public final class FileFollower implements AutoCloseable {
                 .sorted(Comparator.comparing(file -> file.state() == State.LIVE))
                 .toList();
         holdFiles(generations);
+        boolean hasProgressed = false;
         for (int index = 0; index < generations.size(); index++) {
             TrackedFile file = generations.get(index);
             Step step = file.state() == State.LIVE
                     ? advanceLiveFile(file)
                     : advanceRotatedFile(file, generations.subList(index + 1, generations.size()));
-            if (step != Step.DRAINED) {
-                return step == Step.PROGRESSED;
+            hasProgressed |= step == Step.PROGRESSED || step == Step.CAUGHT_UP;
+            if (step == Step.PROGRESSED || step == Step.BLOCKED) {
+                return hasProgressed;
             }
         }
         if (tracker.getLive() == null) {
             reportProblem(FileErrors.describeFailure(new NoSuchFileException(path.toString())));
         }
-        return false;
+        return hasProgressed;
     }
 
     private void holdFiles(List<TrackedFile> generations) throws IOException {
@@ -145,6 +150,7 @@ public final class FileFollower implements AutoCloseable {
         }
         files.closeOthers(keys);
         growthById.keySet().retainAll(ids);
+        supersededAtNsById.keySet().retainAll(ids);
     }
 
     private Step advanceLiveFile(TrackedFile file) throws IOException {
@@ -208,7 +214,14 @@ public final class FileFollower implements AutoCloseable {
             return Step.PROGRESSED;
         }
         if (batch.getLineCount() > 0) {
-            return sendLines(file, batch);
+            Step step = sendLines(file, batch);
+            if (step != Step.CAUGHT_UP || !file.isPending()) {
+                return step;
+            }
+            if (isSuperseded && successor == null && hasSecondWriter(file)) {
+                finishFile(file.withPosition(batch.getPositionAfter(batch.getLineCount())), List.of());
+            }
+            return Step.PROGRESSED;
         }
         if (successor != null) {
             return carryRest(file, batch, successor);
@@ -222,11 +235,17 @@ public final class FileFollower implements AutoCloseable {
             store.removeFile(file);
             return Step.PROGRESSED;
         }
-        if (batch.getRest().length() == 0 && isSuperseded && file.isPending()) {
+        if (isSuperseded && file.isPending() && (batch.getRest().length() == 0 || hasSecondWriter(file))) {
             finishFile(file, List.of());
             return Step.PROGRESSED;
         }
         return file.isPending() ? Step.BLOCKED : Step.DRAINED;
+    }
+
+    /** A file that keeps growing beside a later one must not delay that for good. Call it when its lines are sent. */
+    private boolean hasSecondWriter(TrackedFile file) {
+        return clock.getAsLong() - supersededAtNsById.computeIfAbsent(file.id(), _ -> clock.getAsLong())
+                > 2 * ROTATION_GRACE_NS;
     }
 
     /** A buffering writer stops anywhere within a line, and continues it after the truncation. */
@@ -277,7 +296,9 @@ public final class FileFollower implements AutoCloseable {
                     + batch.getPositionAfter(1).sent().length() + ", because it exceeds " + maxLineBytes.getAsInt()
                     + " bytes");
         }
-        return outcome.lineCount() > 0 ? Step.PROGRESSED : Step.BLOCKED;
+        return outcome.lineCount() == 0
+                ? Step.BLOCKED
+                : outcome.refusal() == null && batch.reachesEnd ? Step.CAUGHT_UP : Step.PROGRESSED;
     }
 
     /** Returns no bytes for a blank line. */

@@ -28,9 +28,13 @@ final class FirstScan {
 
     /** The rotated files before {@code modifiedAtNs} were sent, and those at that time with one of {@code fileKeys}. */
     record Watermark(long modifiedAtNs, List<String> fileKeys, String name) {
-        boolean coversEntry(FileEntry entry) {
+        /** If none of the keys remains, a remount has changed them. */
+        boolean coversEntry(FileEntry entry, DirectoryScan scan) {
             return entry.modifiedAtNs() < modifiedAtNs
-                    || (entry.modifiedAtNs() == modifiedAtNs && fileKeys.contains(entry.key()));
+                    || (entry.modifiedAtNs() == modifiedAtNs
+                            && (fileKeys.contains(entry.key())
+                                    || (!fileKeys.isEmpty()
+                                            && fileKeys.stream().noneMatch(scan.entriesByKey::containsKey))));
         }
     }
 
@@ -49,7 +53,7 @@ final class FirstScan {
             }
             // Behind a link, the watermark never advanced.
             if (former == null
-                    || former.watermark().coversEntry(entry)
+                    || former.watermark().coversEntry(entry, scan)
                     || (current != null
                             && (current.equals(scan.live)
                                     || (hasLink && entry.modifiedAtNs() < current.modifiedAtNs())))) {
@@ -76,7 +80,7 @@ final class FirstScan {
         }
         List<FileEntry> copies = scan.entriesByKey.values().stream()
                 .filter(entry -> scan.names.mayBeCopy(entry.getName())
-                        && !former.watermark().coversEntry(entry))
+                        && !former.watermark().coversEntry(entry, scan))
                 .toList();
         for (FileEntry copy : RotationNames.sortEntries(copies, null)) {
             if (files.startsWith(copy, former.sent())) {

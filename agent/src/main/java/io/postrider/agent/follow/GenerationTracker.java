@@ -115,7 +115,7 @@ final class GenerationTracker {
         return true;
     }
 
-    /** Returns whether the records have changed or are undecided. */
+    /** Returns whether the generations have changed or are undecided. */
     private boolean scanFiles() throws IOException {
         DirectoryScan previous = scan;
         Set<String> heldKeys = files.copyKeys();
@@ -167,7 +167,8 @@ final class GenerationTracker {
         }
         reportShrinking(result, liveFile);
         result.reports.forEach(log::printLine);
-        boolean hasChanged = store.replaceFiles(result.records, result.nextId);
+        boolean hasChanged = !listRoles(store.listFiles()).equals(listRoles(result.records.values()));
+        store.replaceFiles(result.records, result.nextId);
         directoryChangeNs = previous != null && previous.directoryTimes.equals(next.directoryTimes)
                 ? directoryChangeNs
                 : clock.getAsLong();
@@ -178,6 +179,14 @@ final class GenerationTracker {
         live = next.live;
         seen = content;
         return hasChanged;
+    }
+
+    /** Omits the sizes, since a second writer can change that of a rotated file in every scan. */
+    private static List<List<Object>> listRoles(Collection<TrackedFile> records) {
+        return records.stream()
+                .map(file ->
+                        List.<Object>of(file.id(), file.state(), file.entry().key(), file.getSent()))
+                .toList();
     }
 
     /** A live file that keeps its record has lost only bytes after the sent ones. */

@@ -19,6 +19,9 @@ final class LineBatch {
     /** Whether the only line is the start of one above the limit. */
     final boolean isSplit;
 
+    /** Whether the file had no further line. */
+    final boolean reachesEnd;
+
     private final Position start;
     private final Fingerprinter fingerprinter;
 
@@ -51,6 +54,10 @@ final class LineBatch {
             ends.add(end + 1);
         }
         isSplit = ends.isEmpty() ? bytes.length >= maxLineBytes : ends.getFirst() > maxLineBytes;
+        reachesEnd = !isSplit
+                && holeLength == 0
+                && ends.size() < MAX_LINE_COUNT
+                && content.length < Math.min(READ_BYTES, maxLineBytes);
         if (isSplit) {
             ends.clear();
             ends.add(findCharacterStart(bytes, maxLineBytes));

@@ -68,10 +68,9 @@ public final class PositionStore {
         return List.copyOf(records.values());
     }
 
-    /** Returns whether anything has changed. */
-    boolean replaceFiles(Map<Long, TrackedFile> files, long newNextId) {
+    void replaceFiles(Map<Long, TrackedFile> files, long newNextId) {
         if (files.equals(records) && newNextId == nextId) {
-            return false;
+            return;
         }
         loop.runTask(() -> {
             List.copyOf(records.keySet()).stream()
@@ -83,7 +82,6 @@ public final class PositionStore {
         });
         nextId = newNextId;
         formerPosition = null;
-        return true;
     }
 
     void saveFiles(Collection<TrackedFile> files) {

@@ -71,7 +71,7 @@ final class Reconciler {
         records.values().stream()
                 .filter(file -> file.state() != State.IGNORED
                         && scan.names.isRelated(file.entry().getName()))
-                .forEach(file -> ownNames.add(file.entry().getName()));
+                .forEach(file -> learnName(file.entry()));
         for (TrackedFile orphan : orphans) {
             matchContent(orphan);
             addCopies(source -> source.id() == orphan.id() && !source.isNamed());
@@ -145,6 +145,12 @@ final class Reconciler {
                     ? file
                     : file.state() == State.IGNORED ? bound.withPosition(Position.START) : bound.withoutSource();
             bound = bound.withState(State.LIVE);
+        } else if (file.state() == State.IGNORED
+                && !scan.names.isRotated(entry.getName())
+                && entry.key().equals(file.entry().key())
+                && entry.path().equals(file.entry().path())) {
+            // It may be another device's log, whose growth is not worth a write.
+            bound = file;
         } else if (file.state() == State.LIVE) {
             bound = bound.withState(State.RENAMED);
         }
@@ -252,7 +258,9 @@ final class Reconciler {
         if (sameFile != null ? resumeAtMark(orphan, sameFile) : copy == null && resumeInReplacement(orphan, content)) {
             return;
         }
-        vanishedCount += orphan.isNamed() && !isCompressed(orphan.entry()) ? 1 : 0;
+        boolean isOwn =
+                orphan.state() != State.IGNORED || isGeneration(orphan.entry().getName());
+        vanishedCount += orphan.isNamed() && isOwn && !isCompressed(orphan.entry()) ? 1 : 0;
         if (held != null) {
             records.put(orphan.id(), orphan.withoutName());
         } else if (orphan.isPending() && orphan.getSent().length() == 0) {
@@ -305,7 +313,7 @@ final class Reconciler {
     private void moveToCopy(TrackedFile file, FileEntry copy, @Nullable FileEntry truncated) {
         records.values().removeIf(other -> other.entry().key().equals(copy.key()));
         bindEntry(truncated != null && file.isPending() ? file.withState(State.COPIED) : file, copy);
-        ownNames.add(copy.getName());
+        learnName(copy);
         truncatedEntry = truncated != null ? truncated : truncatedEntry;
     }
 
@@ -459,6 +467,13 @@ final class Reconciler {
         return unknownEntries.values().stream()
                 .filter(entry -> entry.size() > 0 && !entry.equals(scan.live) && isGeneration(entry.getName()))
                 .toList();
+    }
+
+    /** The other targets that a link could have may be those of other devices. */
+    private void learnName(FileEntry entry) {
+        if (!RotationNames.haveSameForm(entry.getName(), String.valueOf(scan.target.getFileName()))) {
+            ownNames.add(entry.getName());
+        }
     }
 
     /** Any other name than a usual one must differ only in its numbers from one that the log has had. */

@@ -30,7 +30,8 @@ final class RotationNames {
         List<String> copies = new ArrayList<>();
         List<String> siblings = new ArrayList<>();
         for (String each : List.of(name, targetName)) {
-            int dotIndex = each.lastIndexOf('.') > 0 ? each.lastIndexOf('.') : each.length();
+            // An extension with a digit, as in out.ch1, is part of the device's name.
+            int dotIndex = each.matches(".+\\.[^.\\d]*") ? each.lastIndexOf('.') : each.length();
             String whole = Pattern.quote(each);
             String stem = Pattern.quote(each.substring(0, dotIndex));
             String extension = Pattern.quote(each.substring(dotIndex));

@@ -30,6 +30,11 @@ abstract class FollowerFixture {
     Path directory;
     Path file;
     Path followedPath;
+    Path spoolDirectory;
+
+    /** Replaces the key that the followed path implies. */
+    String key;
+
     TestSpool subject;
     FileFollower follower;
     long nowNs;
@@ -44,16 +49,18 @@ abstract class FollowerFixture {
         directory = Files.createDirectory(root.resolve("logs"));
         file = directory.resolve("console.log");
         followedPath = file;
+        spoolDirectory = root.resolve("spool");
         startFollower();
     }
 
     void startFollower() throws IOException {
-        subject = new TestSpool(root.resolve("spool"));
+        subject = new TestSpool(spoolDirectory);
         PositionStore.LineSink sink =
                 body -> lines.size() < sinkCapacity && lines.add(Values.decode(body)) ? null : "full";
         List<Path> paths = new ArrayList<>(otherPaths);
         paths.add(followedPath);
-        PositionStore store = new PositionStore(subject.spool, followedPath.toString(), Runnable::run, sink);
+        PositionStore store =
+                new PositionStore(subject.spool, key == null ? followedPath.toString() : key, Runnable::run, sink);
         follower = new FileFollower(followedPath, paths, store, () -> MAX_LINE_BYTES, () -> nowNs, subject.log);
         follower.recordFiles();
     }

@@ -49,6 +49,41 @@ class RotationTest extends FollowerFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"old\n", "d\nol"})
+    void writerThatNeverReopensDelaysNoOtherForGood(String text) throws Exception {
+        appendText(file, text.startsWith("d") ? "ol" : "");
+        pollFor(1000);
+        Path renamed = rotateByRenaming();
+        for (int count = 0; count < 100; count++) {
+            appendText(renamed, text);
+            appendText(file, "new\n");
+            nowNs += 100_000_000;
+            follower.pollFile();
+        }
+        assertThat(lines).hasSize(200).containsOnly("old", "new");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"out.ch1, out.ch2", "10.0.0.1, 10.0.0.2", "rig-1.log, rig-2.log", "rig, rig-2", "rig1, rig10"})
+    void otherDeviceWithTheSameFormOfNameIsNeverSent(String name, String otherName) throws Exception {
+        runDuringStop(() -> {
+            followedPath = getPath(name);
+        });
+        for (int number = 1; number <= 2; number++) {
+            appendText(followedPath, "boot\n");
+            pollFor(1000);
+            for (Path log : List.of(getPath(otherName), followedPath)) {
+                appendText(log, log.equals(followedPath) ? "own\n" : "boot\nother\n");
+                Files.copy(log, Path.of(log + "." + number));
+                Files.writeString(log, "");
+            }
+            appendText(getPath(otherName), "other\n");
+            pollFor(1000);
+        }
+        expectLines("boot", "own", "boot", "own");
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void linkLeadsToTheRotatedFilesOfItsTarget(boolean isStopped) throws Exception {
         runDuringStop(() -> followedPath = Files.createSymbolicLink(root.resolve("device.log"), file));
