@@ -235,7 +235,8 @@ class BlockedSenderTest {
                 }
             }
         });
-        blockShard("second", 15_000);
+        // The outage must outlast the loop, whose waits depend on the backoff.
+        blockShard("second", 25_000);
         long deadlineMs = 0;
         for (int sequence = 2; sequence <= 11; sequence++) {
             blockShard("first", 1000);

@@ -218,7 +218,7 @@ class FairnessTest {
         fixture.scenario.cluster.getHandlers().setBehavior(run -> {
             Invocation call = run.getInvocation();
             if (call.handler() == Handler.MESSAGE) {
-                run.emitEffect(new Effect.SetTimer("watchdog", isBusy(run) ? 2000 : 2005, false));
+                run.emitEffect(new Effect.SetTimer("watchdog", isBusy(run) ? 2000 : 2015, false));
             }
         });
         fixture.sendToBusyMailboxes(1);
