@@ -28,6 +28,8 @@ class Channel:
         self.handle: str | None = None
         self.id = ""
         self.location = ""
+        # Whether a request for its opening has named the sender's client id.
+        self.has_client = False
         self.last_sequence = 0
         self.bodies: list[str] = []
         self.buffered_bytes = 0

@@ -306,10 +306,13 @@ class Sender:
             if opening and opening.channel_id != channel.id:
                 # A node may still hold a request of the failed predecessor, which must not take the new sequences.
                 item["replacedChannelId"] = opening.channel_id
-            elif opening:
+            elif opening and channel.has_client:
                 item.update(channel=opening.handle, location=channel.location)  # The node then needs no directory.
         query = {"clientId": self._reporter.client_id} if self._reporter.client_id else {}
-        return pool.call_once("POST", "/v1/channels", query, json.dumps(items))
+        results = pool.call_once("POST", "/v1/channels", query, json.dumps(items))
+        for channel, result in zip(runs, results):
+            channel.has_client |= bool(query) and "error" not in result
+        return results
 
     def _send_runs(self, pool: ConnectionPool, runs: Runs) -> Any:
         query: dict[str, Any] = {"clientId": self._reporter.client_id}
@@ -373,6 +376,8 @@ class Sender:
         if not self._reporter.client_id:
             self._reporter.start_polling(pool, result["clientId"])
             pool.on_mailbox_used(channel.mailbox)
+        if not channel.has_client and not channel.bodies:
+            channel.handle = None  # Timers await the first message only if the opening has named the client.
 
     def _notify_waiters(self) -> None:
         with self._lock:

@@ -179,9 +179,7 @@ public final class SendChannel extends MailboxTracker
     /** The request names the client, whose id needs the shard of its first mailbox. */
     private void startOpening(SenderSession owner) {
         String site = owner.getIdentity().site();
-        MailboxLocation cached = context.locator.getCachedLocation(getName());
-        ClientId id =
-                cached == null ? context.reporter.getId() : context.reporter.getOrCreateId(cached.shardId(), site);
+        ClientId id = owner.findClientId(getName());
         if (id != null) {
             requestChannelId(owner.getOpenOperation(id));
             return;

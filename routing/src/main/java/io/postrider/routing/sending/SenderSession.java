@@ -1,6 +1,7 @@
 package io.postrider.routing.sending;
 
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.MailboxLocation;
 import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.rpc.ClientId;
@@ -8,6 +9,7 @@ import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
+import io.postrider.protocol.runtime.CancellableSlot;
 import io.postrider.routing.ClusterAccess;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -114,7 +116,35 @@ public final class SenderSession {
         if (fenced) {
             return context.loop.schedule(0, TimeUnit.MILLISECONDS, () -> callback.onResult(0, createFencedFailure()));
         }
-        Operation operation = isNamed() ? openOperation : new Operation.GetChannel(getIdentity());
+        if (!isNamed()) {
+            return queryChannel(mailbox, new Operation.GetChannel(getIdentity()), callback);
+        }
+        // The channel is open from now on, so timers must be able to ask its client.
+        ClientId client = findClientId(mailbox);
+        if (client != null) {
+            return queryChannel(mailbox, getOpenOperation(client), callback);
+        }
+        CancellableSlot step = new CancellableSlot();
+        step.setStep(context.locator.lookUpOrCreate(mailbox, identity.site(), result -> {
+            MailboxLocation location = result.location();
+            Operation operation = location == null
+                    ? openOperation
+                    : getOpenOperation(context.reporter.getOrCreateId(location.shardId(), identity.site()));
+            step.setStep(queryChannel(mailbox, operation, callback));
+        }));
+        return step;
+    }
+
+    /** Returns null if the client has no id yet, and the shard of {@code mailbox}, which would determine it, is not cached. */
+    @Nullable
+    ClientId findClientId(String mailbox) {
+        MailboxLocation cached = context.locator.getCachedLocation(mailbox);
+        return cached == null
+                ? context.reporter.getId()
+                : context.reporter.getOrCreateId(cached.shardId(), identity.site());
+    }
+
+    private Cancellable queryChannel(String mailbox, Operation operation, ClusterAccess.OperationCallback callback) {
         return context.operations.executeByName(mailbox, 0, RequestId.NONE, operation, (mailboxId, result) -> {
             if (isNamed() && result instanceof OperationResult.ChannelState state) {
                 addQueriedChannel(mailbox, mailboxId, state.channelId());

@@ -102,7 +102,7 @@ public final class AppendServer {
     }
 
     public void onAppend(DataRequest.Append append, Principal principal, Consumer<Response> sender) {
-        SenderClock clock = SenderClocks.readClock(leadership, append);
+        SenderClock clock = SenderClocks.readClock(leadership, scheduler.timers, append);
         if (clock != null && !clock.hasSuppliedTimes()) {
             scheduler.timers.recordBatch(Objects.requireNonNull(append.clientTime()), clock, getDeviceName(principal));
         }

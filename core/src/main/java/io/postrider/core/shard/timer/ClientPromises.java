@@ -19,6 +19,7 @@ import io.postrider.protocol.rpc.SharedPromise;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,12 @@ final class ClientPromises {
 
     /** The part of a tolerance that passes before a query starts and after its answer. */
     private static final int ANSWER_MARGIN_MS = 60;
+
+    // The reading that dates a first batch must be narrow and recent. A client that gives none must not stop its own
+    // messages.
+    private static final int MAX_READING_WIDTH_MS = 500;
+    private static final int MAX_READING_AGE_MS = 10_000;
+    private static final int READING_TIMEOUT_MS = 1000;
 
     final SharedPromises shared;
 
@@ -91,6 +98,9 @@ final class ClientPromises {
         long lastAbsenceMs;
         long nextProbeMs;
 
+        /** When a first batch began to wait for a reading. */
+        long readingWaitStartMs;
+
         /** Not null while a query for the stream's promise is open. */
         @Nullable
         Set<Mailbox> waitingMailboxes;
@@ -119,6 +129,24 @@ final class ClientPromises {
             recordTime(
                     time.clientKey(), stream, time, new Reading(time.nowMs(), clock.minShardClockMs(), nowMs), device);
         }
+    }
+
+    /** Implements {@link TimerDriver#measureAgeMs}. */
+    OptionalLong measureAgeMs(ClientId client, long clientNowMs) {
+        long nowMs = leadership.clock.getNowMs();
+        Stream stream = getStream(client.key(), nowMs);
+        Reading reading = stream.reading;
+        if (reading != null
+                && reading.maxShardClockMs() - reading.minShardClockMs() <= MAX_READING_WIDTH_MS
+                && nowMs - reading.maxShardClockMs() <= MAX_READING_AGE_MS) {
+            return OptionalLong.of(
+                    Math.max(0, nowMs - reading.maxShardClockMs() + reading.senderNowMs() - clientNowMs));
+        }
+        if (nowMs - stream.readingWaitStartMs > MAX_READING_AGE_MS) {
+            stream.readingWaitStartMs = nowMs;
+        }
+        queryStream(client, stream, null);
+        return nowMs - stream.readingWaitStartMs > READING_TIMEOUT_MS ? OptionalLong.of(0) : OptionalLong.empty();
     }
 
     private void recordTime(long clientKey, Stream stream, ClientTime time, Reading reading, String device) {

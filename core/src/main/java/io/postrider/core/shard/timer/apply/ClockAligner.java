@@ -108,7 +108,8 @@ public final class ClockAligner {
             updateWallOffset(state, mailbox, !mailbox.isMerging());
         } else {
             // A delayed first batch must not overtake the timers that were due meanwhile.
-            long ageMs = channel.isBound() ? 0 : clock.measureAgeMs(state.timeMs);
+            int minAgeMs = state.getFormatVersion() >= 5 ? SenderClock.MIN_AGE_MS : SenderClock.MAX_WALL_ERROR_MS;
+            long ageMs = channel.isBound() ? 0 : clock.measureAgeMs(state.timeMs, minAgeMs);
             long maxClockMs = Math.max(state.clockMs - ageMs, Math.min(state.clockMs, clock.getExactMinShardClockMs()));
             alignChannel(state, mailbox, channel, clock.nowMs(), clock.getExactMinShardClockMs(), maxClockMs);
         }

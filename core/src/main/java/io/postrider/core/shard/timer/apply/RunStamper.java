@@ -140,12 +140,13 @@ public final class RunStamper {
                 && ClockAligner.hasWallError(mailbox, shardClockMs, wallMs);
     }
 
-    /** Returns whether such a batch is its channel's first and looks old, which a jump of a wall clock would explain too. It must not set the offset. */
+    /** Returns whether the batch is its channel's first and looks old, which another wall clock would explain too. It must not set the offset. */
     public boolean hasUnknownAge(Mailbox mailbox, long wallMs) {
         return senderClock != null
-                && senderClock.isForEarlierLeader()
                 && mailbox.getSelectedOffsetMs() == Channel.UNBOUND
-                && senderClock.measureAgeMs(wallMs) > 0;
+                && (senderClock.hasUnknownAge()
+                        || (senderClock.isForEarlierLeader()
+                                && senderClock.measureAgeMs(wallMs, SenderClock.MAX_WALL_ERROR_MS) > 0));
     }
 
     boolean hasSuppliedTimes() {

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.timer.state;
 
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.MessageRun;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param minShardClockMs the client's lower bound for the shard's clock at {@code nowMs}, or 0 if it has none
  * @param hasExactBound whether that bound holds: it stems from this leader, whose clock has not stopped, and {@code nowMs} was the present
  * @param hasSuppliedTimes whether the stamps are times that devices have supplied. Their clock is the cluster's wall clock.
+ * @param hasUnknownAge whether the leader could not tell a delay of the batch from a difference of the wall clocks
  */
 public record SenderClock(
         long clientKey,
@@ -21,10 +23,14 @@ public record SenderClock(
         long minShardClockMs,
         boolean hasExactBound,
         List<ClientTime.Block> blocks,
-        boolean hasSuppliedTimes) {
+        boolean hasSuppliedTimes,
+        @Field(7) boolean hasUnknownAge) {
 
-    /** The offset of the wall clocks changes only beyond this error. */
+    /** The widest reading of a client's clock that is evidence. Before format 5, it was also the least age of a batch that counted. */
     public static final int MAX_WALL_ERROR_MS = 1000;
+
+    /** A younger batch has only had ordinary latency. */
+    public static final int MIN_AGE_MS = 100;
 
     /** Returns the block that precedes the run at {@code position}, or null. */
     public ClientTime.@Nullable Block findBlock(byte[] array, int position) {
@@ -50,10 +56,10 @@ public record SenderClock(
         return !hasExactBound && minShardClockMs != 0;
     }
 
-    /** Returns the age of the batch by the wall clocks, or 0 if their errors can explain it. A jump of either clock falsifies it. */
-    public long measureAgeMs(long wallClockMs) {
+    /** Returns the age of the batch by the wall clocks, or 0 unless it exceeds {@code minAgeMs}. */
+    public long measureAgeMs(long wallClockMs, int minAgeMs) {
         long ageMs = wallClockMs - (nowMs + wallOffsetMs);
-        return ageMs > MAX_WALL_ERROR_MS ? ageMs : 0;
+        return ageMs > minAgeMs ? ageMs : 0;
     }
 
     /** Returns 0 unless the bound holds. */
