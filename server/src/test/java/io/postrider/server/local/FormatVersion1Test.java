@@ -27,7 +27,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -225,22 +224,29 @@ class FormatVersion1Test {
     }
 
     private void writeArchive(Path path) throws Exception {
+        int shardId;
         try (FixtureCluster cluster = startCluster(SmallLogNodeMain.class, "source");
                 PostriderClient client = cluster.connectClient()) {
             createContent(client, PREFIXES.getFirst());
             // Deleted mailboxes lengthen the log of the same shard until it takes a snapshot.
-            int shardId = describeMailbox(client, PREFIXES.getFirst() + "rig")
+            shardId = describeMailbox(client, PREFIXES.getFirst() + "rig")
                     .location()
                     .shardId();
             List<Path> earlierSnapshots = listSnapshots(shardId);
-            while (listSnapshots(shardId).size() < 3
-                    || !Collections.disjoint(listSnapshots(shardId), earlierSnapshots)) {
+            while (listSnapshots(shardId).stream()
+                            .filter(snapshot -> !earlierSnapshots.contains(snapshot))
+                            .map(Path::getParent)
+                            .distinct()
+                            .count()
+                    < 3) {
                 client.createMailbox("filler", Target.ofSite("site-0")).join();
                 client.sendMessage("filler", new byte[1 << 20]).join();
                 client.deleteMailbox(Selector.of("filler"), true).join();
             }
-            // The shard takes another snapshot once it notices that its state has shrunk.
-            Thread.sleep(DIGEST_DELAY_MS / 2);
+        }
+        // A small log would be replaced with another snapshot.
+        try (FixtureCluster cluster = startCluster(NodeMain.class, "source");
+                PostriderClient client = cluster.connectClient()) {
             List<Path> snapshots = listSnapshots(shardId);
             createContent(client, PREFIXES.getLast());
             Thread.sleep(DIGEST_DELAY_MS);
@@ -255,9 +261,13 @@ class FormatVersion1Test {
     private List<Path> listSnapshots(int shardId) throws IOException {
         List<Path> snapshots = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(
-                    directory.resolve("source/machine-" + index + "/loop-0"), "snapshot-" + shardId + "-*")) {
-                files.forEach(snapshots::add);
+            try (DirectoryStream<Path> loops =
+                    Files.newDirectoryStream(directory.resolve("source/machine-" + index), "loop-*")) {
+                for (Path loop : loops) {
+                    try (DirectoryStream<Path> files = Files.newDirectoryStream(loop, "snapshot-" + shardId + "-*")) {
+                        files.forEach(snapshots::add);
+                    }
+                }
             }
         }
         return snapshots;
