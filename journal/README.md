@@ -285,6 +285,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A replay of large messages halted each leader](bugs/n206-replay-exhausts-heap.md)
 - [A rollback erased an expiration](bugs/n21-rollback-erases-alarm.md)
 - [A restore released the staged messages (N211, N403)](bugs/n211-staged-message-after-restore.md)
+- [A returning replica deleted the only copy of a history](bugs/n212-returning-replica-deletes-history.md)
 - [A failing replacement took over, and its dead letters repeated effects](bugs/n213-failing-replacement-takes-over.md)
 - [A failing replacement removed a group that was still replaying](bugs/n214-replacement-removes-replaying-group.md)
 - [A takeover dropped a replayed dead letter](bugs/n215-takeover-drops-replayed-letter.md)
@@ -306,6 +307,10 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [The upgrade dropped queued expirations](bugs/n26-format-1-expirations.md)
 - [A detach during a replay omitted the alarms of dead rigs](bugs/n261-detach-omits-final-alarm.md)
 - [A move during a replay delivered old alarms](bugs/n262-move-delivers-replayed-alarm.md)
+- [A pause gave a replayed watchdog a false alarm](bugs/n263-pause-causes-replayed-alarm.md)
+- [A crash of all nodes hid an earlier silence from a replay](bugs/n264-restart-hides-replayed-silence.md)
+- [A replay saw a later location](bugs/n265-replay-sees-later-location.md)
+- [A replay lacked arrivals](bugs/n266-replay-lacks-arrivals.md)
 - [Move effects and timers waited for each other](bugs/n27-moves-and-timers-deadlock.md)
 - [Timers in a ring took 45 s](bugs/n28-timers-in-a-ring.md)
 - [N282: a sink's post lost its members for a body with shared references](bugs/n282-sink-post-loses-members.md)
@@ -316,6 +321,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Ticks filled the backlog behind a subscription](bugs/n29-ticks-fill-backlog.md)
 - [N3: A failover gave a first HTTP attempt `ignoredCount`](bugs/n3-false-ignored-count.md)
 - [A replacement gave stored instances another class](bugs/n30-stored-classes.md)
+- [An unreadable history file was not repaired, and blocked a drain](bugs/n302-read-error-blocks-drain.md)
 - [N307: a sink tried only the first address of its host name](bugs/n307-sink-first-address.md)
 - [N308: one open post above 1 MiB stopped the other sinks to that server](bugs/n308-large-post-blocks-sinks.md)
 - [N31: a Java group read the params of another mailbox](bugs/n31-params-of-another-group.md)
@@ -340,6 +346,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Above 64 nodes, a cut-off site did not serve its own mailboxes (N402)](bugs/n402-nodes-without-a-topology.md)
 - [Handlers ignored Unicode and locale arguments](bugs/n41-unicode.md)
 - [A module's local date had two values in one run](bugs/n42-module-time-zone.md)
+- [Wrong placement after a drain, and during a site's outage (N422 to N426)](bugs/n423-placement-after-drains-and-outages.md)
 - [N43: a Java handler used the locale of its node](bugs/n43-java-locale.md)
 - [A transitive wait ignored the effects of a mailbox on itself](bugs/n44-own-effects.md)
 - [Five calls that did not do what they said](bugs/n45-control-calls.md)

@@ -72,8 +72,13 @@ public interface ClusterAccess {
     OutboundChannel resumeChannel(
             String mailbox, long mailboxId, int channelId, long nextSequence, ChannelListener listener);
 
-    /** {@code pack} is part of {@code all}. It is empty unless the probing shard is at the site of its preferred leader. */
-    record SiteLoads(List<ShardLoad> pack, List<ShardLoad> all) {}
+    /**
+     * The loads of a site's shards.
+     *
+     * @param isHomeSite whether the probing shard belongs to the site, and has not merely failed over to it
+     * @param pack the part of {@code all} with the probing shard. It is empty for the shard of a drained node.
+     */
+    record SiteLoads(boolean isHomeSite, List<ShardLoad> pack, List<ShardLoad> all) {}
 
     /** Receives a final result, which is never {@code Pending} or {@code NotHere}. */
     interface OperationCallback {

@@ -43,13 +43,16 @@ public sealed interface CatalogCommand {
      *
      * @param shardIdGap a random number of shard ids, which are skipped if {@code recoveryCount} is new
      * @param initialLimits those of the leader's cluster file, which apply if the catalog has none
+     * @param formatVersion whose rules apply from this command on; 0 before format 5
      */
     @Tag(5)
     record RaiseVersion(
             long minVersion,
             int recoveryCount,
             int shardIdGap,
-            @Field(3) @Nullable Limits initialLimits) implements CatalogCommand {}
+            @Field(3) @Nullable Limits initialLimits,
+            @Field(4) int formatVersion)
+            implements CatalogCommand {}
 
     /** Places replicas after new nodes have joined. */
     @Tag(160)

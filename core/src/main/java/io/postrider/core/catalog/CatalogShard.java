@@ -6,6 +6,7 @@ import io.postrider.core.handler.HandlerEngine;
 import io.postrider.core.log.DigestTimer;
 import io.postrider.core.log.ShardService;
 import io.postrider.core.log.StateSampler;
+import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Slice;
@@ -324,7 +325,8 @@ public final class CatalogShard implements ShardService {
     private void drainNodes(ClusterRequest.DrainNodes request, Consumer<Response> responder) {
         List<Long> nodeIds = request.nodeIds();
         Failure refusal = CatalogUpdater.checkDrain(state, nodeIds);
-        boolean hasBegun = nodeIds.stream().map(state::findNode).allMatch(node -> node != null && !node.isActive());
+        boolean hasBegun =
+                nodeIds.stream().map(state::findNode).allMatch(node -> node != null && node.isDrainStarted());
         if (refusal != null && !hasBegun) {
             responder.accept(refusal);
         } else if (!hasBegun) {
@@ -461,7 +463,8 @@ public final class CatalogShard implements ShardService {
                         getLog().hasAcceptedDataLoss()
                                 ? context.loop().getRandom().nextInt(MAX_SHARD_ID_GAP / 8, MAX_SHARD_ID_GAP)
                                 : 0,
-                        context.getLimits()),
+                        context.getLimits(),
+                        LogEntry.FORMAT_VERSION),
                 null);
         publisher = new AssignmentPublisher(
                 context.node().id(), context.loop(), router, state, command -> proposeCommand(command, null));

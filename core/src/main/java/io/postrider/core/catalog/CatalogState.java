@@ -63,6 +63,7 @@ final class CatalogState {
 
     private int nextShardId = ShardIds.FIRST_DATA_SHARD;
     private int recoveryCount;
+    private int formatVersion;
 
     sealed interface Part
             permits Header,
@@ -85,7 +86,8 @@ final class CatalogState {
             int recoveryCount,
             List<Integer> unreconciledShardIds,
             List<Integer> reconciledUnlistedShardIds,
-            @Field(9) List<Long> abandonedNodeIds)
+            @Field(9) List<Long> abandonedNodeIds,
+            @Field(10) int formatVersion)
             implements Part {}
 
     @Tag(2)
@@ -116,6 +118,7 @@ final class CatalogState {
     /** After a forced recovery every entry gets a new version, so that it replaces what caches hold of the lost history. */
     void raiseVersion(CatalogCommand.RaiseVersion command) {
         version = Math.max(version, command.minVersion());
+        formatVersion = command.formatVersion();
         Limits current = limits == null ? command.initialLimits() : limits.limits();
         if (current != null && (limits == null || command.recoveryCount() > recoveryCount)) {
             publishLimits(current);
@@ -161,6 +164,11 @@ final class CatalogState {
     /** A replica that replays entries from before format 4 must reach the state of those that applied them then. */
     boolean hasLegacyPlacement() {
         return limits == null;
+    }
+
+    /** Returns that of the latest leader, or 0 before format 5. */
+    int getFormatVersion() {
+        return formatVersion;
     }
 
     boolean hasAcceptedDataLoss() {
@@ -434,7 +442,8 @@ final class CatalogState {
                 recoveryCount,
                 List.copyOf(reconciliations.pendingShardIds),
                 List.copyOf(reconciliations.unlistedShardIds),
-                listAbandonedNodeIds());
+                listAbandonedNodeIds(),
+                formatVersion);
     }
 
     StateMachine.SnapshotSource beginSnapshot(int chunkBytes) {
@@ -476,6 +485,7 @@ final class CatalogState {
                     topologyVersion = header.topologyVersion();
                     nextShardId = header.nextShardId();
                     recoveryCount = header.recoveryCount();
+                    formatVersion = header.formatVersion();
                     reconciliations.pendingShardIds.addAll(header.unreconciledShardIds());
                     reconciliations.unlistedShardIds.addAll(header.reconciledUnlistedShardIds());
                     abandonedShardIds.addAll(header.abandonedShardIds());

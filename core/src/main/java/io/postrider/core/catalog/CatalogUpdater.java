@@ -254,7 +254,8 @@ final class CatalogUpdater {
             return;
         }
         for (long nodeId : nodeIds) {
-            if (state.getNode(nodeId).isActive()) {
+            NodeRecord node = state.getNode(nodeId);
+            if (state.getFormatVersion() >= 5 ? !node.isDrainStarted() : node.isActive()) {
                 setNodeState(nodeId, NodeState.DRAINING);
                 allocator.retireIfDrained(nodeId);
                 needsPlacement = true;

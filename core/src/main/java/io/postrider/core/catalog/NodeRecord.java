@@ -22,6 +22,11 @@ record NodeRecord(Topology.NodeEntry entry, long entryVersion, long assignmentVe
         return !isActive() && entry.state() != Topology.NodeState.DRAINING;
     }
 
+    /** A replaced node becomes active again if it returns, so it too needs a drain. */
+    boolean isDrainStarted() {
+        return entry.state() == Topology.NodeState.DRAINING || entry.state() == Topology.NodeState.RETIRED;
+    }
+
     boolean isActive() {
         return entry.state() == Topology.NodeState.ACTIVE;
     }

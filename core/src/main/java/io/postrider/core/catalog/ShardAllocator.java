@@ -182,7 +182,10 @@ final class ShardAllocator {
                 !state.getNode(shard.goal().ownerId()).getInfo().machine().equals(info.machine())));
         for (Iterator<ShardRecord> iterator = orphans.iterator(); iterator.hasNext(); ) {
             ShardRecord shard = iterator.next();
-            if (!usedLoops.get(info.getLoopIndex(shard.shardId()))) {
+            boolean isSecondary =
+                    state.getNode(shard.goal().ownerId()).getInfo().isSecondary();
+            if (!usedLoops.get(info.getLoopIndex(shard.shardId()))
+                    && (state.getFormatVersion() < 5 || isSecondary == info.isSecondary())) {
                 usedLoops.set(info.getLoopIndex(shard.shardId()));
                 state.putShard(shard.shardId(), shard.members(), computeGoal(ring, node, shard.shardId()));
                 iterator.remove();
@@ -200,15 +203,20 @@ final class ShardAllocator {
         }
     }
 
-    private static Goal computeGoal(PlacementRing ring, NodeRecord owner, int shardId) {
+    private Goal computeGoal(PlacementRing ring, NodeRecord owner, int shardId) {
         NodeInfo info = owner.getInfo();
         List<Long> nodeIds = NodeInfo.listIds(ring.selectNearest(
                 info, owner.isActive() ? List.of(info) : List.of(), Membership.REPLICA_COUNT + SPARE_COUNT));
         int voterCount = Math.min(Membership.REPLICA_COUNT, nodeIds.size());
         List<Long> desiredIds = new ArrayList<>(nodeIds.subList(0, voterCount));
         if (!owner.isActive()) {
-            // Spreads the leadership of one node's orphans over its neighbors.
-            Collections.rotate(desiredIds, shardId);
+            // Spreads the leadership of one node's orphans over its neighbors in the nearest site.
+            List<NodeInfo> voters = state.resolveNodes(desiredIds);
+            long candidateCount = voters.stream()
+                    .takeWhile(voter -> state.getFormatVersion() < 5
+                            || voter.site().equals(voters.getFirst().site()))
+                    .count();
+            Collections.rotate(desiredIds.subList(0, (int) candidateCount), shardId);
         }
         return new Goal(info.id(), desiredIds, List.copyOf(nodeIds.subList(voterCount, nodeIds.size())));
     }

@@ -1,5 +1,6 @@
 package io.postrider.core.catalog;
 
+import io.postrider.core.state.LogEntry;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ProcessInfo;
 import io.postrider.protocol.model.Limits;
@@ -38,7 +39,8 @@ final class CatalogFixture {
 
     /** Applies the first command of a leader, without which the catalog keeps the placement of format 3. */
     void startLeader() {
-        CatalogUpdater.applyCommand(state, 1, new CatalogCommand.RaiseVersion(0, 0, 0, Limits.DEFAULT));
+        CatalogUpdater.applyCommand(
+                state, 1, new CatalogCommand.RaiseVersion(0, 0, 0, Limits.DEFAULT, LogEntry.FORMAT_VERSION));
     }
 
     void joinNodes(List<NodeInfo> nodes) {

@@ -282,10 +282,13 @@ public final class Router implements ClusterAccess {
 
     @Override
     public Cancellable probeSite(String site, int shardId, Consumer<SiteLoads> callback) {
-        return targets.probeSite(
-                site,
-                shardId,
-                placement -> callback.accept(new SiteLoads(placement.listPackLoads(shardId), placement.listLoads())));
+        return targets.probeSite(site, shardId, placement -> {
+            NodeInfo owner = getTopology().getSnapshot().findPreferredLeader(shardId);
+            callback.accept(new SiteLoads(
+                    owner != null && owner.site().equals(site),
+                    placement.listPackLoads(shardId),
+                    placement.listLoads()));
+        });
     }
 
     @Override

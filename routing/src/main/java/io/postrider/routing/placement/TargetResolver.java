@@ -255,7 +255,8 @@ public final class TargetResolver {
             }
             TargetShards matches = findShards(scope);
             List<Integer> preferred = filterLiveShards(matches.preferredIds);
-            List<Integer> destinations = preferred.isEmpty() ? filterLiveShards(matches.otherIds) : preferred;
+            List<Integer> destinations =
+                    preferred.isEmpty() && !needsOwnCrossSiteShard() ? filterLiveShards(matches.otherIds) : preferred;
             if (!destinations.isEmpty()) {
                 List<Integer> acceptable = new ArrayList<>(matches.acceptableIds);
                 if (preferred.isEmpty()) {
@@ -283,6 +284,13 @@ public final class TargetResolver {
             } else {
                 probeNodes();
             }
+        }
+
+        /** Most nodes own no such shard, and one that a node leads as a substitute would leave the target again. */
+        private boolean needsOwnCrossSiteShard() {
+            return target.survivesSite()
+                    && firstShardId == ShardIds.CATALOG
+                    && !target.equals(Target.ANY.withSurvivesSite(true));
         }
 
         private List<Integer> filterLiveShards(List<Integer> shardIds) {

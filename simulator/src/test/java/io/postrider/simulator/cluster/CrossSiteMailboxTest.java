@@ -12,9 +12,11 @@ import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Mailboxes with the failure domain {@code site}, in a cluster whose other mailboxes stay within their site. */
 class CrossSiteMailboxTest {
@@ -66,6 +68,36 @@ class CrossSiteMailboxTest {
         fixture.runFor(5000);
         assertThreeSites("site-0");
         assertThat(listCrossSiteShardIds()).hasSize(3);
+    }
+
+    @Test
+    void moveToTheSubstituteOfALostSiteOutlastsItsReturn() {
+        startSites(1, 1, 1, 1);
+        createMailbox(Target.ofSite("site-0"));
+        sites.getFirst().forEach(SimulatedMachine::kill);
+        fixture.runFor(20_000);
+        String machine = fixture.describeMailbox(NAME).node().machine();
+
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), Target.ofMachine(machine)));
+        fixture.cluster.startMachines();
+        fixture.waitUntilSettled();
+
+        assertThat(fixture.describeMailbox(NAME).node().machine()).isEqualTo(machine);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N430", withExceptions = CompletionException.class)
+    void moveNeedsNoOrdinaryShardAtItsTarget() {
+        startSites(1, 2, 1, 1);
+        fixture.await(fixture.getOperator()
+                .createMailbox("resident", Target.ofSite("site-0").withSurvivesSite(true)));
+        createMailbox(Target.ofSite("site-2"));
+        sites.get(1).forEach(SimulatedMachine::kill);
+        fixture.runFor(20_000);
+
+        fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), Target.ofSite("site-0")));
+
+        assertThat(fixture.describeMailbox(NAME).node().site()).isEqualTo("site-0");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.postrider.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.postrider.core.context.PlacementSettings;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.rpc.ClusterRequest;
 import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.runtime.FrameType;
@@ -63,6 +64,19 @@ class BusyMachineTest extends LoadedSiteScenario {
         basePercents.put(neighbor, 60);
         scenario.scheduler.runFor(20_000);
         assertThat(countMailboxes(owner)).isEqualTo(MAILBOX_COUNT);
+    }
+
+    @Test
+    void mailboxesOfADrainedMachineLeaveABusyOne() {
+        startSite(4);
+        scenario.cluster.await(scenario.operator.drain(Target.ofMachine(owner.getName())));
+        scenario.scheduler.runFor(10_000);
+        SimulatedMachine substitute = findMachine("rig-0");
+
+        basePercents.put(substitute, 65);
+        scenario.scheduler.runFor(10_000);
+
+        assertThat(countMailboxes(substitute)).isZero();
     }
 
     @Test

@@ -191,7 +191,7 @@ public final class LoadBalancer {
                         load.shardId(),
                         loads -> complete.accept(() -> {
                             // A shard that has failed over to another site must not leave its mailboxes there.
-                            if (!loads.pack().isEmpty()) {
+                            if (loads.isHomeSite()) {
                                 startRelocations(load, planner.apply(loads));
                             }
                         })));
