@@ -137,6 +137,10 @@ class Channel:
             self.max_run_length = sent_count // 2
             return
         outcome = "unknown" if self._in_doubt_sequence > self.last_sequence else "notApplied"
+        if error.has_template and outcome == "notApplied" and not self.supplied_time_ms:
+            self.handle, self.id, self.location, self.error = None, "", "", None
+            self.has_client = False
+            return
         self.error = PostriderError(
             error.code, f"sending to {self.mailbox!r}: {error.message}", error.retryable, outcome
         )

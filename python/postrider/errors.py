@@ -12,6 +12,8 @@ class PostriderError(Exception):
         self.message = message
         self.retryable = retryable
         self.outcome = outcome
+        # Whether opening the channel again creates its deleted mailbox.
+        self.has_template = False
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
@@ -19,4 +21,6 @@ class PostriderError(Exception):
 
 def parse_error(error: dict[str, Any]) -> PostriderError:
     """Converts the member `error` of a response, or of one item of a bulk response."""
-    return PostriderError(error["code"], error["message"], error["retryable"], error["outcome"])
+    parsed = PostriderError(error["code"], error["message"], error["retryable"], error["outcome"])
+    parsed.has_template = "templateVersion" in error
+    return parsed

@@ -58,6 +58,20 @@ class ClusterTest(ClientTestCase):
         self.assertEqual(self.client.open_subscription("python/values", "reader").poll(0)[0], messages[2])
         subscription.delete()
 
+    def test_open_sender_continues_in_the_mailbox_that_a_template_creates_again(self) -> None:
+        with self.client.open_sender("template") as sender:
+            sender.send("python/temporary", "delete")
+            sender.flush()
+            while True:
+                try:
+                    self.client.open_subscription("python/temporary", "probe").delete()
+                except postrider.PostriderError as error:
+                    if error.code == "MAILBOX_NOT_FOUND" and "does not exist" in error.message:
+                        break
+            sender.send("python/temporary", "first")
+            sender.flush()
+            self.assertEqual(sender.get_last_sequence("python/temporary"), 1)
+
     def test_exclusive_readers_are_fenced_and_survive_the_loss_of_their_state(self) -> None:
         first = self.client.open_exclusive_subscription("python/exclusive/*", "workers")
         with self.client.open_sender("exclusive") as sender:

@@ -287,6 +287,12 @@ public final class Channel {
             sender.onChannelOpened();
         }
 
+        /** A listener expects consecutive sequences. */
+        @Override
+        public boolean allowsReopening() {
+            return listener == null;
+        }
+
         @Override
         public void onAcknowledged(long sequence) {
             releaseBytes();

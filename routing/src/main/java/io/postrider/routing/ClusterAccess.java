@@ -104,6 +104,11 @@ public interface ClusterAccess {
         /** The mailbox has opened a new channel, whose next message follows {@code lastSequence}. */
         default void onOpened(long lastSequence) {}
 
+        /** Returns whether the channel may continue in a mailbox that a template creates after a deletion. Its sequences then restart. */
+        default boolean allowsReopening() {
+            return false;
+        }
+
         /** The mailbox refused for a retryable reason, such as a full backlog. The channel keeps retrying. */
         default void onStalled(Failure reason) {}
 

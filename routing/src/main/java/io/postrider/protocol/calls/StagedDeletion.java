@@ -59,7 +59,7 @@ final class StagedDeletion {
         Operation operation = new Operation.CheckDeletion(Long.MAX_VALUE);
         runStep(
                 remaining.keySet(),
-                item -> item.attemptOperation(operation, result -> awaitSubscribers(item, result, 0)),
+                item -> item.attemptOperation(operation, result -> awaitSubscribers(item, result, 0, item::succeed)),
                 this::checkUnreadMessages);
     }
 
@@ -77,18 +77,23 @@ final class StagedDeletion {
     }
 
     /** The failure names the subscriber's offset, so it changes while that catches up. */
-    private void awaitSubscribers(BulkRun<OperationResult>.Item item, OperationResult result, int unchangedCount) {
+    private void awaitSubscribers(
+            BulkRun<OperationResult>.Item item,
+            OperationResult result,
+            int unchangedCount,
+            Consumer<OperationResult> onDone) {
         if (!(result instanceof Failure failure)) {
-            item.succeed(result);
+            onDone.accept(result);
         } else if (failure.code() != ErrorCode.UNREAD_MESSAGES) {
             item.fail(failure);
         } else if (unchangedCount == MAX_UNCHANGED_POLL_COUNT) {
-            item.succeed(failure);
+            onDone.accept(failure);
         } else {
             call.recordProgress();
             Operation operation = new Operation.CheckDeletion(order.getNextOffset(item.getName()));
             Runnable poll = () -> item.attemptOperation(
-                    operation, next -> awaitSubscribers(item, next, next.equals(result) ? unchangedCount + 1 : 0));
+                    operation,
+                    next -> awaitSubscribers(item, next, next.equals(result) ? unchangedCount + 1 : 0, onDone));
             item.setStep(call.getLoop().schedule(SUBSCRIBER_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS, poll));
         }
     }
@@ -214,10 +219,31 @@ final class StagedDeletion {
             deleted.putAll(exception.getPartialResults());
             return extendException(exception);
         });
-        run.startItems(item -> item.executeDeletion(operation, result -> {
-            pauser.removeMailbox(item.getName());
-            item.succeed(result);
-        }));
+        run.startItems(item -> {
+            Consumer<OperationResult> onDeleted = result -> {
+                pauser.removeMailbox(item.getName());
+                item.succeed(result);
+            };
+            if (totalCount == 1 && mailboxes.getFirst().location() != null) {
+                deleteOnlyMailbox(item, operation, onDeleted);
+            } else {
+                item.executeDeletion(operation, onDeleted);
+            }
+        });
+    }
+
+    /** A single mailbox has had no check, so its sinks and subscribers get their time after the first refusal. */
+    private void deleteOnlyMailbox(
+            BulkRun<OperationResult>.Item item, Operation.Delete operation, Consumer<OperationResult> onDeleted) {
+        item.attemptOperation(operation, result -> {
+            if (!(result instanceof Failure failure)) {
+                onDeleted.accept(result);
+            } else if (failure.pending()) {
+                item.fail(failure);
+            } else {
+                awaitSubscribers(item, failure, 0, _ -> item.executeOperation(operation, onDeleted));
+            }
+        });
     }
 
     /** Adds the mailboxes of the earlier and later stages to the exception of one step. */

@@ -736,11 +736,49 @@ public final class SendChannel extends MailboxTracker
     /** The directory's answer can overtake the refusal of a run, without which a client's outcome would be unknown. */
     private void failAfterAnswers(Failure failure, long deadlineMs) {
         if (session == null || unansweredRunCount == 0 || context.loop.getMonotonicMs() >= deadlineMs) {
-            failChannel(failure);
+            reopenOrFail(failure);
         } else {
             pendingStep = context.loop.schedule(
                     ANSWER_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS, () -> failAfterAnswers(failure, deadlineMs));
         }
+    }
+
+    /** A template covers messages that the deleted mailbox cannot have saved, as it would for a new sender. */
+    private void reopenOrFail(Failure failure) {
+        SenderSession owner = session;
+        if (owner == null || failure.code() != ErrorCode.MAILBOX_NOT_FOUND || !mayReopen()) {
+            failChannel(failure);
+            return;
+        }
+        pendingStep = context.locator.lookUpName(getName(), result -> {
+            if (result.templateVersion() == 0 || !mayReopen()) {
+                failChannel(failure);
+                return;
+            }
+            context.reporter.removeChannel(this);
+            shiftBlocks(-acknowledgedSequence);
+            opened = false;
+            acknowledgedSequence = 0;
+            inDoubtSequence = 0;
+            startOpening(owner);
+        });
+    }
+
+    private boolean mayReopen() {
+        return listener.allowsReopening()
+                && !buffer.isEmpty()
+                && !isInDoubt()
+                && remoteClock == null
+                && handOvers == null;
+    }
+
+    private void shiftBlocks(long sequenceCount) {
+        blocks = blocks == null
+                ? null
+                : blocks.stream()
+                        .map(block ->
+                                new PendingBlock(block.sequence() + sequenceCount, block.blockedMs(), block.endMs()))
+                        .collect(Collectors.toCollection(ArrayDeque::new));
     }
 
     private void requestChannelId(Operation.OpenChannel operation) {
@@ -751,12 +789,7 @@ public final class SendChannel extends MailboxTracker
                 channelId = state.channelId();
                 acknowledgedSequence = state.lastSequence();
                 context.reporter.addChannel(this);
-                blocks = blocks == null
-                        ? null
-                        : blocks.stream()
-                                .map(block -> new PendingBlock(
-                                        block.sequence() + acknowledgedSequence, block.blockedMs(), block.endMs()))
-                                .collect(Collectors.toCollection(ArrayDeque::new));
+                shiftBlocks(acknowledgedSequence);
                 retryCount = 0;
                 stallReason = null;
                 onLocated();

@@ -185,15 +185,25 @@ final class AppendCall implements ClusterAccess.ChannelListener {
             return;
         }
         // If another mailbox has the name now, only the channel is gone.
-        call.setStep(router.execute(
-                handle.mailbox(),
-                0,
-                RequestId.NONE,
-                new Operation.Locate(),
-                (_, result) -> call.finish(
-                        result instanceof Failure other
-                                ? other
-                                : new Failure(ErrorCode.SENDER_EXPIRED, failure.message()))));
+        call.setStep(router.execute(handle.mailbox(), 0, RequestId.NONE, new Operation.Locate(), (_, result) -> {
+            if (result instanceof Failure other) {
+                reportMissingMailbox(other);
+            } else {
+                call.finish(new Failure(ErrorCode.SENDER_EXPIRED, failure.message()));
+            }
+        }));
+    }
+
+    /** Tells the client whether opening its channel again would create the mailbox. */
+    private void reportMissingMailbox(Failure failure) {
+        call.setStep(router.getLocator().lookUpName(handle.mailbox(), result -> {
+            if (result.templateVersion() == 0 || failure.code() != ErrorCode.MAILBOX_NOT_FOUND) {
+                call.finish(failure);
+            } else {
+                call.fail(HttpError.convertFailure(new PostriderException(failure, false))
+                        .addField("templateVersion", result.templateVersion()));
+            }
+        }));
     }
 
     @Override

@@ -44,6 +44,20 @@ class TemplateTest extends ClientFixture {
     }
 
     @Test
+    void openSenderContinuesInTheMailboxThatATemplateCreatesAgain() {
+        setTemplate("*", Target.ANY, RECORDER).join();
+        Sender sender = client.openSender("rig").join();
+        for (int round = 1; round <= 3; round++) {
+            sender.send(getChild("a"), round);
+            sender.send(getChild("a"), -round);
+            sender.flush().join();
+            assertThat(awaitBriefcase(getChild("a"), "recorder")).isEqualTo(List.of(round, -round));
+            client.deleteMailbox(children, false).join();
+        }
+        sender.close().join();
+    }
+
+    @Test
     void mailboxStartsAtItsSendersSiteIfThatHasANode() {
         client.setMailboxTemplate(
                         new MailboxTemplate(new MailboxSpec(getChild("*"), getSite(0), List.of(), null), true))

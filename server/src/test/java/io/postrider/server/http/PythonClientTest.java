@@ -37,6 +37,17 @@ class PythonClientTest {
                 .setMailboxTemplate(
                         new MailboxTemplate(new MailboxSpec("python/exclusive/*", Target.ANY, List.of(), null), false))
                 .join();
+        String temporary =
+                "{ onMessage({ body }, ctx) { if (body === 'delete') ctx.deleteMailbox('python/temporary', { force: true }); } }";
+        cluster.client
+                .setMailboxTemplate(new MailboxTemplate(
+                        new MailboxSpec(
+                                "python/temporary",
+                                Target.ANY,
+                                List.of(PostriderClient.defineGroup("temporary", temporary)),
+                                null),
+                        false))
+                .join();
         String watchdog = """
                 { onMessage(message, ctx) { ctx.setTimer('silence', 1000); ctx.briefcase.body = message.body; },
                   onTimer(name, ctx) { ctx.send('python/alarms', ctx.briefcase.body); } }""";

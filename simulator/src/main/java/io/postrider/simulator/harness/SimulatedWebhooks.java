@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** The servers to which sinks post. */
 public final class SimulatedWebhooks {
@@ -15,6 +16,7 @@ public final class SimulatedWebhooks {
 
     private final List<Consumer<WebhookClient.Post>> acceptanceListeners = new ArrayList<>();
     private Function<WebhookClient.Post, Outcome> behavior = _ -> Outcome.ACCEPTED;
+    private LongSupplier delaySupplier = () -> 0;
 
     /** What a server does with a post. */
     public enum Outcome {
@@ -28,6 +30,11 @@ public final class SimulatedWebhooks {
         behavior = newBehavior;
     }
 
+    /** Adds milliseconds to the time of each answer, which may then miss the timeout. */
+    public void setDelaySupplier(LongSupplier newDelaySupplier) {
+        delaySupplier = newDelaySupplier;
+    }
+
     public void addAcceptanceListener(Consumer<WebhookClient.Post> listener) {
         acceptanceListeners.add(listener);
     }
@@ -38,10 +45,11 @@ public final class SimulatedWebhooks {
             if (outcome == Outcome.ACCEPTED || outcome == Outcome.RESPONSE_LOST) {
                 acceptanceListeners.forEach(listener -> listener.accept(post));
             }
-            return switch (outcome) {
+            long delayMs = delaySupplier.getAsLong();
+            return switch (delayMs < TIMEOUT_MS ? outcome : Outcome.RESPONSE_LOST) {
                 case ACCEPTED, REFUSED ->
                     loop.schedule(
-                            loop.getRandom().nextInt(MAX_RESPONSE_MICROS),
+                            1000 * delayMs + loop.getRandom().nextInt(MAX_RESPONSE_MICROS),
                             TimeUnit.MICROSECONDS,
                             () -> callback.accept(outcome == Outcome.ACCEPTED ? null : "refused"));
                 case REQUEST_LOST, RESPONSE_LOST ->

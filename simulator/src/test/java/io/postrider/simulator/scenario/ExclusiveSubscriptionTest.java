@@ -2,8 +2,11 @@ package io.postrider.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.protocol.calls.ClusterClient;
 import io.postrider.protocol.calls.ControllerScope;
 import io.postrider.protocol.calls.ExclusiveReader;
+import io.postrider.protocol.calls.ReaderSettings;
+import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.ExclusiveSubscription;
 import io.postrider.protocol.client.LeasedMessage;
 import io.postrider.protocol.client.PostriderException;
@@ -16,6 +19,7 @@ import io.postrider.protocol.rpc.RequestFrame;
 import io.postrider.protocol.rpc.ResponseFrame;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.routing.access.Router;
 import io.postrider.simulator.check.LeaseChecker;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
@@ -409,6 +413,33 @@ class ExclusiveSubscriptionTest {
                                 first.subscription.acknowledge(messages), ErrorCode.LEASE_LOST, "not delivered again")
                         .getOutcome())
                 .isEqualTo(PostriderException.Outcome.UNKNOWN);
+    }
+
+    @Test
+    void isolatedReaderOfANodeFailsItsPollsEarly() {
+        SimulatedClient client = cluster.addClient(Role.OPERATOR);
+        ExclusiveReader reader = cluster.await(new HostingClient(client.router()).openReader());
+        cluster.await(reader.poll(10_000));
+        cluster.getNetwork().isolateHost(client.host());
+        assertThat(cluster.await(reader.poll(5000))).isEmpty();
+        scenario.assertFailure(reader.poll(5000), ErrorCode.TIMEOUT, "no shard has responded");
+        client.kill();
+    }
+
+    private static final class HostingClient extends ClusterClient {
+        HostingClient(Router router) {
+            super(router);
+        }
+
+        CompletableFuture<ExclusiveReader> openReader() {
+            return openExclusiveReader(
+                    SELECTOR,
+                    NAME,
+                    null,
+                    new ReaderSettings(null, 1 << 20, 100, 8000),
+                    CallOptions.DEFAULT,
+                    opened -> opened);
+        }
     }
 
     private List<Long> listSequences() {

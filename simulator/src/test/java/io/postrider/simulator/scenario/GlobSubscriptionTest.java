@@ -9,6 +9,9 @@ import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.GlobSubscriptionInfo;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MailboxTemplate;
+import io.postrider.protocol.model.Target;
 import io.postrider.protocol.model.Webhook;
 import io.postrider.protocol.rpc.DirectoryRequest.ChangeGlobSubscription;
 import io.postrider.protocol.rpc.Failure;
@@ -18,6 +21,7 @@ import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.DeviceToken;
 import io.postrider.protocol.runtime.FrameType;
 import io.postrider.protocol.runtime.Role;
+import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedCluster;
 import io.postrider.simulator.harness.SimulatedMachine;
@@ -248,6 +252,21 @@ class GlobSubscriptionTest {
                 .deleteSink(RIGS, "pagr"));
         cluster.await(scenario.operator.deleteSink(Selector.of("rig/1"), "pager"));
         cluster.await(scenario.operator.deleteSink(RIGS, "pager"));
+    }
+
+    @Test
+    void directoryChargesItsGlobsAndTemplates() {
+        var directory = cluster.findLeader(ShardIds.CATALOG + 1);
+        cluster.await(scenario.operator.createSink(
+                RIGS, "pager", Webhook.of("https://pager.example/" + "a".repeat(5000), Map.of())));
+        assertThat(directory.getStateBytes()).isBetween(5000L, 6000L);
+        cluster.await(scenario.operator.setMailboxTemplate(new MailboxTemplate(
+                new MailboxSpec("rig/*", Target.ANY, List.of(HandlerRuntime.defineGroup("a", "a".repeat(5000))), null),
+                false)));
+        assertThat(directory.getStateBytes()).isGreaterThan(10_000);
+        cluster.await(scenario.operator.removeMailboxTemplate("rig/*"));
+        cluster.await(scenario.operator.deleteSink(RIGS, "pager"));
+        assertThat(directory.getStateBytes()).isZero();
     }
 
     private Response changeAsToken(String scope, String glob, boolean isRemoval, String mailbox) {

@@ -158,6 +158,34 @@ class SinkTest {
     }
 
     @Test
+    void serverThatNeedsLongerThanTheTimeoutForAllOpenRequestsStillDrainsTheBacklog() {
+        // It needs a second for each post in turn, also for an abandoned one.
+        long[] busyUntilMs = {0};
+        cluster.getWebhooks().setBehavior(_ -> {
+            busyUntilMs[0] = Math.max(busyUntilMs[0], scenario.scheduler.getNowMs()) + 1000;
+            return Outcome.ACCEPTED;
+        });
+        cluster.getWebhooks().setDelaySupplier(() -> busyUntilMs[0] - scenario.scheduler.getNowMs());
+        List<MailboxHistory> rigs = IntStream.range(0, 100)
+                .mapToObj(index -> scenario.createMailbox("rig/" + index, scenario.getMachine(0)))
+                .toList();
+        rigs.forEach(rig -> scenario.openStream(rig.name));
+        cluster.await(createSink("rig/*", PAGER));
+        scenario.scheduler.runFor(200_000);
+        cluster.getWebhooks().setDelaySupplier(() -> 0);
+
+        assertThat(rigs).allMatch(rig -> rig.state.findSubscription(SINK).cursor() > 0);
+    }
+
+    @Test
+    void deletionWaitsForASinkThatMakesProgress() {
+        scenario.sendMessages(stream, 499);
+        cluster.await(createSink(NAME, PAGER));
+        cluster.await(scenario.operator.deleteMailbox(Selector.of(NAME), false));
+        assertThat(posts).hasSize(500);
+    }
+
+    @Test
     void drainsItsBacklogOnFullDisks() {
         cluster.getWebhooks().setBehavior(_ -> Outcome.REFUSED);
         cluster.await(createSink(NAME, PAGER));

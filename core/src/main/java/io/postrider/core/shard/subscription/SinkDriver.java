@@ -45,6 +45,9 @@ public final class SinkDriver {
     /** Posts continue for this long without a new confirmation, so that a round trip does not precede each. */
     private static final int CONFIRMATION_MS = 250;
 
+    /** Half of a post's timeout. */
+    private static final int SLOW_POST_MS = 5000;
+
     private final Leadership leadership;
     private final SubscriptionSettings settings;
     private final Long2ObjectOpenHashMap<Map<String, Delivery>> deliveriesByMailboxId = new Long2ObjectOpenHashMap<>();
@@ -119,9 +122,10 @@ public final class SinkDriver {
         List<Origin> woken = List.copyOf(wokenOrigins);
         wokenOrigins.clear();
         for (Origin origin : woken) {
-            startQueuedPosts(origin, origin.large, Math.max(1, settings.maxPostCount() / 4));
-            startQueuedPosts(origin, origin.small, settings.maxPostCount());
-            if (origin.large.isIdle() && origin.small.isIdle()) {
+            startQueuedPosts(origin, origin.large, Math.max(1, origin.window.getSize() / 4));
+            startQueuedPosts(origin, origin.repeated, Math.max(1, origin.window.getSize() / 2));
+            startQueuedPosts(origin, origin.small, origin.window.getSize());
+            if (origin.getOpenCount() == 0 && !origin.hasWaitingPost()) {
                 origins.remove(origin.name);
             }
         }
@@ -130,7 +134,7 @@ public final class SinkDriver {
     private void startQueuedPosts(Origin origin, PostQueue queue, int maxOpenCount) {
         while (!queue.waiting.isEmpty()
                 && queue.openCount < maxOpenCount
-                && origin.small.openCount + origin.large.openCount < settings.maxPostCount()) {
+                && origin.getOpenCount() < origin.window.getSize()) {
             int byteCount = queue.waiting.getFirst().selectMessage();
             Cancellable reservation =
                     leadership.growth.budget.postedMessages.tryReserve(origin.name, (long) POST_BYTES + byteCount);
@@ -158,23 +162,32 @@ public final class SinkDriver {
     }
 
     /** The sinks of one server take turns, and a slow server delays no other. */
-    private static final class Origin {
+    private final class Origin {
         final String name;
         final PostQueue small = new PostQueue();
         final PostQueue large = new PostQueue();
 
+        /** The small messages whose last post has timed out. Endpoints that hang get only half of the requests. */
+        final PostQueue repeated = new PostQueue();
+
+        final PostWindow window = new PostWindow(settings.maxPostCount());
+
         Origin(String name) {
             this.name = name;
+        }
+
+        int getOpenCount() {
+            return small.openCount + large.openCount + repeated.openCount;
+        }
+
+        boolean hasWaitingPost() {
+            return !(small.waiting.isEmpty() && large.waiting.isEmpty() && repeated.waiting.isEmpty());
         }
     }
 
     private static final class PostQueue {
         final LinkedHashSet<Delivery> waiting = new LinkedHashSet<>();
         int openCount;
-
-        boolean isIdle() {
-            return waiting.isEmpty() && openCount == 0;
-        }
     }
 
     /** One sink of one mailbox, from its first undelivered message until its cursor has reached the end. */
@@ -189,6 +202,7 @@ public final class SinkDriver {
 
         private long nextOffset;
         private int failureCount;
+        private boolean hasTimedOut;
         private @Nullable String error;
 
         Delivery(Mailbox mailbox, String name, Webhook webhook) {
@@ -219,7 +233,9 @@ public final class SinkDriver {
                     Math.max(nextOffset, getSubscription().cursor()));
             if (step == null && nextOffset < mailbox.inbox.getNextOffset()) {
                 Origin origin = origins.computeIfAbsent(originName, Origin::new);
-                PostQueue queue = selectMessage() > MAX_SMALL_MESSAGE_BYTES ? origin.large : origin.small;
+                PostQueue queue = selectMessage() > MAX_SMALL_MESSAGE_BYTES
+                        ? origin.large
+                        : hasTimedOut ? origin.repeated : origin.small;
                 queue.waiting.add(this);
                 step = () -> {
                     queue.waiting.remove(this);
@@ -238,6 +254,7 @@ public final class SinkDriver {
 
         void startPost(Origin origin, PostQueue queue, Cancellable reservation) {
             long offset = nextOffset;
+            long startMs = leadership.getMonotonicMs();
             queue.openCount++;
             Runnable release = () -> {
                 queue.openCount--;
@@ -250,6 +267,13 @@ public final class SinkDriver {
                     reservation.cancel();
                     complete.accept(() -> {
                         release.run();
+                        boolean isSlow = leadership.getMonotonicMs() - startMs >= SLOW_POST_MS;
+                        hasTimedOut = isSlow && cause != null;
+                        if (hasTimedOut && origin.hasWaitingPost()) {
+                            origin.window.shrink(startMs, leadership.getMonotonicMs());
+                        } else if (!isSlow && cause == null) {
+                            origin.window.grow();
+                        }
                         finishPost(offset, cause);
                     });
                 });
