@@ -32,6 +32,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [Failover time](design/failover-time.md)
 - [Sharing a core between backlogs and other work](design/fair-queue.md)
 - [Dead letters and replacements that do not wait](design/faulty-groups.md)
+- [Each generation of a followed log has a record](design/followed-logs.md)
 - [Format 2](design/format-2.md)
 - [Cluster formation](design/formation.md)
 - [The path of a frame](design/frame-path.md)
@@ -169,6 +170,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 
 - [A Java poll whose `get` timed out lost its page](bugs/abandoned-poll.md)
 - [K22, K44, K45, K47, K48, K71: Holes in access control](bugs/access-limits.md)
+- [One read error of a directory ended the agent](bugs/agent-directory-read-error.md)
 - [A command could end an agent at every start](bugs/agent-unbounded-json.md)
 - [An agent's downtime raised a false alarm behind a relay](bugs/block-in-a-first-upload.md)
 - [N132: A blocked Python `flush` raised a false alarm for another sender](bugs/blocked-python-thread.md)
@@ -197,6 +199,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A snapshot overwrote a second history](bugs/k1-overwritten-divergence.md)
 - [A client that was blocked for over 30 s got a false alarm](bugs/k10-k62-blocked-client.md)
 - [A backlog hid a silence](bugs/k11-backlog-hides-silence.md)
+- [K116a: `deleteSink` succeeded for a mistyped name or glob](bugs/k116a-mistyped-delete-sink.md)
 - [A relay lost the end of a silence](bugs/k12-relay-loses-silence.md)
 - [A dead client hid the silence of senders that share a timer](bugs/k13-shared-timer.md)
 - [A change of leader shifted timers](bugs/k14-failover-shifts-timers.md)
@@ -277,6 +280,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N15: `flush` and `close` succeeded after messages were discarded](bugs/n15-unobserved-flush.md)
 - [N16: Python's `get_last_sequence` was stale](bugs/n16-stale-last-sequence.md)
 - [N17: commands exited with 0 when their output could not be written](bugs/n17-output-errors.md)
+- [N172: a slow `createSink` undid a concurrent `deleteSink` of a new mailbox](bugs/n172-slow-create-sink.md)
 - [A failed bulk delete removed later stages](bugs/n18-bulk-delete.md)
 - [A delete made outputs undeliverable](bugs/n19-undeliverable-outputs.md)
 - [A quorum on one machine](bugs/n2-quorum-on-one-machine.md)
@@ -291,10 +295,24 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A takeover dropped a replayed dead letter](bugs/n215-takeover-drops-replayed-letter.md)
 - [A takeover dropped the rest of a replay that delivers](bugs/n216-takeover-drops-delivered-replay.md)
 - [N218: a handler's sends to a template's match became dead letters while its site restarted](bugs/n218-template-sends-in-outage.md)
+- [N219: an exclusive reader that was opened by name missed the first messages](bugs/n219-exclusive-name-misses-messages.md)
 - [The end of a silence raised another device's alarm](bugs/n22-fan-in-false-alarm.md)
+- [N220: a Python reader that kept acknowledging lost its lease after 34 s](bugs/n220-http-acknowledgement-renews-lease.md)
+- [N221: a move to a new node took the lease from a live reader](bugs/n221-lease-on-new-shard.md)
 - [N222: a sink repeated a message without end after some answers with status 204](bugs/n222-sink-repeats-after-204.md)
+- [N224: a refused `delete()` had removed the glob](bugs/n224-refused-delete-removes-glob.md)
+- [A log that was renamed before its first line was lost](bugs/n225-rename-before-first-line.md)
+- [A second writer's line in a renamed log was lost or repeated the file](bugs/n226-late-writer.md)
+- [A log behind a symbolic link lost rotated lines](bugs/n227-linked-log.md)
+- [The rotated log of `rig10` was sent to the mailbox of `rig1`](bugs/n228-rotated-sibling.md)
+- [After a power loss, the whole log was saved twice](bugs/n229-power-loss-repeats-log.md)
 - [A blocked client got a false alarm after two sends](bugs/n23-flush-after-two-sends.md)
+- [A rotation that copied and removed the log sent it twice](bugs/n230-copy-and-remove.md)
+- [Equal lines hid a rotation](bugs/n231-equal-lines.md)
+- [A log that was compressed while the spool was full was skipped silently](bugs/n232-compressed-log-skipped.md)
+- [After the clock was set back, rotated logs counted as sent](bugs/n233-clock-step-skips-log.md)
 - [After a restore, the agent skipped log lines silently](bugs/n234-restore-skips-lines.md)
+- [`copytruncate` split a line into two messages](bugs/n235-copytruncate-splits-line.md)
 - [A damaged spool delivered an altered reading](bugs/n236-damaged-spool.md)
 - [Deleting two mailboxes of one device repeated QoS 2 messages](bugs/n237-deletion-repeats-messages.md)
 - [Sorted commands reached a device twice at QoS 2](bugs/n238-sorted-commands-repeat.md)
@@ -303,7 +321,9 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [SUBACK preceded the subscription](bugs/n240-early-suback.md)
 - [A restart of the agent dropped a delayed will](bugs/n241-restart-drops-will.md)
 - [N242: a script's `poll` returned `[]` after 5 s, or 200 ms on a terminal](bugs/n242-script-poll-timeout.md)
+- [N245: an outage during a hand-over raised an unmarked false alarm](bugs/n245-blocked-hand-over.md)
 - [The timer of a replay expired at once or never](bugs/n25-replayed-timer.md)
+- [N255: after a failover, a closed device marked true alarms](bugs/n255-closed-sender-marks-alarms.md)
 - [The upgrade dropped queued expirations](bugs/n26-format-1-expirations.md)
 - [A detach during a replay omitted the alarms of dead rigs](bugs/n261-detach-omits-final-alarm.md)
 - [A move during a replay delivered old alarms](bugs/n262-move-delivers-replayed-alarm.md)
@@ -313,26 +333,41 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A replay lacked arrivals](bugs/n266-replay-lacks-arrivals.md)
 - [Move effects and timers waited for each other](bugs/n27-moves-and-timers-deadlock.md)
 - [Timers in a ring took 45 s](bugs/n28-timers-in-a-ring.md)
+- [N281: a short exclusive poll returned `[]` although a message waited](bugs/n281-short-exclusive-poll.md)
 - [N282: a sink's post lost its members for a body with shared references](bugs/n282-sink-post-loses-members.md)
 - [`status` was healthy while a dead agent's watchdogs were overdue (N283)](bugs/n283-healthy-with-overdue-timers.md)
 - [A refused `recover --abandon-site` had already rolled the catalog back (N284)](bugs/n284-refused-abandonment.md)
 - [`/healthz` of a drained node was 200 (N285)](bugs/n285-healthz-of-a-drained-node.md)
 - [The dashboard showed unknown figures as numbers (N286, N325)](bugs/n286-dashboard-figures.md)
+- [N287: a device that had closed stopped another site's mailbox](bugs/n287-closed-sender-stalls-other-site.md)
 - [Ticks filled the backlog behind a subscription](bugs/n29-ticks-fill-backlog.md)
+- [N293: a withdrawn hand-over kept holding alarms](bugs/n293-withdrawn-hand-over.md)
 - [N3: A failover gave a first HTTP attempt `ignoredCount`](bugs/n3-false-ignored-count.md)
 - [A replacement gave stored instances another class](bugs/n30-stored-classes.md)
 - [An unreadable history file was not repaired, and blocked a drain](bugs/n302-read-error-blocks-drain.md)
+- [N303: no exclusive reader could open while one matching mailbox was unreachable](bugs/n303-exclusive-opening-needs-every-mailbox.md)
+- [N304: one refusing mailbox stopped a Python reader after its node restarted](bugs/n304-python-reader-after-restart.md)
+- [N305: one large message stopped a Python reader for all mailboxes](bugs/n305-large-message-stops-reader.md)
+- [N306: moves kept the lease of a dead reader](bugs/n306-moves-keep-dead-lease.md)
 - [N307: a sink tried only the first address of its host name](bugs/n307-sink-first-address.md)
 - [N308: one open post above 1 MiB stopped the other sinks to that server](bugs/n308-large-post-blocks-sinks.md)
+- [After a rotation, idle logs delayed each PUBACK by seconds](bugs/n309-idle-logs-stall-mqtt.md)
 - [N31: a Java group read the params of another mailbox](bugs/n31-params-of-another-group.md)
 - [A large command disconnected a device on a slow link](bugs/n310-slow-download.md)
 - [Surplus connections stopped the spool](bugs/n311-connections-exhaust-descriptors.md)
 - [A deleted mailbox stalled another mailbox of the device for 60 s](bugs/n312-deletion-stalls-opening.md)
+- [One file that started with FF FE stopped the follower for good](bugs/n313-utf16-stops-follower.md)
 - [A transitive wait for a local pipeline times out in a cut-off site (N314)](bugs/n314-transitive-wait-in-a-cut-off-site.md)
 - [The agent admitted a revoked token in an outage](bugs/n315-revoked-token-admitted.md)
+- [N316: an issued token deleted a glob outside its patterns](bugs/n316-token-deletes-foreign-glob.md)
+- [N317: a device script with a glob bypassed `allowSubscribe`](bugs/n317-glob-bypasses-allow-subscribe.md)
 - [N318: a revoked token's exclusive reader received later messages for up to 1 s](bugs/n318-revoked-exclusive-reader.md)
+- [N319: a send-only token filled the glob table of all devices](bugs/n319-token-fills-glob-table.md)
 - [N32: a preemption in a static initializer broke a correct group](bugs/n32-preempted-initializer.md)
+- [N321: an operator could not delete a glob once one mailbox refused it](bugs/n321-undeletable-glob.md)
 - [The agent was ready with a key that did not match its certificate](bugs/n322-mismatched-tls-key.md)
+- [A deleted log stayed open](bugs/n323-deleted-log-stays-open.md)
+- [N326: every group of the Java client made its mailbox sort](bugs/n326-java-client-groups-sort.md)
 - [A scenario expected fixed offsets in a mailbox with retention](bugs/n329-replay-scenario-offsets.md)
 - [N33: a preemption left a cache partly filled](bugs/n33-partial-cache.md)
 - [Members of a definition lost their shared objects](bugs/n34-member-aliases.md)
@@ -344,9 +379,15 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N4: One subscription delete applied twice](bugs/n4-repeated-subscription-delete.md)
 - [The briefcase limit skipped messages](bugs/n40-limit-skipped-messages.md)
 - [Above 64 nodes, a cut-off site did not serve its own mailboxes (N402)](bugs/n402-nodes-without-a-topology.md)
+- [After a restore, the agent stopped promising for an idle device](bugs/n404-restore-drops-idle-channel.md)
+- [N406: two readers on slow links took a lease from each other without end](bugs/n406-slow-link-passes-lease.md)
+- [N408: an unreadable trust store halted every node at the first post](bugs/n408-trust-store-halts-nodes.md)
 - [Handlers ignored Unicode and locale arguments](bugs/n41-unicode.md)
+- [N410: an acknowledgement that had applied reported `LEASE_LOST` and `notApplied`](bugs/n410-applied-acknowledgement.md)
+- [N411: a former holder polled messages that another reader had acknowledged](bugs/n411-former-holder-polls-stale-page.md)
+- [N415: an isolated former leader kept posting after `deleteSink` had returned](bugs/n415-isolated-leader-posts.md)
 - [A module's local date had two values in one run](bugs/n42-module-time-zone.md)
-- [Wrong placement after a drain, and during a site's outage (N422 to N426)](bugs/n423-placement-after-drains-and-outages.md)
+- [Wrong placement after a drain, and during a site's outage (N422 to N426, N430, N431)](bugs/n423-placement-after-drains-and-outages.md)
 - [N43: a Java handler used the locale of its node](bugs/n43-java-locale.md)
 - [A transitive wait ignored the effects of a mailbox on itself](bugs/n44-own-effects.md)
 - [Five calls that did not do what they said](bugs/n45-control-calls.md)

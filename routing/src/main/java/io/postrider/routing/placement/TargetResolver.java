@@ -47,6 +47,9 @@ public final class TargetResolver {
     /** How long a matching node may be alive without leading a shard, as it is after a restart. */
     private static final int LEADERSHIP_TIMEOUT_MS = 45_000;
 
+    /** A new shard replaces a silent member after 5 s, if there is another site for it. */
+    private static final int NEW_SHARD_TIMEOUT_MS = 12_000;
+
     private final EventLoop loop;
     private final RpcCaller caller;
     private final ShardCaller shards;
@@ -147,6 +150,7 @@ public final class TargetResolver {
         private int retryCount;
         private boolean probesOtherShards;
         private boolean hasRequestedShard;
+        private long shardAddedAtNs;
         private boolean precedesMove;
         private boolean awaitsTopology;
         private boolean areProbesDone;
@@ -281,6 +285,11 @@ public final class TargetResolver {
                 scheduleRetry();
             } else if (TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - startedAtNs) > LEADERSHIP_TIMEOUT_MS) {
                 widenScopeOrFail("no matching node leads a shard");
+            } else if (hasRequestedShard
+                    && matches.preferredIds.isEmpty()
+                    && TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - shardAddedAtNs) > NEW_SHARD_TIMEOUT_MS) {
+                widenScopeOrFail(
+                        "its first shard with the failureDomain 'site' needs a responding node in three sites");
             } else {
                 probeNodes();
             }
@@ -346,6 +355,7 @@ public final class TargetResolver {
                             cancel();
                             onFailed.accept(failure);
                         } else {
+                            shardAddedAtNs = loop.getNanoTime();
                             scheduleRetry();
                         }
                     }));

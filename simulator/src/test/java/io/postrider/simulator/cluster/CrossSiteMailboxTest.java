@@ -7,12 +7,17 @@ import io.postrider.core.handler.Effect;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.NodeInfo;
 import io.postrider.protocol.cluster.ShardIds;
+import io.postrider.protocol.model.MailboxSpec;
+import io.postrider.protocol.model.MailboxTemplate;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.value.Values;
+import io.postrider.routing.sending.SenderSession;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.harness.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +103,25 @@ class CrossSiteMailboxTest {
         fixture.await(fixture.getOperator().moveMailbox(Selector.of(NAME), Target.ofSite("site-0")));
 
         assertThat(fixture.describeMailbox(NAME).node().site()).isEqualTo("site-0");
+    }
+
+    @Test
+    void templateUsesAnotherSiteWhileNoNewShardCanStart() {
+        startSites(2, 2, 2);
+        createMailbox(Target.ofSite("site-0"));
+        fixture.await(fixture.getOperator()
+                .setMailboxTemplate(new MailboxTemplate(
+                        new MailboxSpec("rig/*", Target.ANY.withSurvivesSite(true), List.of(), null), true)));
+        sites.getLast().forEach(SimulatedMachine::kill);
+        fixture.runFor(10_000);
+        AtomicLong acknowledgedSequence = new AtomicLong();
+
+        SenderSession.createUnnamed(fixture.getClient().router().getSendContext(), "site-1")
+                .openChannel("rig/1", ClusterFixture.createListener(acknowledgedSequence::set))
+                .send(Values.encode(1));
+        fixture.runFor(30_000);
+
+        assertThat(acknowledgedSequence).hasValue(1);
     }
 
     @Test
