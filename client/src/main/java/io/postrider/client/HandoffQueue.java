@@ -16,6 +16,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -32,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HandoffQueue {
     static final int CHANNEL_LIMIT_BYTES = 4 << 20;
+    /** The thread id of a channel whose producer is a device. */
+    static final long ANY_THREAD_ID = -1;
+
     private static final int SEGMENT_BYTES = 64 << 10;
     /** The length, and the send time: on the loop's clock, or as the channel's device has supplied it. */
     private static final int RECORD_HEADER_BYTES = Integer.BYTES + Long.BYTES;
@@ -55,6 +61,7 @@ final class HandoffQueue {
     /** The channels that have refused a message and are still full, with the waits of their threads once the loop has started them. */
     private final Map<Refusal, ClientClock.@Nullable Wait> refusals = new LinkedHashMap<>();
 
+    private final Queue<Runnable> waitChanges = new ConcurrentLinkedQueue<>();
     private long acceptedBytes;
     private long publishedReleasedBytes;
     private boolean drainScheduled;
@@ -80,12 +87,12 @@ final class HandoffQueue {
         try {
             channel.checkUsable();
             long threadId = Thread.currentThread().threadId();
-            if (channel.producerThreadId != threadId) {
+            if (channel.producerThreadId != threadId && channel.producerThreadId != ANY_THREAD_ID) {
                 channel.producerThreadId = threadId;
                 channel.producer = clock.getProducer();
             }
             if (isFull(channel)) {
-                recordRefusal(new Refusal(channel, clock.getProducer()));
+                recordRefusal(new Refusal(channel, Objects.requireNonNull(channel.producer)));
                 return false;
             }
             long sendTime = sentAtMs == Channel.NO_TIME && !channel.hasSuppliedTimes()
@@ -122,6 +129,25 @@ final class HandoffQueue {
             channel.advanceTime("untilMs", untilMs, loop.getWallClockMs());
         } finally {
             lock.unlock();
+        }
+    }
+
+    DeviceWait startDeviceWait(Producer producer) {
+        DeviceWait wait = new DeviceWait(this);
+        long startMs = loop.getMonotonicMs();
+        runBeforeLaterMessages(() -> wait.setWait(clock.startWait(producer, startMs)));
+        return wait;
+    }
+
+    /** A task of the loop could follow the next message, which would then discard the blocked time. */
+    void runBeforeLaterMessages(Runnable waitChange) {
+        waitChanges.add(waitChange);
+        loop.execute(this::runWaitChanges);
+    }
+
+    private void runWaitChanges() {
+        for (Runnable change = waitChanges.poll(); change != null; change = waitChanges.poll()) {
+            change.run();
         }
     }
 
@@ -184,6 +210,7 @@ final class HandoffQueue {
         } finally {
             lock.unlock();
         }
+        runWaitChanges();
         for (Segment segment : drained) {
             segment.deliverMessages(batchClock);
             batchClock.isInHandoff = false;

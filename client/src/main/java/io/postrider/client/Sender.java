@@ -11,6 +11,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.OperationResult;
 import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess;
+import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SenderSession;
 import java.lang.ref.WeakReference;
@@ -53,6 +54,7 @@ public final class Sender {
     /** Includes every channel with unacknowledged messages. Only the loop uses it. */
     private final List<Channel> trackedChannels = new ArrayList<>();
 
+    private volatile @Nullable Producer deviceProducer;
     private volatile boolean closed;
     private @Nullable ObservedFuture closeFuture;
 
@@ -78,7 +80,16 @@ public final class Sender {
         Arguments.checkMailboxName(mailbox, services.limits().get());
         return channels.computeIfAbsent(
                 mailbox,
-                _ -> Objects.requireNonNullElseGet(takeReleasedChannel(mailbox), () -> new Channel(this, mailbox)));
+                _ -> Objects.requireNonNullElseGet(takeReleasedChannel(mailbox), () -> createChannel(mailbox)));
+    }
+
+    private Channel createChannel(String mailbox) {
+        Channel channel = new Channel(this, mailbox);
+        if (deviceProducer != null) {
+            channel.producer = deviceProducer;
+            channel.producerThreadId = HandoffQueue.ANY_THREAD_ID;
+        }
+        return channel;
     }
 
     /**
@@ -149,6 +160,17 @@ public final class Sender {
                 reportFailures(call, result, List.of(channel));
             }
         });
+    }
+
+    /** For a gateway: this sender stands for one device, and shares no blocked time with other senders of its thread. Call it before the first use of a channel. */
+    public synchronized void representDevice() {
+        deviceProducer = deviceProducer == null ? new Producer() : deviceProducer;
+    }
+
+    /** For a gateway, after {@link #representDevice}: the device waits for the cluster from now on, which blocks all channels of this sender. */
+    public DeviceWait startDeviceWait() {
+        return queue.startDeviceWait(
+                Objects.requireNonNull(deviceProducer, "representDevice must precede startDeviceWait"));
     }
 
     /** Opens channels in bulk, so that their first messages do not wait for it. */

@@ -57,6 +57,9 @@ public final class Channel {
     /** When such a sender last delivered a message or a promise, on the mailbox's clock. */
     public long suppliedAtMs;
 
+    /** The supplied time from which its sender cannot send until further notice, or 0. */
+    public long suspendedAtMs;
+
     /** Whether it got its offset while the mailbox's clock may have been behind, so that it must follow a step of that clock. */
     public boolean isProvisional;
 
@@ -118,7 +121,8 @@ public final class Channel {
             int mark,
             boolean hasSuppliedTimes,
             long suppliedAtMs,
-            boolean isProvisional) {}
+            boolean isProvisional,
+            @Field(8) long suspendedAtMs) {}
 
     /** An identity with its name in UTF-8 and its interned owner, shared by the sender's channels. */
     public record Sender(SenderIdentity identity, byte[] encodedName, String owner) {}
@@ -153,6 +157,7 @@ public final class Channel {
             hasSuppliedTimes = clock.hasSuppliedTimes();
             suppliedAtMs = clock.suppliedAtMs();
             isProvisional = clock.isProvisional();
+            suspendedAtMs = clock.suspendedAtMs();
         }
         claims = image.claims();
         if (claims != null && claims.getLastSequence() == 0) {
@@ -209,6 +214,10 @@ public final class Channel {
 
     public boolean hasSuppliedTimes() {
         return hasSuppliedTimes;
+    }
+
+    public boolean isSuspended() {
+        return suspendedAtMs != 0;
     }
 
     public long getOffsetMs() {
@@ -268,6 +277,7 @@ public final class Channel {
         if (predecessor.hasSuppliedTimes && !predecessor.closed) {
             hasSuppliedTimes = true;
             suppliedAtMs = predecessor.suppliedAtMs;
+            suspendedAtMs = predecessor.suspendedAtMs;
             offsetMs = predecessor.offsetMs;
             unselectedStampMs = predecessor.getLastStampMs();
         }
@@ -297,7 +307,8 @@ public final class Channel {
                                 mark,
                                 hasSuppliedTimes,
                                 suppliedAtMs,
-                                isProvisional)
+                                isProvisional,
+                                suspendedAtMs)
                         : null,
                 isClientClosed);
     }

@@ -15,6 +15,9 @@ public abstract class MailboxLeaderFields extends MailboxHotFields {
     /** Whether the answer of a mailbox upstream has shown that it depends on this one. */
     public boolean isInCycle;
 
+    /** Describes the sender or mailbox at the root of the wait, if the last frontier was seconds behind. */
+    public @Nullable String awaitedInput;
+
     /** That limit once all proposed commands have applied, or 0. */
     public long proposedLimitMs;
 

@@ -247,6 +247,10 @@ public sealed interface Command {
     @Tag(194)
     record RecordClientClose(long mailboxId, int channelId, long sequence, long clientKey) implements Command {}
 
+    /** Counts the time up to the near future as blocked for a channel that is still suspended. */
+    @Tag(195)
+    record ExtendSuspension(long mailboxId, int channelId) implements Command {}
+
     /** Has no effect beyond the clock of its entry. */
     @Tag(41)
     record AdvanceClock() implements Command {}

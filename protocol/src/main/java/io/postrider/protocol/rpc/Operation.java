@@ -84,7 +84,9 @@ public sealed interface Operation {
             /** The device could not send since the channel's last time, so timers do not count that interval. */
             BLOCKED,
             /** The channel closes, so timers stop waiting for it. */
-            FINAL
+            FINAL,
+            /** The device cannot send from that time until its next message or later promise. Its timers stand still, and nothing waits for it. */
+            SUSPENDED
         }
 
         public PromiseTime(int channelId, String owner, long untilMs) {

@@ -171,7 +171,8 @@ public sealed interface OperationResult
             long upstreamMask,
             int mark,
             int lagMs,
-            @Field(8) List<MarkInterval> marks)
+            @Field(8) List<MarkInterval> marks,
+            @Field(9) String awaitedInput)
             implements OperationResult {}
 
     @Tag(12)

@@ -2,6 +2,7 @@ package io.postrider.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.postrider.client.DeviceWait;
 import io.postrider.client.PostriderClient;
 import io.postrider.client.Sender;
 import io.postrider.protocol.calls.ControllerScope;
@@ -9,6 +10,7 @@ import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
+import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.value.Values;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -40,6 +42,30 @@ class SenderTest extends ClientFixture {
         sendMessages(mailbox, body);
 
         assertThat(awaitBriefcase(mailbox, "recorder")).isEqualTo(List.of(body));
+    }
+
+    @Test
+    void waitOfADeviceBlocksOnlyItsOwnSender() throws InterruptedException {
+        GroupSpec watchdog = PostriderClient.defineGroup("watchdog", """
+                {
+                  createBriefcase: () => [],
+                  onMessage({ body }, ctx) { body === 'end' ? ctx.cancelTimer('silence') : ctx.setTimer('silence', 3000); },
+                  onTimer(name, ctx) { ctx.briefcase.push(name); },
+                }
+                """);
+        List<String> names = createChildren(2, watchdog);
+        List<Sender> senders =
+                names.stream().map(name -> client.openSender(name).join()).toList();
+        senders.forEach(Sender::representDevice);
+        senders.forEach(sender -> sender.send(sender.getName(), "heartbeat"));
+        DeviceWait wait = senders.getFirst().startDeviceWait();
+        Thread.sleep(4500);
+        wait.end();
+        senders.forEach(sender -> sender.send(sender.getName(), "end"));
+        senders.forEach(sender -> sender.close().join());
+
+        assertThat(awaitBriefcase(names.getFirst(), "watchdog")).isEqualTo(List.of());
+        assertThat(awaitBriefcase(names.getLast(), "watchdog")).isEqualTo(List.of("silence"));
     }
 
     @Test

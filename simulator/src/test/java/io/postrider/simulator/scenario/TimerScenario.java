@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 /** Heartbeats follow paths of mailboxes, and reset a watchdog in the last one. Other messages do nothing. */
 final class TimerScenario {
     static final int TIMEOUT_MS = 2000;
+    private static final List<String> PASSIVE_END = List.of("");
 
     final Scenario scenario = new Scenario(1, ClusterSpec.ofMachines(3));
     final Scheduler scheduler = scenario.scheduler;
@@ -58,6 +59,9 @@ final class TimerScenario {
                         ? null
                         : remainingPaths.get(scenario.history.identifyMessage(
                                 invocation.message().body()));
+        if (PASSIVE_END.equals(path)) {
+            return;
+        }
         if (path != null && path.isEmpty()) {
             run.emitEffect(new Effect.SetTimer("silence", TIMEOUT_MS, false));
         } else if (path != null) {
@@ -69,6 +73,11 @@ final class TimerScenario {
     SentMessage markHeartbeat(SentMessage message, List<String> path) {
         remainingPaths.put(message, path);
         return message;
+    }
+
+    /** Returns the path of a message that is relayed to {@code mailbox}, and sets no timer there. */
+    static List<String> createPassivePath(String mailbox) {
+        return List.of(mailbox, PASSIVE_END.getFirst());
     }
 
     SendStream openStream(String sender, String mailbox) {

@@ -19,6 +19,7 @@ import io.postrider.core.shard.recovery.apply.RestartGuard;
 import io.postrider.core.shard.subscription.apply.SubscriptionApplier;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.apply.StageApplier;
+import io.postrider.core.shard.timer.apply.SuppliedBlocks;
 import io.postrider.core.shard.timer.apply.TimerApplier;
 import io.postrider.core.state.Command;
 import io.postrider.core.state.LogEntry;
@@ -127,6 +128,7 @@ public final class CommandApplier {
             case Command.AlignClock align -> ClockAligner.applyReading(state, align);
             case Command.ConfirmClock confirm -> ClockAligner.confirmClock(state, confirm);
             case Command.EndHandOver end -> ChannelApplier.endHandOver(state, end);
+            case Command.ExtendSuspension extend -> SuppliedBlocks.extendSuspension(state, extend);
             case Command.RecordClientClose close -> ChannelApplier.recordClientClose(state, close);
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());

@@ -1,6 +1,5 @@
 package io.postrider.core.shard.report;
 
-import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.group.HandlerScheduler;
@@ -67,14 +66,9 @@ final class LagScanner {
     }
 
     private static String describeAwaitedInput(Mailbox mailbox) {
-        if (!mailbox.getHandOvers().isEmpty()) {
-            return "sender '" + mailbox.getHandOvers().getFirst().successor() + "', the successor of a hand-over";
-        }
-        Channel channel = mailbox.findSuppliedChannel();
-        return channel == null
+        return mailbox.awaitedInput == null
                 ? "the messages of a client or of a mailbox upstream"
-                : "sender '" + channel.sender.identity().name() + "', whose last sentAtMs or promise is "
-                        + channel.getLastStampMs();
+                : mailbox.awaitedInput;
     }
 
     private String describeSink(Mailbox mailbox, String name, Webhook webhook) {

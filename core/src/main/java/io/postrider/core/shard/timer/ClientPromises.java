@@ -52,6 +52,9 @@ final class ClientPromises {
     private static final int MAX_READING_AGE_MS = 10_000;
     private static final int READING_TIMEOUT_MS = 1000;
 
+    /** A suspension is extended this long before anything would wait for it. */
+    private static final int SUSPENSION_MARGIN_MS = 250;
+
     final SharedPromises shared;
 
     private final Leadership leadership;
@@ -234,6 +237,7 @@ final class ClientPromises {
                     && !client.isGateway()
                     && stream.lastAbsenceMs - stream.absentSinceMs >= CLOSE_CONFIRMATION_MS) {
                 queries.proposeOnce(
+                        mailbox,
                         new Command.RecordClientClose(mailbox.id, channel.id, channel.getLastSequence(), client.key()));
             } else if (nowMs >= stream.nextProbeMs) {
                 queryStream(client, stream, null);
@@ -290,7 +294,11 @@ final class ClientPromises {
     private long findSuppliedTimeMs(Frontier frontier, Mailbox mailbox, Channel channel) {
         long timeMs = channel.getLastStampMs() + channel.getOffsetMs();
         long absentMs = leadership.clock.getNowMs() + mailbox.clockOffsetMs - channel.suppliedAtMs;
-        if (timeMs < frontier.targetMs && absentMs > mailbox.getMaxLagMs(maxLagMs)) {
+        if (channel.isSuspended()) {
+            if (timeMs < frontier.targetMs + SUSPENSION_MARGIN_MS) {
+                queries.proposeOnce(mailbox, new Command.ExtendSuspension(mailbox.id, channel.id));
+            }
+        } else if (timeMs < frontier.targetMs && absentMs > mailbox.getMaxLagMs(maxLagMs)) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
             return Frontier.EXCLUDED;
         }

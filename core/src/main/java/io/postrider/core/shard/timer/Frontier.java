@@ -1,5 +1,6 @@
 package io.postrider.core.shard.timer;
 
+import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.timer.state.Marks;
 import io.postrider.protocol.model.MarkInterval;
@@ -22,6 +23,10 @@ final class Frontier {
 
     /** At most the mailbox's present. */
     long timeMs;
+
+    /** The channel whose promise is {@link #timeMs}, if any. */
+    @Nullable
+    Channel slowestChannel;
 
     /** Why an input is not awaited, here or upstream. */
     int mark = TimeFlags.NO_MARK;

@@ -86,9 +86,12 @@ final class InputQueries {
     }
 
     /** Does nothing while an equal command is unapplied. */
-    void proposeOnce(Command command) {
+    void proposeOnce(Mailbox mailbox, Command command) {
         if (proposedCommands.add(command)) {
-            leadership.propose(command, 0, _ -> proposedCommands.remove(command));
+            leadership.propose(command, 0, _ -> {
+                proposedCommands.remove(command);
+                notifyListener(mailbox);
+            });
         }
     }
 

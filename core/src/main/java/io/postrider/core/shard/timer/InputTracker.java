@@ -69,11 +69,21 @@ final class InputTracker {
                 addInput(frontier, mailbox, channel, maxLagMs, nowMs);
             }
         }
+        HandOver slowestHandOver = null;
         for (int index = 0; index < mailbox.getHandOvers().size(); index++) {
+            long previousMs = frontier.timeMs;
             addHandOver(frontier, mailbox, mailbox.getHandOvers().get(index), maxLagMs, nowMs);
+            slowestHandOver =
+                    frontier.timeMs < previousMs ? mailbox.getHandOvers().get(index) : slowestHandOver;
+        }
+        if (frontier.timeMs < Math.min(frontier.targetMs, nowMs + mailbox.clockOffsetMs - AwaitedInputs.MIN_LAG_MS)) {
+            mailbox.awaitedInput = AwaitedInputs.describeInput(mailbox, frontier.slowestChannel, slowestHandOver);
+        } else if (mailbox.awaitedInput != null
+                && frontier.timeMs >= nowMs + mailbox.clockOffsetMs - AwaitedInputs.MIN_LAG_MS) {
+            mailbox.awaitedInput = null;
         }
         if (frontier.hasWallError && !frontier.awaitsAlignment && !frontier.awaitsRelayClock) {
-            queries.proposeOnce(new Command.ConfirmClock(mailbox.id));
+            queries.proposeOnce(mailbox, new Command.ConfirmClock(mailbox.id));
         }
         if (mailbox.isMerging()) {
             // An earlier message would get this time anyway.
@@ -91,7 +101,7 @@ final class InputTracker {
 
     private void addHandOver(Frontier frontier, Mailbox mailbox, HandOver handOver, int maxLagMs, long nowMs) {
         if (hasSuccessor(frontier, mailbox, handOver, nowMs)) {
-            queries.proposeOnce(new Command.EndHandOver(mailbox.id, handOver));
+            queries.proposeOnce(mailbox, new Command.EndHandOver(mailbox.id, handOver));
         } else if (nowMs + mailbox.clockOffsetMs - handOver.savedAtMs() > maxLagMs
                 || handOver.timeMs() < leadership.messages.getAbandonedTimeMs(mailbox)) {
             frontier.addMark(TimeFlags.createMark(Uncertainty.OUTAGE));
@@ -135,6 +145,7 @@ final class InputTracker {
             // A full cycle must drain before it takes more, and could not while it awaits the refused messages.
             frontier.addMark(TimeFlags.createMark(Uncertainty.BUSY_CYCLE));
         } else if (timeMs != Frontier.EXCLUDED) {
+            frontier.slowestChannel = timeMs < frontier.timeMs ? channel : frontier.slowestChannel;
             frontier.timeMs = Math.min(frontier.timeMs, timeMs);
             if (channel.isLink() && timeMs < frontier.targetMs) {
                 frontier.addLaggingLink(LinkPromises.describeLink(mailbox, channel, timeMs));

@@ -103,7 +103,8 @@ public final class OutboxPromises {
                 relay.passedMarks
                         .addIntervals(relay.pendingMarks.intervals(), 0)
                         .addIntervals(frontier.marks.intervals(), 0)
-                        .intervals());
+                        .intervals(),
+                relay.awaitedInput != null && frontier.timeMs <= pendingMs ? relay.awaitedInput : "");
     }
 
     private boolean isRefused(Route route) {

@@ -16,6 +16,7 @@ import io.postrider.core.shard.subscription.apply.SubscriptionApplier;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.apply.RunStamper;
 import io.postrider.core.shard.timer.apply.StageApplier;
+import io.postrider.core.shard.timer.apply.SuppliedBlocks;
 import io.postrider.core.shard.timer.state.BlockReport;
 import io.postrider.core.shard.timer.state.SenderClock;
 import io.postrider.core.state.Command;
@@ -25,6 +26,7 @@ import io.postrider.protocol.codec.ByteReader;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.SenderIdentity;
+import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.rpc.ClientTime;
 import io.postrider.protocol.rpc.DataResponse;
@@ -252,8 +254,18 @@ public final class AppendApplier {
                 if (reason != null) {
                     break;
                 }
-                if (mayFollowBlock && senderClock != null && !senderClock.hasSuppliedTimes()) {
+                if (mayFollowBlock && senderClock != null) {
                     mayFollowBlock = false;
+                    if (mailbox.getSelectedChannel().isSuspended()) {
+                        SuppliedBlocks.endSuspension(
+                                state,
+                                mailbox,
+                                Math.min(
+                                        state.timeMs + SuppliedTimes.MAX_LEAD_MS,
+                                        SuppliedTimes.expandStamp(
+                                                LittleEndian.getInt(array, stampPosition), senderClock.nowMs())));
+                        stamper.loadTimes(mailbox);
+                    }
                     ClientTime.Block block = senderClock.findBlock(array, runPosition);
                     if (block != null) {
                         applyBlock(mailbox, block.blockedMs(), block.endMs(), array, stampPosition);
@@ -301,6 +313,9 @@ public final class AppendApplier {
                     channel,
                     BlockReport.of(blockedMs, endStampMs, channel.getOffsetMs(), timeMs, timeMs));
             stamper.loadTimes(mailbox);
+        } else if (channel.isLink() && channel.measureNewBlockMs(blockedMs) < 0 && state.getFormatVersion() >= 5) {
+            // The end of a suspension has lowered the relay's lag.
+            channel.recordBlock(blockedMs);
         }
     }
 

@@ -7,6 +7,7 @@ import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.inbox.state.SequenceClaims;
 import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.apply.RunStamper;
+import io.postrider.core.shard.timer.apply.SuppliedBlocks;
 import io.postrider.core.shard.timer.apply.TimerApplier;
 import io.postrider.core.shard.timer.state.BlockReport;
 import io.postrider.core.shard.timer.state.HandOver;
@@ -109,6 +110,7 @@ public final class ChannelApplier {
         if (claim.firstSentAtMs() != SuppliedTimes.NONE
                 && baseSequence == savedSequence
                 && channel.hasSuppliedTimes()
+                && !channel.isSuspended()
                 && claim.firstSentAtMs() < channel.getLastStampMs()) {
             return new Failure(
                     ErrorCode.INVALID_ARGUMENT,
@@ -145,18 +147,25 @@ public final class ChannelApplier {
         ClockAligner.alignWallClock(state, mailbox);
         Channel channel = mailbox.getSelectedChannel();
         long untilMs = Math.min(promise.untilMs(), state.timeMs + SuppliedTimes.MAX_LEAD_MS);
-        if (promise.kind() == Operation.PromiseTime.Kind.BLOCKED && channel.getLastStampMs() > 0) {
-            // A repeat finds the last time at untilMs, and postpones nothing.
-            long totalBlockedMs = untilMs - channel.getLastStampMs() - channel.measureNewBlockMs(0);
-            long endMs = untilMs + channel.getOffsetMs();
-            ClockAligner.applyBlock(state, mailbox, channel, new BlockReport(totalBlockedMs, endMs, true, endMs));
+        Operation.PromiseTime.Kind kind = promise.kind();
+        if (channel.isSuspended()) {
+            if (kind == Operation.PromiseTime.Kind.SUSPENDED
+                    || (untilMs <= channel.suspendedAtMs && kind != Operation.PromiseTime.Kind.FINAL)) {
+                return OperationResult.COMPLETED;
+            }
+            SuppliedBlocks.endSuspension(state, mailbox, untilMs);
+        } else if (kind == Operation.PromiseTime.Kind.BLOCKED) {
+            SuppliedBlocks.blockUntil(state, mailbox, untilMs);
+        } else if (kind == Operation.PromiseTime.Kind.SUSPENDED && untilMs >= channel.getLastStampMs()) {
+            channel.suspendedAtMs = untilMs;
         }
+        mailbox.recordChannelChange(channel.id);
         mailbox.recordSelectedStamp(untilMs);
         RunStamper stamper = RunStamper.createForMailbox(state, mailbox);
         stamper.rewindTime(mailbox, channel.getLastStampMs() + channel.getOffsetMs());
         stamper.storeTimes(mailbox);
         addPromisedTick(state, mailbox);
-        if (promise.kind() == Operation.PromiseTime.Kind.FINAL) {
+        if (kind == Operation.PromiseTime.Kind.FINAL) {
             mailbox.expireChannel(channel, true);
         }
         return OperationResult.COMPLETED;
