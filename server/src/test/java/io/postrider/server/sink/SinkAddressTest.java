@@ -2,7 +2,10 @@ package io.postrider.server.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.postrider.core.context.WebhookClient;
 import io.postrider.core.heap.HeapBudget;
 import io.postrider.protocol.client.EncodedValue;
@@ -15,9 +18,14 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,11 +37,8 @@ class SinkAddressTest {
     @TempDir
     Path directory;
 
-    private final HttpServer server =
-            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-                exchange.sendResponseHeaders(204, -1);
-                exchange.close();
-            });
+    private HttpServer server = HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", SinkAddressTest::acceptPost);
 
     SinkAddressTest() throws IOException {
         server.start();
@@ -57,6 +62,39 @@ class SinkAddressTest {
         assertThat(runPoster(option, "https://127.0.0.1"))
                 .contains("cannot load the stores that javax.net.ssl.trustStore");
         assertThat(runPoster(option, "http://127.0.0.1")).contains("error: null");
+    }
+
+    @Test
+    void certificateMustBeTrustedAndNameTheHost() throws Exception {
+        Path store = directory.resolve("pager.p12");
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-keystore", store.toString()));
+        command.addAll(
+                List.of("-genkeypair -keyalg EC -dname CN=pager -ext san=dns:localhost -storepass secret".split(" ")));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        char[] password = "secret".toCharArray();
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(KeyStore.getInstance(store.toFile(), password), password);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), null, null);
+        HttpsServer secure = HttpsServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", SinkAddressTest::acceptPost);
+        secure.setHttpsConfigurator(new HttpsConfigurator(context));
+        server.stop(0);
+        server = secure;
+        secure.start();
+        Path options = Files.writeString(
+                directory.resolve("options"),
+                "-Djavax.net.ssl.trustStore=" + store + " -Djavax.net.ssl.trustStorePassword=secret");
+
+        assertThat(runPoster("@" + options, "https://localhost")).contains("error: null");
+        assertThat(runPoster("@" + options, "https://127.0.0.1")).contains("error: javax.net.ssl.");
+        assertThat(runPoster("-Xss1m", "https://localhost")).contains("error: javax.net.ssl.");
+    }
+
+    private static void acceptPost(HttpExchange exchange) throws IOException {
+        exchange.sendResponseHeaders(204, -1);
+        exchange.close();
     }
 
     private String runPoster(String option, String host) throws IOException, InterruptedException {
