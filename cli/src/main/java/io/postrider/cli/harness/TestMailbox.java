@@ -83,10 +83,10 @@ final class TestMailbox {
 
     void replaceGroup(GroupSpec spec) {
         Group group = getGroup(spec.name());
-        runEvent(
-                List.of(new Group(defineGroup(spec, group.definition), group.briefcase, group.timers)),
-                Handler.REPLACE,
-                _ -> {});
+        GroupDefinition definition = defineGroup(spec, group.definition);
+        if (!definition.hasSameContent(group.definition)) {
+            runEvent(List.of(new Group(definition, group.briefcase, group.timers)), Handler.REPLACE, _ -> {});
+        }
     }
 
     EncodedValue detachGroup(String groupName) {
@@ -161,6 +161,7 @@ final class TestMailbox {
                 case TaskResult.Failed failure
                 when handler.consumesEvent()
                         && failure.completedCount() == 0
+                        && !failure.isLoadFailure()
                         && group.definition.onError() == GroupSpec.ErrorPolicy.DEAD_LETTER ->
                     effects.add(createObject("type", "deadLetter", "group", groupName, "error", failure.message()));
                 case TaskResult.Failed failure ->

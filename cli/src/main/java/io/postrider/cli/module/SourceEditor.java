@@ -40,6 +40,11 @@ public final class SourceEditor {
 
     /** Outer ranges must be wrapped before the ranges in them. */
     void wrapRange(int start, int end, String prefix, String suffix) {
+        if (start == end) {
+            // At one offset, suffixes precede prefixes.
+            insertText(start, prefix + suffix);
+            return;
+        }
         insertText(start, prefix);
         edits.add(new Edit(end, end, -edits.size(), suffix));
     }

@@ -49,7 +49,13 @@ class HandlerModulesTest {
                 "stored-schemas",
                 "field-functions",
                 "one-line-scopes",
-                "proxies"
+                "proxies",
+                "changed-package-ids",
+                "aborted-package-change",
+                "module-decoders",
+                "empty-bind",
+                "repeated-replacement",
+                "unreadable-briefcase"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())

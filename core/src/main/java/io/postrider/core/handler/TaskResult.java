@@ -49,6 +49,15 @@ public sealed interface TaskResult {
     /**
      * A run threw or exceeded a limit. The slot is now empty. If {@code completedCount} equals the task's
      * {@code runCount}, the briefcase could not be encoded, and any run since the previous commit may be the cause.
+     *
+     * @param wasStopped whether this task timed out, exhausted the memory or ended its worker
+     * @param isLoadFailure whether the code or the briefcase could not be loaded, so that no handler has seen the event
      */
-    record Failed(int taskIndex, int completedCount, String message, String stack) implements TaskResult {}
+    record Failed(
+            int taskIndex, int completedCount, String message, String stack, boolean wasStopped, boolean isLoadFailure)
+            implements TaskResult {
+        public Failed(int taskIndex, int completedCount, String message, String stack) {
+            this(taskIndex, completedCount, message, stack, false, false);
+        }
+    }
 }

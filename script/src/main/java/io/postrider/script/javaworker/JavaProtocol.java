@@ -125,6 +125,8 @@ public final class JavaProtocol {
             case TaskResult.Failed failed -> {
                 output.writeString(failed.message());
                 output.writeString(failed.stack());
+                output.writeBoolean(failed.wasStopped());
+                output.writeBoolean(failed.isLoadFailure());
             }
             default -> {}
         }
@@ -141,7 +143,14 @@ public final class JavaProtocol {
             case DEFERRED -> new TaskResult.Deferred(taskIndex);
             case PREEMPTED -> new TaskResult.Preempted(taskIndex, completedCount);
             case EVICTED -> new TaskResult.Evicted(taskIndex);
-            case FAILED -> new TaskResult.Failed(taskIndex, completedCount, input.readString(), input.readString());
+            case FAILED ->
+                new TaskResult.Failed(
+                        taskIndex,
+                        completedCount,
+                        input.readString(),
+                        input.readString(),
+                        input.readBoolean(),
+                        input.readBoolean());
             default -> throw new MalformedDataException("item " + item + " is no result");
         };
     }

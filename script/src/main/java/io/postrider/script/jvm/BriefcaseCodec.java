@@ -77,7 +77,6 @@ final class BriefcaseCodec {
 
     /** Throws {@link IllegalArgumentException} if the group has state that the result would not restore. */
     byte[] encode(Object briefcase) {
-        constants.checkUnchanged();
         BriefcaseWriter writer = writeBriefcase(briefcase);
         byte[] value = writer.toByteArray();
         try {
@@ -91,6 +90,8 @@ final class BriefcaseCodec {
             Supplier<Object> restore = () -> reader.readBriefcase(value, hints, handlers::readBriefcase);
             checkFields(briefcase, restore.get(), List.of(), restore);
         }
+        // It comes last, because the group's codec can change a constant too.
+        constants.checkUnchanged();
         return TypeHint.annotateValue(value, 0, hints);
     }
 

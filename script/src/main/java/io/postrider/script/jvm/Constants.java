@@ -2,14 +2,11 @@ package io.postrider.script.jvm;
 
 import io.postrider.protocol.value.ObjectShape;
 import io.postrider.protocol.value.ValueMap;
-import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.time.temporal.Temporal;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collection;
@@ -39,7 +36,6 @@ import java.util.concurrent.atomic.AtomicMarkableReference;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.AtomicStampedReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -47,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The objects behind the fields of a group's own classes. Each has a path that is the same on every node, so it keeps
- * its identity in a briefcase. Those that are mutable are compared with a snapshot before each commit.
+ * its identity in a briefcase. Those that are mutable are compared with {@link ConstantSnapshots}.
  */
 final class Constants {
     private static final Map<String, Object> JDK_SINGLETONS = Map.of(
@@ -66,16 +62,15 @@ final class Constants {
     private final Map<String, Object> objectsByPath = new HashMap<>();
     private final Map<String, Object> valuesByFieldPath = new LinkedHashMap<>();
     private final Queue<Object> unvisited = new ArrayDeque<>();
-    private final List<Snapshot> snapshots = new ArrayList<>();
+    private final ConstantSnapshots snapshots;
 
     private boolean hasUncheckedState;
-
-    private record Snapshot(String path, BooleanSupplier isUnchanged) {}
 
     /** Initializes {@code classes} and collects their static fields. */
     Constants(HandlerClassLoader loader, List<Class<?>> classes) {
         this.loader = loader;
         parent = null;
+        snapshots = new ConstantSnapshots();
         JDK_SINGLETONS.forEach(this::addObject);
         classes.forEach(type -> visitFields(type.getName(), type, null));
         visitObjects();
@@ -85,6 +80,7 @@ final class Constants {
     Constants(Constants statics, Object instance) {
         loader = statics.loader;
         parent = statics;
+        snapshots = statics.snapshots;
         hasUncheckedState = statics.hasUncheckedState;
         addObject("this", instance);
         visitObjects();
@@ -135,16 +131,16 @@ final class Constants {
 
     /** Throws if a run has changed a constant. All groups of the code then get new classes. */
     void checkUnchanged() {
-        if (parent != null) {
-            parent.checkUnchanged();
+        String path = snapshots.findChangedPath();
+        if (path != null) {
+            loader.invalidate();
+            throw new IllegalArgumentException("a run has changed " + path
+                    + "; keep state in the briefcase, or declare a cache or buffer as transient");
         }
-        for (Snapshot snapshot : snapshots) {
-            if (!snapshot.isUnchanged.getAsBoolean()) {
-                loader.invalidate();
-                throw new IllegalArgumentException("a run has changed " + snapshot.path
-                        + "; keep state in the briefcase, or declare a cache or buffer as transient");
-            }
-        }
+    }
+
+    ConstantSnapshots getSnapshots() {
+        return snapshots;
     }
 
     static @Nullable Object readField(Field field, @Nullable Object owner) {
@@ -191,7 +187,7 @@ final class Constants {
                 valuesByFieldPath.put(fieldPath, value);
             }
             if (!Modifier.isFinal(modifiers)) {
-                snapshots.add(new Snapshot(fieldPath, () -> Scalars.areIdentical(readField(field, owner), value)));
+                snapshots.watchField(fieldPath, field, owner);
             }
         }
     }
@@ -205,7 +201,7 @@ final class Constants {
 
     private void visitContent(String path, Object object) {
         switch (object) {
-            case Object[] array -> visitElements(path, true, array::clone);
+            case Object[] array -> visitElements(path, true, () -> array);
             case Collection<?> elements -> visitElements(path, !isImmutable(elements), elements::toArray);
             case Map<?, ?> map -> {
                 visitElements(
@@ -230,7 +226,9 @@ final class Constants {
             case ThreadLocal<?> _ ->
                 throw new IllegalArgumentException(path
                         + " is a ThreadLocal; keep state in the briefcase, or declare a cache or buffer as transient");
-            case BitSet _, Date _, Calendar _, ByteBuffer _ -> watchValue(path, object::hashCode);
+            case BitSet bits -> snapshots.watchValue(path, bits.size() / Long.SIZE, bits::hashCode);
+            case ByteBuffer buffer -> snapshots.watchValue(path, buffer.capacity(), buffer::hashCode);
+            case Date _, Calendar _ -> snapshots.watchValue(path, 1, object::hashCode);
             case Number _,
                     CharSequence _,
                     StringJoiner _,
@@ -241,13 +239,11 @@ final class Constants {
                     AtomicLongArray _,
                     IntSummaryStatistics _,
                     LongSummaryStatistics _,
-                    DoubleSummaryStatistics _ -> watchValue(path, object::toString);
+                    DoubleSummaryStatistics _ ->
+                snapshots.watchValue(path, object.toString().length(), object::toString);
             default -> {
                 if (object.getClass().isArray()) {
-                    int length = Array.getLength(object);
-                    Object copy = Array.newInstance(object.getClass().getComponentType(), length);
-                    System.arraycopy(object, 0, copy, 0, length);
-                    snapshots.add(new Snapshot(path, () -> Objects.deepEquals(object, copy)));
+                    snapshots.watchPrimitives(path, object);
                 } else {
                     hasUncheckedState |= mayHaveHiddenState(object);
                     watchPublicFields(path, object);
@@ -265,9 +261,7 @@ final class Constants {
             for (Field field : object.getClass().getFields()) {
                 if ((field.getModifiers() & (Modifier.STATIC | Modifier.FINAL | Modifier.TRANSIENT)) == 0
                         && field.trySetAccessible()) {
-                    Object value = readField(field, object);
-                    snapshots.add(new Snapshot(
-                            path + "." + field.getName(), () -> Scalars.areIdentical(readField(field, object), value)));
+                    snapshots.watchField(path + "." + field.getName(), field, object);
                 }
             }
         } catch (NoClassDefFoundError _) {
@@ -285,23 +279,13 @@ final class Constants {
                 && !(type.getClassLoader() == null && (object instanceof Enum || object instanceof Comparator));
     }
 
-    private void watchValue(String path, Supplier<Object> readValue) {
-        Object expected = readValue.get();
-        snapshots.add(new Snapshot(path, () -> expected.equals(readValue.get())));
-    }
-
     private void visitElements(String path, boolean isMutable, Supplier<Object[]> readElements) {
         Object[] expected = readElements.get();
         for (int index = 0; index < expected.length; index++) {
             addObject(path + "[" + index + "]", expected[index]);
         }
         if (isMutable) {
-            snapshots.add(new Snapshot(
-                    path,
-                    () -> Arrays.equals(
-                            expected,
-                            readElements.get(),
-                            (first, second) -> Scalars.areIdentical(first, second) ? 0 : 1)));
+            snapshots.watchElements(path, readElements);
         }
     }
 

@@ -33,6 +33,8 @@ final class JavaGroup extends LiveGroup {
     /** The size at the last commit or check. */
     private long knownBytes = -1;
 
+    private boolean isLoading;
+
     JavaGroup(
             JavaRuntime runtime,
             JavaContext context,
@@ -49,32 +51,41 @@ final class JavaGroup extends LiveGroup {
     @Override
     protected boolean tryRefreshCode() {
         if (!instance.loader().isValid() && briefcase == NOT_DECODED) {
-            instance = runtime.getInstance(getDefinition());
+            isLoading = true;
+            instance = runtime.getInstance(getDefinition(), false);
+            isLoading = false;
         }
         return instance.loader().isValid();
     }
 
     @Override
+    protected boolean isLoading() {
+        return isLoading;
+    }
+
+    @Override
     protected void runMessage(MessageRecord record) {
-        RunMonitor monitor = beginRun();
         decodeBriefcase();
+        RunMonitor monitor = beginRun();
         instance.handlers().onMessage(new JavaMessage(record, context.reader, context.bodyFields), context);
         monitor.endRun();
     }
 
     @Override
     protected void runEvent(Handler handler, String timerName) {
-        RunMonitor monitor = beginRun();
         HandlerGroup<Object> handlers = instance.handlers();
+        if (handler == Handler.REPLACE) {
+            briefcase = decodeCommitted(handlers::migrateBriefcase);
+        } else if (handler != Handler.ATTACH) {
+            decodeBriefcase();
+        }
+        RunMonitor monitor = beginRun();
         switch (handler) {
-            case ATTACH ->
+            case ATTACH -> {
                 briefcase = handlers.createBriefcase(
                         context.reader.reset(getParams(getDefinition())).readValue());
-            case REPLACE -> briefcase = decodeCommitted(handlers::migrateBriefcase);
-            default -> decodeBriefcase();
-        }
-        switch (handler) {
-            case ATTACH -> handlers.onAttach(context);
+                handlers.onAttach(context);
+            }
             case TIMER -> handlers.onTimer(timerName, context);
             case ARRIVAL -> handlers.onArrival(context);
             case FAILOVER -> handlers.onFailover(context);
@@ -86,6 +97,9 @@ final class JavaGroup extends LiveGroup {
 
     @Override
     protected boolean checkAfterRun() {
+        if (instance.constants().getSnapshots().hasSmallChange()) {
+            return false;
+        }
         // The size does not bound the time of another codec, which may scan or compress much more than it writes.
         if (!instance.codec().isDefault) {
             return true;
@@ -108,12 +122,19 @@ final class JavaGroup extends LiveGroup {
     }
 
     @Override
+    protected void checkAfterTask() {
+        if (instance.constants().getSnapshots().hasLargeSnapshots()) {
+            runtime.checkConstants(instance);
+        }
+    }
+
+    @Override
     protected @Nullable BriefcaseChange commitBriefcase() {
         if (briefcase == NOT_DECODED) {
             return null;
         }
         BriefcaseChange previous = getCommitted();
-        RunMonitor monitor = beginRun();
+        RunMonitor monitor = beginTransfer();
         byte[] stored = instance.codec().encode(briefcase);
         monitor.endRun();
         knownBytes = -1;
@@ -151,6 +172,11 @@ final class JavaGroup extends LiveGroup {
         return runtime.beginRun(instance);
     }
 
+    private RunMonitor beginTransfer() {
+        context.setGroup(this);
+        return runtime.beginTransfer(instance, Briefcase.measureChange(getCommitted()));
+    }
+
     private void decodeBriefcase() {
         if (briefcase == NOT_DECODED) {
             briefcase = decodeCommitted(instance.handlers()::readBriefcase);
@@ -159,7 +185,12 @@ final class JavaGroup extends LiveGroup {
 
     /** Code that was attached in format 1 expects the default classes, such as a mutable list for any array. */
     private Object decodeCommitted(Function<ValueReader, Object> read) {
-        return instance.codec().decode(getCommitted(), getDefinition().constantsTimeMs() == 0, read);
+        isLoading = true;
+        RunMonitor monitor = beginTransfer();
+        Object decoded = instance.codec().decode(getCommitted(), getDefinition().constantsTimeMs() == 0, read);
+        monitor.endRun();
+        isLoading = false;
+        return decoded;
     }
 
     /** Returns the changed keys, null if there is none, or {@code after} if a patch cannot express its key order. */

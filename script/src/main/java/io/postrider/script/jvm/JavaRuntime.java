@@ -83,15 +83,15 @@ public final class JavaRuntime implements LanguageRuntime {
 
     @Override
     public LiveGroup createGroup(String mailbox, GroupDefinition definition) {
-        return new JavaGroup(this, context, getInstance(definition), mailbox, definition);
+        return new JavaGroup(this, context, getInstance(definition, mailbox.isEmpty()), mailbox, definition);
     }
 
     @Override
     public void checkInitializers(GroupDefinition definition) {
-        Instance instance = getInstance(definition);
+        Instance instance = getInstance(definition, true);
         // The second copy must read another millisecond.
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
-        instance.constants.checkEqualValues(loadInstance(definition, new InitializationBudget()).constants);
+        instance.constants.checkEqualValues(loadInstance(definition, new InitializationBudget(), true).constants);
     }
 
     /** These errors can unwind any statement, so code that is correct in plain Java may have left a cache half built. */
@@ -104,17 +104,52 @@ public final class JavaRuntime implements LanguageRuntime {
                         || failure instanceof LinkageError)) {
             runningInstance.loader.invalidate();
         }
-        runningInstance = null;
+    }
+
+    @Override
+    public void checkAbortedRun() {
+        Instance instance = runningInstance;
+        if (instance == null) {
+            return;
+        }
+        try {
+            checkConstants(instance);
+        } catch (Throwable failure) {
+            // An interrupted comparison may have missed a change.
+            instance.loader.invalidate();
+            throw failure;
+        } finally {
+            runningInstance = null;
+        }
+    }
+
+    /** Throws if a run has changed a constant. */
+    void checkConstants(Instance instance) {
+        if (!instance.constants.getSnapshots().isEmpty()) {
+            beginTransfer(instance, 0);
+            instance.constants.checkUnchanged();
+            monitor.endRun();
+        }
     }
 
     RunMonitor beginRun(Instance instance) {
-        runningInstance = instance;
-        Thread.currentThread().setContextClassLoader(instance.loader);
+        selectInstance(instance);
         monitor.beginJavaRun(instance);
         return monitor;
     }
 
-    Instance getInstance(GroupDefinition definition) {
+    RunMonitor beginTransfer(Instance instance, long byteCount) {
+        selectInstance(instance);
+        monitor.beginTransfer(instance, byteCount);
+        return monitor;
+    }
+
+    private void selectInstance(Instance instance) {
+        runningInstance = instance;
+        Thread.currentThread().setContextClassLoader(instance.loader);
+    }
+
+    Instance getInstance(GroupDefinition definition, boolean isNewCode) {
         LoadedCode code = codesByDefinition.computeIfAbsent(
                 definition, _ -> codesByHash.get(definition.codeHash(), LoadedCode::new));
         if (code.instance == null || !code.instance.loader.isValid()) {
@@ -122,14 +157,15 @@ public final class JavaRuntime implements LanguageRuntime {
             code.instance = null;
             runningInstance = null;
             code.budget.renewBudget();
-            code.instance = loadInstance(definition, code.budget);
+            code.instance = loadInstance(definition, code.budget, isNewCode);
         }
         return code.instance;
     }
 
-    private Instance loadInstance(GroupDefinition definition, InitializationBudget budget) {
+    private Instance loadInstance(GroupDefinition definition, InitializationBudget budget, boolean isNewCode) {
         HandlerJar jar = jarsByCodeHash.get(definition.codeHash(), () -> createJar(definition));
-        return instantiateGroup(new HandlerClassLoader(definition.code().className(), jar), definition, budget);
+        return instantiateGroup(
+                new HandlerClassLoader(definition.code().className(), jar), definition, budget, isNewCode);
     }
 
     @Override
@@ -160,7 +196,7 @@ public final class JavaRuntime implements LanguageRuntime {
 
     @SuppressWarnings("unchecked")
     private Instance instantiateGroup(
-            HandlerClassLoader loader, GroupDefinition definition, InitializationBudget budget) {
+            HandlerClassLoader loader, GroupDefinition definition, InitializationBudget budget, boolean isNewCode) {
         String className = definition.code().className();
         String subject = "class '" + className + "' of group '" + definition.name() + "'";
         if (!loader.hasClass(className)) {
@@ -171,7 +207,11 @@ public final class JavaRuntime implements LanguageRuntime {
             checkClass(subject, type);
             monitor.setTimeoutMs(Math.max(definition.timeoutMs(), context.limits.handlerTimeoutMs()));
             Thread.currentThread().setContextClassLoader(loader);
-            monitor.beginJavaRun(budget::tryCharge);
+            if (isNewCode) {
+                monitor.beginJavaRun(budget::tryCharge);
+            } else {
+                monitor.beginTransfer(budget::tryCharge, 0);
+            }
             Constants statics = loader.getStatics();
             HandlerGroup<Object> handlers =
                     (HandlerGroup<Object>) type.getConstructor().newInstance();

@@ -10,6 +10,7 @@ import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.model.Handler;
 import io.postrider.script.v8.RequestMemory;
+import io.postrider.script.v8.WorkerProtocol;
 import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.transport.LocalSocket;
 import io.postrider.transport.TransportLoop;
@@ -235,14 +236,17 @@ final class RemoteWorker implements HandlerWorker {
                 return () -> {};
             }
             suspectTaskIndex = taskIndex;
-            suspectCompletedCount = Math.max(0, input.readVarInt());
+            suspectCompletedCount = input.readVarInt();
             suspectFrame = input.readString();
             if (frame == Frame.LARGE_RESULT) {
                 int byteCount = Integer.parseInt(input.readString());
                 return () -> admission.answerRequest(Objects.requireNonNull(socket), byteCount);
             }
             if (frame == Frame.ABORTED) {
-                suspectTaskIndex = taskIndex < 0 ? findLargestBriefcase(batch) : taskIndex;
+                if (taskIndex < 0) {
+                    suspectTaskIndex = findLargestBriefcase(batch);
+                    suspectCompletedCount = WorkerProtocol.LOADING_COUNT;
+                }
                 String reason = input.readString();
                 if (mode == WorkerMode.PREEMPTIVE) {
                     addCodeHash(
@@ -389,7 +393,7 @@ final class RemoteWorker implements HandlerWorker {
 
         /** In a shared process, other code may be the cause, so the run is only moved to a process of its own. */
         private TaskResult blameTask(WorkBatch.Task task, String reason, boolean hasProcessEnded) {
-            int completedCount = Math.min(suspectCompletedCount, task.runCount);
+            int completedCount = Math.clamp(suspectCompletedCount, 0, task.runCount);
             if (mode.isPreemptive()) {
                 return new TaskResult.Preempted(suspectTaskIndex, completedCount);
             }
@@ -402,7 +406,9 @@ final class RemoteWorker implements HandlerWorker {
                     suspectTaskIndex,
                     completedCount,
                     reason,
-                    codec.formatStack(suspectFrame, entry.definition, task.handler));
+                    codec.formatStack(suspectFrame, entry.definition, task.handler),
+                    true,
+                    suspectCompletedCount == WorkerProtocol.LOADING_COUNT);
         }
 
         private void addCodeHash(WorkBatch batch, int taskIndex, Consumer<String> collector) {

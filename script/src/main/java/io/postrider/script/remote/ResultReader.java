@@ -128,7 +128,9 @@ final class ResultReader {
                         completedCount,
                         FailureText.truncate(WorkerProtocol.readString(input)),
                         StackTraces.formatStack(
-                                WorkerProtocol.readString(input), slots.getEntry(slot).definition, task.handler));
+                                WorkerProtocol.readString(input), slots.getEntry(slot).definition, task.handler),
+                        input.readBoolean(),
+                        input.readBoolean());
         };
     }
 

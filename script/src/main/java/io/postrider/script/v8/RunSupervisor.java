@@ -4,6 +4,7 @@ import io.postrider.core.handler.WorkBatch;
 import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.script.v8.WorkerProtocol.Frame;
 import io.postrider.script.v8.WorkerProtocol.Item;
+import io.postrider.script.worker.FailureText;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -230,7 +231,8 @@ final class RunSupervisor {
         if (now.measureCpuMs(stepStart) > timeoutMs) {
             requestStop(
                     Item.FAILED,
-                    "run timed out after " + now.measureCpuMs(stepStart) + " ms; timeoutMs is " + timeoutMs);
+                    FailureText.describeTimeout(
+                            phase == ControlBlock.Phase.HANDLER, now.measureCpuMs(stepStart), timeoutMs));
         } else if (isPreemptive && now.measureMutatorMs(stepStart) >= phase.preemptionMs) {
             requestStop(Item.PREEMPTED, "run exceeded its time slice");
         }

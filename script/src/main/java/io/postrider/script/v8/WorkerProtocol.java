@@ -27,6 +27,9 @@ import java.util.Arrays;
  * </ol>
  */
 public final class WorkerProtocol {
+    /** The completed count of a task while its code or briefcase is being loaded. */
+    public static final int LOADING_COUNT = -1;
+
     public static final int REQUEST_HEADER_BYTES = 24;
     public static final int TASK_BYTES = 24;
     public static final int EFFECT_UNIT_BYTES = 32;
@@ -103,7 +106,7 @@ public final class WorkerProtocol {
         DEFERRED,
         PREEMPTED,
         EVICTED,
-        /** Has a message and a stack. */
+        /** Has a message, a stack, and the flags {@code wasStopped} and {@code isLoadFailure}. */
         FAILED,
         /** Not a result: the index of a task, and the number of ticks that fell into it. */
         TICKS

@@ -13,6 +13,7 @@ import io.postrider.protocol.model.BriefcaseChange;
 import io.postrider.protocol.model.EventRecord;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.script.v8.WorkerProtocol;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
@@ -112,7 +113,8 @@ public final class BatchJob implements Job {
             String stack = (wasRunning && runningGroup != null)
                     ? runningGroup.formatEntryFrame(batch.getTask(index).handler)
                     : "";
-            batch.results.add(wasRunning ? createFailure(index, cause, stack) : new TaskResult.Evicted(index));
+            batch.results.add(
+                    wasRunning ? createFailure(index, cause, stack, true, isLoading()) : new TaskResult.Evicted(index));
         }
     }
 
@@ -132,8 +134,14 @@ public final class BatchJob implements Job {
                         .orElse(-1);
     }
 
+    /** Returns {@link WorkerProtocol#LOADING_COUNT} during a load. On another thread the result may be stale. */
     public int getCompletedCount() {
-        return completedCount;
+        return isLoading() ? WorkerProtocol.LOADING_COUNT : completedCount;
+    }
+
+    private boolean isLoading() {
+        LiveGroup group = runningGroup;
+        return loadingSlot >= 0 || (group != null && group.isLoading());
     }
 
     private void announceTask() {
@@ -198,7 +206,9 @@ public final class BatchJob implements Job {
                             : createFailure(
                                     taskIndex,
                                     failure.cause,
-                                    workspace.formatStack(failure.cause, failure.definition)));
+                                    workspace.formatStack(failure.cause, failure.definition),
+                                    failure.cause instanceof RunStoppedError,
+                                    true));
         } else if (isLate
                 || resultBytes > HeapGuard.BUDGET.getLargeResultBytes()
                 || (!batch.slowCodeHashes.isEmpty()
@@ -225,12 +235,17 @@ public final class BatchJob implements Job {
                 // The briefcase goes first, because it may be what filled the heap.
                 workspace.unloadGroup(slot);
                 Throwable failure = workspace.abortRun(thrown);
-                if (hasFilledHeap(thrown)) {
+                boolean hasFilledHeap = hasFilledHeap(thrown);
+                if (hasFilledHeap) {
                     batch.destructiveCodeHashes.add(group.getDefinition().codeHash());
                 }
                 String stack = workspace.formatStack(failure, group.getDefinition());
                 batch.results.add(createFailure(
-                        taskIndex, failure, stack.isEmpty() ? group.formatEntryFrame(task.handler) : stack));
+                        taskIndex,
+                        failure,
+                        stack.isEmpty() ? group.formatEntryFrame(task.handler) : stack,
+                        hasFilledHeap || failure instanceof RunStoppedError,
+                        group.isLoading()));
             }
             task.sampledTimeMs = (int) TimeUnit.NANOSECONDS.toMillis(
                     (workspace.getWatchdog().getTickCount() - startTick) * Watchdog.TICK_NS);
@@ -243,12 +258,14 @@ public final class BatchJob implements Job {
                 && LongRun.readAllocatedBytes() - startAllocatedBytes > HeapMeter.MAX_HEAP_BYTES / 8;
     }
 
-    private TaskResult createFailure(int index, Throwable failure, String stack) {
+    private TaskResult createFailure(
+            int index, Throwable failure, String stack, boolean wasStopped, boolean isLoadFailure) {
         // In the shared process, another run may have filled the heap.
         return (failure instanceof RunStoppedError stop && stop.isPreemption())
                         || (isPreemptive && failure instanceof OutOfMemoryError)
                 ? new TaskResult.Preempted(index, completedCount)
-                : new TaskResult.Failed(index, completedCount, FailureText.describeFailure(failure), stack);
+                : new TaskResult.Failed(
+                        index, completedCount, FailureText.describeFailure(failure), stack, wasStopped, isLoadFailure);
     }
 
     private void runTask(Workspace workspace, WorkBatch.Task task, LiveGroup group) {
@@ -281,9 +298,12 @@ public final class BatchJob implements Job {
                 // These events reach idle mailboxes too, and the encoded briefcase is much smaller.
                 group.releaseBriefcase();
             }
-        } else if (!context.getEffects().isEmpty()) {
-            batch.results.add(new TaskResult.Uncommitted(
-                    taskIndex, completedCount, context.getEffects().takeEffects()));
+        } else {
+            group.checkAfterTask();
+            if (!context.getEffects().isEmpty()) {
+                batch.results.add(new TaskResult.Uncommitted(
+                        taskIndex, completedCount, context.getEffects().takeEffects()));
+            }
         }
     }
 

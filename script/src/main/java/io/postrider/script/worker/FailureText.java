@@ -13,6 +13,13 @@ public final class FailureText {
         return text.length() > MAX_LENGTH ? text.substring(0, MAX_LENGTH) + "..." : text;
     }
 
+    /** {@code isHandler} is false for the steps that {@code timeoutMs} does not limit. */
+    public static String describeTimeout(boolean isHandler, long elapsedMs, long limitMs) {
+        return isHandler
+                ? "run timed out after " + elapsedMs + " ms; timeoutMs is " + limitMs
+                : "load or commit timed out after " + elapsedMs + " ms; the limit is " + limitMs + " ms";
+    }
+
     public static String describeFailure(Throwable failure) {
         return truncate(
                 switch (failure) {

@@ -42,6 +42,9 @@ public abstract class LiveGroup {
     /** Loads the code again if it was discarded. Returns false if the live briefcase belongs to the discarded code. */
     protected abstract boolean tryRefreshCode();
 
+    /** Returns whether the group is loading its code or briefcase, or has failed to. On another thread the result may be stale. */
+    protected abstract boolean isLoading();
+
     protected abstract void runMessage(MessageRecord message);
 
     /** Runs any handler except {@code MESSAGE}. */
@@ -49,6 +52,9 @@ public abstract class LiveGroup {
 
     /** Returns false if the last run has left a briefcase that a commit will probably refuse. It may skip the check. */
     protected abstract boolean checkAfterRun();
+
+    /** Throws if a run of the task has changed state that other groups share. A commit includes this check. */
+    protected abstract void checkAfterTask();
 
     /** Returns the change since the previous commit, or null if there is none. */
     protected abstract @Nullable BriefcaseChange commitBriefcase();

@@ -76,15 +76,15 @@ final class LongRun {
 
             return;
         }
-        int timeoutMs = monitor.getTimeoutMs();
+        long timeoutMs = monitor.getTimeoutMs();
         String memoryViolation = findMemoryViolation();
         if (memoryViolation != null) {
             stopRun(memoryViolation, false);
         } else if (elapsedNs - Math.min(classLoadingNs, MAX_CLASS_LOADING_NS)
                 > TimeUnit.MILLISECONDS.toNanos(timeoutMs)) {
             stopRun(
-                    "run timed out after " + TimeUnit.NANOSECONDS.toMillis(elapsedNs) + " ms; timeoutMs is "
-                            + timeoutMs,
+                    FailureText.describeTimeout(
+                            monitor.isRunningHandler(), TimeUnit.NANOSECONDS.toMillis(elapsedNs), timeoutMs),
                     false);
         } else if (preemptive
                 && (allocatedBytes > PREEMPTION_BYTES
@@ -107,7 +107,8 @@ final class LongRun {
 
     /** Garbage is not limited. A run is stopped if the retained heap grows and the run allocated that much itself. */
     private @Nullable String findMemoryViolation() {
-        long limitBytes = Math.max(HeapMeter.MAX_HEAP_BYTES / 8, (HeapMeter.MAX_HEAP_BYTES - minRetainedBytes) / 4);
+        long limitBytes = Math.max(HeapMeter.MAX_HEAP_BYTES / 8, (HeapMeter.MAX_HEAP_BYTES - minRetainedBytes) / 4)
+                + monitor.getExtraMemoryBytes();
         allocatedBytes = THREADS.getThreadAllocatedBytes(threadId) - startAllocatedBytes;
         if (allocatedBytes <= Math.min(limitBytes, LARGE_ALLOCATION_BYTES)) {
             return null;

@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunMonitor {
     private static final int RUNNING = 1;
+    private static final long NO_TRANSFER = -1;
+    /** Equals {@code MIN_LOAD_TIMEOUT_MS} in definitions.js. */
+    private static final long MIN_TRANSFER_TIMEOUT_MS = 10_000;
+
+    private static final long TRANSFER_BYTES_PER_MS = 100;
+    /** Bounds the size of a decoded briefcase, relative to its encoding. */
+    private static final long MAX_EXPANSION_FACTOR = 64;
 
     /** A counter in the high bits, and {@link #RUNNING} during a run. */
     private final AtomicLong runId = new AtomicLong();
@@ -21,6 +28,9 @@ public final class RunMonitor {
 
     /** Published like {@link #timeoutMs}. */
     private SliceExtension extension = _ -> false;
+
+    /** The argument of {@link #beginTransfer}, or {@link #NO_TRANSFER} for a handler. Published like {@link #timeoutMs}. */
+    private long transferBytes = NO_TRANSFER;
 
     private volatile @Nullable StopRequest stopRequest;
 
@@ -42,6 +52,17 @@ public final class RunMonitor {
 
     public void beginJavaRun(SliceExtension extension) {
         this.extension = extension;
+        transferBytes = NO_TRANSFER;
+        advanceRunId(RUNNING);
+    }
+
+    /**
+     * Begins to load code, or to load or encode a briefcase of about {@code byteCount} bytes. The runtime decides when that
+     * happens, so its limits only end loops.
+     */
+    public void beginTransfer(SliceExtension extension, long byteCount) {
+        this.extension = extension;
+        transferBytes = byteCount;
         advanceRunId(RUNNING);
     }
 
@@ -79,8 +100,19 @@ public final class RunMonitor {
         return (id & RUNNING) == 0 ? 0 : id;
     }
 
-    int getTimeoutMs() {
-        return timeoutMs;
+    boolean isRunningHandler() {
+        return transferBytes == NO_TRANSFER;
+    }
+
+    long getTimeoutMs() {
+        return isRunningHandler()
+                ? timeoutMs
+                : Math.max(timeoutMs, MIN_TRANSFER_TIMEOUT_MS) + transferBytes / TRANSFER_BYTES_PER_MS;
+    }
+
+    /** Returns the memory that the current step may retain beyond the limit of a run. */
+    long getExtraMemoryBytes() {
+        return Math.max(0, transferBytes) * MAX_EXPANSION_FACTOR;
     }
 
     SliceExtension getExtension() {

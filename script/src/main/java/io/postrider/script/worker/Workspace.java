@@ -67,18 +67,28 @@ public final class Workspace implements AutoCloseable {
      * thread it throws instead, because the job now belongs to others.
      */
     Throwable abortRun(Throwable failure) {
-        RunStoppedError stop = context.getMonitor().finishRun();
-        context.getEffects().takeEffects();
-        if (context.getMonitor().getThread().isAbandoned()) {
-            throw new IllegalStateException("thread was abandoned", failure);
-        }
+        RunStoppedError stop = finishRun(failure);
         java.abortRun(stop == null ? failure : stop);
+        try {
+            java.checkAbortedRun();
+        } catch (Throwable _) {
+            finishRun(failure);
+        }
         if (stop == null || failure instanceof RunStoppedError) {
             return failure;
         }
         // The code has reacted to its interrupt with an exception of its own.
         stop.setStackTrace(failure.getStackTrace());
         stop.initCause(failure);
+        return stop;
+    }
+
+    private @Nullable RunStoppedError finishRun(Throwable failure) {
+        RunStoppedError stop = context.getMonitor().finishRun();
+        context.getEffects().takeEffects();
+        if (context.getMonitor().getThread().isAbandoned()) {
+            throw new IllegalStateException("thread was abandoned", failure);
+        }
         return stop;
     }
 

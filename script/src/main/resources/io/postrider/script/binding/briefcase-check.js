@@ -1,6 +1,10 @@
 // Encodes the briefcase at the end of a run.
 import { taskState } from './context.js';
 import { beginStep, controlWords, Phase, Word } from './control.js';
+import { checkIntrinsics } from './intrinsics.js';
+
+/** An argument for which a guarded handler only undoes the changes of an aborted run. */
+export const NO_RUN = Symbol('no run');
 
 export function checkBriefcase() {
   beginStep(Phase.COMMIT);
@@ -21,7 +25,9 @@ export function checkBriefcase() {
 export const addPackageCheck = (handler, returnsBriefcase) =>
   /** @this {unknown} @param {unknown} first @param {unknown} second */
   function (first, second) {
+    if (first === NO_RUN) return undefined;
     const result = handler.call(this, first, second);
+    checkIntrinsics();
     const { slot } = taskState;
     const { code } = slot.definition;
     if (code.packageSnapshot === null) return result;

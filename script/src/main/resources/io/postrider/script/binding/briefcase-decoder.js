@@ -63,8 +63,8 @@ export class BriefcaseDecoder extends Decoder {
     const table = this.resolver.getTableOfId(id);
     const constant = table.objectsById.get(id);
     if (constant === undefined) return undefined;
-    if (Object.isExtensible(constant)) {
-      // A module's scratch object differs while a run uses it.
+    if (Object.isExtensible(constant) || table.hasUnknownContent(constant)) {
+      // A module's scratch object, and a constant that holds one, differs while a run uses it.
       this.skipValue();
       return this.resolver.convertConstant(constant);
     }

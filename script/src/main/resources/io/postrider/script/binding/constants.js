@@ -245,6 +245,11 @@ export class ConstantTable {
     this.idsByObject.set(value, id);
   }
 
+  /** Returns whether the current run has changed a part of `object` before its content was first encoded. @param {object} object */
+  hasUnknownContent(object) {
+    return !this.contents.has(object) && this.packageSnapshot?.hasChangedPart(object, true) === true;
+  }
+
   /** Returns the content of `object` if `bytes` has it at `position`, also in storage format 2. @param {object} object @param {Uint8Array} bytes @param {number} position */
   matchContent(object, bytes, position) {
     const content = this.getContent(object);

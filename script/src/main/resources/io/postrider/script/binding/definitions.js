@@ -1,5 +1,5 @@
 import { BodyReader } from './body-reader.js';
-import { addPackageCheck } from './briefcase-check.js';
+import { addPackageCheck, NO_RUN } from './briefcase-check.js';
 import { BriefcaseLayout } from './briefcase-layout.js';
 import { BUFFER_ACCESS } from './byte-pool.js';
 import { evaluateDeterministically } from './clock.js';
@@ -9,10 +9,11 @@ import { Decoder } from './decoder.js';
 import { mayCreateUnstorableValue } from './escape-analysis.js';
 import { describeValue, isObject } from './format.js';
 import { patchStateGuard } from './guard-patches.js';
-import { builtInObjects, DEFINITION_FILE } from './intrinsics.js';
+import { builtInObjects, checkIntrinsics, DEFINITION_FILE } from './intrinsics.js';
 import { PackageSnapshot } from './package-snapshot.js';
 import { codesByMutableObject, interceptSealing } from './package-state.js';
 import { findProjection, WHOLE_MESSAGE } from './projection.js';
+import { keepDecoderStates } from './text-encoding.js';
 import { expandUnicodeProperties } from './unicode.js';
 
 /** In the order of Handler.java. */
@@ -39,6 +40,8 @@ const BUNDLE_PREFIX = '/* bundle */';
 /** Bundle.java prints this call. */
 const GUARD_CALL = /^(\(?\/\* bundle \*\/\(\(bundle,guard\)=>)(guard\(.*?\))/;
 const BUILT_IN_PREFIX = 'built-in ';
+/** Equals `MIN_TRANSFER_TIMEOUT_MS` in RunMonitor.java. */
+const MIN_LOAD_TIMEOUT_MS = 10_000;
 const { STATEMENT } = Word;
 const words = controlWords;
 const evaluateScript = Reflect.get(globalThis, 'eval');
@@ -81,6 +84,8 @@ export class Code {
   readsSender = true;
   /** Whether a run has made a change to a package that only another evaluation can remove. */
   hasLastingChange = false;
+  /** Whether the modules may still have the changes of a run that threw or was stopped. */
+  hasAbortedRun = false;
   /** Whether a package adds members to its prototypes at their first use, as zod does. Each run then compares them. */
   extendsPrototypes = false;
   /** Whether the current run found a prototype sealed that the next evaluation leaves extensible. */
@@ -119,7 +124,8 @@ export class Code {
     const { result: object, readsClock } = evaluateDeterministically(timeMs === 0 && !isBundle ? null : timeMs, () =>
       expression === source ? createObject(traceStatement) : this.guardBundle(createObject(traceStatement)),
     );
-    this.constants = null;
+    checkIntrinsics();
+    keepDecoderStates();
     this.moduleBuffers.clear();
     // The time also selects the locale functions of storage format 1.
     this.constantsTimeMs = readsClock || /toLocale|localeCompare/.test(this.source) ? timeMs : null;
@@ -149,12 +155,34 @@ export class Code {
       onMessage === undefined ? WHOLE_MESSAGE : callUntimed(() => findProjection(onMessage, frozenObject));
     this.readsSender = readsSender;
     this.bodyReader = new BodyReader(bodyKeys);
+    // A run can change which paths lead to mutable objects, and with them the ids of all other constants.
+    this.constants = mutableObjects.length > 0 ? callUntimed(() => this.createConstantTable(object)) : null;
     this.object = object;
+    this.hasLastingChange = false;
+    this.hasAbortedRun = false;
+  }
+
+  /** @param {object} object */
+  createConstantTable(object) {
+    const table = new ConstantTable('this', object, this.moduleObjects?.keys());
+    table.packageSnapshot = this.packageSnapshot;
+    return table;
+  }
+
+  /** state-guard.js waits for the next run, but the briefcases that are decoded or encoded before it refer to the same objects. */
+  undoAbortedRun() {
+    this.hasAbortedRun = false;
+    if (this.bundle === null || this.isController || this.hasLastingChange) return;
+    // The flag stays set if the guard throws or is stopped.
+    this.hasLastingChange = true;
+    this.object[GROUP_MEMBERS.names.find((name) => this.object[name] !== undefined) ?? '']?.(NO_RUN);
     this.hasLastingChange = false;
   }
 
   /** Returns the result of state-guard.js, which reads the handlers once and `bundle.definition` in each run. @param {[any, () => any]} loaded */
-  guardBundle([bundle, callGuard]) {
+  guardBundle(loaded) {
+    checkIntrinsics();
+    const [bundle, callGuard] = loaded;
     const { modules, scopes, definition } = bundle;
     this.bundle = { modules, scopes: [...scopes], definition };
     const names = this.isController ? [] : GROUP_MEMBERS.names.filter((name) => typeof definition[name] === 'function');
@@ -213,13 +241,16 @@ export class Definition {
     this.timeoutMs = timeoutMs;
   }
 
-  ensureEvaluated() {
-    if (this.isEvaluated && !this.code.hasLastingChange) return;
-    words[Word.TIMEOUT_MS] = Math.max(this.timeoutMs, limits.handlerTimeoutMs);
+  /** Only the check of new code has the timeout of a run. Accepted code must also load on a slower node, or instrumented. */
+  ensureEvaluated(isNewCode = false) {
+    if (this.isEvaluated && !this.code.hasLastingChange && !this.code.hasAbortedRun) return;
+    const minTimeoutMs = isNewCode || this.code.isController ? 0 : MIN_LOAD_TIMEOUT_MS;
+    words[Word.TIMEOUT_MS] = Math.max(this.timeoutMs, limits.handlerTimeoutMs, minTimeoutMs);
     beginStep(Phase.EVALUATE);
     const { source, isController, isTraced, constantsTimeMs } = this.code;
     if (constantsTimeMs !== null && constantsTimeMs !== this.constantsTimeMs)
       this.code = new Code(source, isController, isTraced);
+    if (this.code.object !== null && this.code.hasAbortedRun) this.code.undoAbortedRun();
     if (this.code.object === null || this.code.hasLastingChange) this.code.evaluate(this.constantsTimeMs);
     if (this.isEvaluated) return;
     this.params = freezeDeeply('params', new Decoder(this.encodedParams).decode(0, this.encodedParams.length));
@@ -262,9 +293,8 @@ export class Definition {
     owner.constants ??= callUntimed(() =>
       isParam
         ? new ConstantTable('params', this.params)
-        : new ConstantTable('this', this.code.object, this.code.moduleObjects?.keys()),
+        : this.code.createConstantTable(this.code.object),
     );
-    if (!isParam) owner.constants.packageSnapshot = this.code.packageSnapshot;
     return owner.constants;
   }
 }

@@ -157,13 +157,23 @@ function makeImmutable(object) {
   else Object.freeze(object);
 }
 
-/** Throws, after it has reverted the change, if a run has assigned a writable property of Array.prototype. */
-export function checkIntrinsics() {
+/**
+ * Reverts the writable properties of Array.prototype, and returns whether one had changed. It must not iterate. If code has also made
+ * the property read-only, it throws, and the session then discards the isolate.
+ */
+export function restoreIntrinsics() {
   const { prototype } = Array;
   if (prototype.constructor === Array && prototype[Symbol.iterator] === prototype.values && prototype.length === 0)
-    return;
-  Object.assign(prototype, { constructor: Array, [Symbol.iterator]: prototype.values, length: 0 });
-  throw new TypeError('Array.prototype is read-only');
+    return false;
+  prototype.constructor = Array;
+  prototype[Symbol.iterator] = prototype.values;
+  prototype.length = 0;
+  return true;
+}
+
+/** Must follow user code, before the binding or a state guard iterates. */
+export function checkIntrinsics() {
+  if (restoreIntrinsics()) throw new TypeError('Array.prototype is read-only');
 }
 
 export function restrictGlobals() {

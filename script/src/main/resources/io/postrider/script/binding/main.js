@@ -5,15 +5,16 @@ import { beginStep, controlWords, host, limits, Phase, Word } from './control.js
 import { BodyDecoder } from './byte-pool.js';
 import { Code, Definition, Handler, Refusal } from './definitions.js';
 import { mayHaveNewGetter } from './field-prefetch.js';
-import { restrictGlobals } from './intrinsics.js';
+import { restoreIntrinsics, restrictGlobals } from './intrinsics.js';
 import { localeMode } from './locales.js';
 import { endInterception, restoreWeakCollections } from './package-state.js';
 import { REPEAT_RUNS } from './page-store.js';
 import { displayValue } from './printer.js';
 import { Command, Item, output as sharedOutput } from './protocol.js';
-import { convertBriefcase, discardPackageChanges } from './replacement.js';
+import { convertBriefcase } from './replacement.js';
 import { discardSharedBodies, runEvent, runExpirations, runMessages } from './runs.js';
 import { resetEncoders, Slot } from './slot.js';
+import { resetDecoders } from './text-encoding.js';
 import { collectTypeFeedback } from './type-feedback.js';
 
 /** @import { Expirations } from './runs.js' */
@@ -23,6 +24,8 @@ const TASK_BYTES = 24;
 const EFFECT_UNIT_BYTES = 32;
 const PREFETCH_TASK_COUNT = 128;
 const MAX_FAILURE_LENGTH = 4096;
+/** See WorkerProtocol.java. */
+const LOADING_COUNT = -1;
 /** A batch starts no task after this many time slices of a task. */
 const BATCH_SLICE_COUNT = 2;
 
@@ -117,8 +120,8 @@ function runTask(slot, taskPosition) {
   words[STATEMENT] = 0;
   if (batch.announcesTasks) host.announceTask();
   localeMode.isFormat1 = definition.isFormat1;
-  if (slot.previousDefinition !== null) discardPackageChanges(slot.previousDefinition, definition);
-  definition.ensureEvaluated();
+  words[COMPLETED_COUNT] = LOADING_COUNT;
+  definition.ensureEvaluated(slot.mailbox === '');
   slot.codeObject ??= definition.code.object;
   if (slot.codeObject !== definition.code.object) throw REPEAT_RUNS;
   if (slot.previousDefinition !== null) {
@@ -141,6 +144,7 @@ function runTask(slot, taskPosition) {
       slot.openBriefcase();
       slot.countValues();
     }
+    words[COMPLETED_COUNT] = 0;
     const position = view.getInt32(taskPosition + 12, true);
     const offsetOrTime = view.getFloat64(taskPosition + 16, true);
     const endTick = words[TICK_COUNT] + batch.taskTicks;
@@ -187,7 +191,10 @@ function admitResult() {
 const getCurrentSlotIndex = () => batch.input.view.getInt32(HEADER_BYTES + TASK_BYTES * words[TASK_INDEX], true);
 
 /** Empties the slot of the current task, and replaces its output by a result. @param {number} item @param {string} message @param {string} stack */
-function abortTask(item, message, stack) {
+function abortTask(item, message, stack, wasStopped = false) {
+  restoreIntrinsics();
+  const isLoadFailure = words[COMPLETED_COUNT] === LOADING_COUNT;
+  if (isLoadFailure) words[COMPLETED_COUNT] = 0;
   const slotIndex = getCurrentSlotIndex();
   const slot = slots[slotIndex];
   if (slot) {
@@ -195,17 +202,21 @@ function abortTask(item, message, stack) {
     slot.store = null;
     slot.definition.code.isEndingRun = false;
     slot.definition.code.mustRepeatRun = false;
+    slot.definition.code.hasAbortedRun = true;
     slots[slotIndex] = null;
   }
   resetEncoders();
   restoreClock();
   endInterception();
   restoreWeakCollections();
+  resetDecoders();
   output.position = batch.resultsEnd;
   writeResult(item);
   if (item !== Item.FAILED) return;
   output.writeString(message.slice(0, MAX_FAILURE_LENGTH));
   output.writeString(stack.slice(-MAX_FAILURE_LENGTH));
+  output.writeByte(Number(wasStopped));
+  output.writeByte(Number(isLoadFailure));
 }
 
 /** The thrown value can run user code, so it is described within the step that threw it. @param {unknown} thrown */
@@ -213,6 +224,7 @@ function failTask(thrown) {
   let message = 'the run threw a value that cannot be converted to a string';
   let stack = '';
   try {
+    restoreIntrinsics();
     message = thrown instanceof Refusal ? thrown.message : displayValue(thrown);
     stack =
       thrown instanceof Refusal || thrown instanceof Error ? String(thrown.stack) : host.getTracedFrame() || 'throw';
@@ -326,7 +338,8 @@ export function resumeBatch(item, message) {
   beginStep(RUNTIME);
   if (words[TASK_INDEX] < batch.taskCount) {
     const slot = findSlot(getCurrentSlotIndex());
-    abortTask(item === Item.FAILED && slot?.recordTimeout() ? Item.EVICTED : item, message, host.getTracedFrame());
+    const result = item === Item.FAILED && slot?.recordTimeout() ? Item.EVICTED : item;
+    abortTask(result, message, host.getTracedFrame(), true);
     writeTicks();
     batch.resultsEnd = output.position;
     words[TASK_INDEX]++;

@@ -55,11 +55,6 @@ function decodeOutdatedPages(store, converter) {
   }
 }
 
-/** A failed run leaves its changes until the next run, and they must not affect a comparison. @param {Definition[]} definitions */
-export function discardPackageChanges(...definitions) {
-  for (const { code } of definitions) if (code.packageSnapshot?.hasChangedObject()) code.hasLastingChange = true;
-}
-
 /** Opens a briefcase that `previous` has stored, if its next commit must rewrite ids. @param {Slot} slot @param {Definition} previous @param {boolean} skipsMigration */
 export function convertBriefcase(slot, previous, skipsMigration) {
   const { encoded, store, definition } = slot;

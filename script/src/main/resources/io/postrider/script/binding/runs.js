@@ -11,7 +11,7 @@ import { describeValue, isObject } from './format.js';
 import { builtInObjects, checkIntrinsics, isCloneable } from './intrinsics.js';
 import { restoreWeakCollections } from './package-state.js';
 import { REPEAT_RUNS } from './page-store.js';
-import { decodeUtf8 } from './text-encoding.js';
+import { decodeUtf8, resetDecoders } from './text-encoding.js';
 
 /** @import { BodyReader } from './body-reader.js' */
 /** @import { Decoder } from './decoder.js' */
@@ -54,6 +54,8 @@ function endRun(endTick) {
   restoreWeakCollections();
   const { code } = task.slot.definition;
   if (code.mustRepeatRun) throw REPEAT_RUNS;
+  if (resetDecoders(code.moduleObjects))
+    throw new TypeError("the run left a partial character in a module's TextDecoder; keep those bytes in the briefcase");
   if ((code.mayCreateUnstorableValue && code.packageSnapshot === null) || task.slot.mayExceedSizeLimit())
     checkBriefcase();
   words[COMPLETED_COUNT]++;

@@ -48,6 +48,23 @@ export class TextEncoder {
   }
 }
 
+/** @type {Map<TextDecoder, () => boolean>} Resets each decoder that the run has used for a stream, and returns whether that drops bytes. */
+const resetsByDecoder = new Map();
+
+/** Must follow the evaluation of modules, whose decoders start each run in their current state. */
+export function keepDecoderStates() {
+  resetsByDecoder.clear();
+}
+
+/** Must follow every run. Returns whether one of `moduleObjects` was left inside a character. @param {Map<object, boolean>} [moduleObjects] */
+export function resetDecoders(moduleObjects) {
+  if (resetsByDecoder.size === 0) return false;
+  let hasDroppedBytes = false;
+  for (const [decoder, reset] of resetsByDecoder) if (reset() && moduleObjects?.has(decoder)) hasDroppedBytes = true;
+  resetsByDecoder.clear();
+  return hasDroppedBytes;
+}
+
 export class TextDecoder {
   #encoding;
   #fatal;
@@ -84,6 +101,7 @@ export class TextDecoder {
     const view = /** @type {any} */ (input);
     const bytes =
       input instanceof Uint8Array ? input : new Uint8Array(view.buffer ?? view, view.byteOffset, view.byteLength);
+    if ((stream || this.#pending !== '' || this.#hasOutput) && !resetsByDecoder.has(this)) this.#saveState();
     const binary = this.#pending + createString(bytes, 0, bytes.length);
     let text = binary;
     this.#pending = '';
@@ -96,5 +114,16 @@ export class TextDecoder {
     const skipsMark = !this.#hasOutput && !this.#ignoreBOM && text.startsWith('\ufeff');
     this.#hasOutput = stream && (this.#hasOutput || text !== '');
     return skipsMark ? text.slice(1) : text;
+  }
+
+  #saveState() {
+    const pending = this.#pending;
+    const hasOutput = this.#hasOutput;
+    resetsByDecoder.set(this, () => {
+      const dropsBytes = this.#pending !== '' && this.#pending !== pending;
+      this.#pending = pending;
+      this.#hasOutput = hasOutput;
+      return dropsBytes;
+    });
   }
 }

@@ -29,6 +29,7 @@ public final class Run {
     @Nullable
     String error;
 
+    boolean isLoadFailure;
     boolean unencodable;
     private boolean isRepaired;
     private List<Effect> recordedEffects = List.of();
@@ -102,6 +103,12 @@ public final class Run {
     /** Makes the run throw after it has changed the briefcase and emitted its effects. */
     public void throwError(String message) {
         error = message;
+    }
+
+    /** Makes the task fail as if its code or briefcase could not be loaded. */
+    public void failLoad(String message) {
+        error = message;
+        isLoadFailure = true;
     }
 
     /** Makes the run slow, so that it is preempted or, past the group's timeout, fails. */

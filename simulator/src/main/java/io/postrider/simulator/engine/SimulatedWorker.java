@@ -169,7 +169,10 @@ final class SimulatedWorker implements HandlerWorker {
                     return new TaskResult.Preempted(taskIndex, completedCount);
                 }
                 if (run.error != null) {
-                    return new TaskResult.Failed(taskIndex, completedCount, run.error, "at " + run);
+                    boolean wasStopped =
+                            run.durationMs > invocation.definition().timeoutMs();
+                    return new TaskResult.Failed(
+                            taskIndex, completedCount, run.error, "at " + run, wasStopped, run.isLoadFailure);
                 }
                 slot.applyRun(run);
                 run.getEffects().forEach(effect -> addEffect(effects, timers, effect));

@@ -227,6 +227,52 @@ class FaultyGroupTest {
                 .isEqualTo(25);
     }
 
+    /** The batches of a long-run lane have tasks of several groups, and last longer than the timeout of each. */
+    @Test
+    void throwingGroupKeepsItsBacklogBesideLoopsOfItsCode() {
+        startLoopingGroups(10, GroupSpec.ErrorPolicy.DEAD_LETTER, _ -> false);
+        List<Run> runsWithNewParams = new ArrayList<>();
+        setMessageHandler("loop", run -> {
+            boolean isLooping = run.getInvocation().mailbox().compareTo("loop/8") >= 0;
+            run.setDurationMs(isLooping ? LOOP_DURATION_MS : 40);
+            if (!isLooping && run.getInvocation().message().sequence() % 3 == 0) {
+                run.throwError("invalid reading");
+                run.setDurationMs(0);
+            }
+            if (!isLooping && Arrays.equals(run.getInvocation().definition().params(), Values.encode("new"))) {
+                runsWithNewParams.add(run);
+            }
+        });
+        for (int index = 0; index < 10; index++) {
+            SendStream loopStream = scenario.openStream("loop/" + index);
+            scenario.sendMessages(loopStream, 60);
+            scenario.waitUntilAnswered(loopStream);
+        }
+
+        Selector healthyNames = Selector.of(
+                IntStream.range(0, 8).mapToObj(index -> "loop/" + index).toList());
+        cluster.await(scenario.operator.setParams(healthyNames, "loop", _ -> Values.encode("new"), false));
+        scenario.scheduler.runFor(400_000);
+
+        assertThat(runsWithNewParams).isEmpty();
+        assertThat(scenario.history.findMailbox("loop/0").getGroup("loop").countRuns(Handler.MESSAGE))
+                .isGreaterThanOrEqualTo(40);
+    }
+
+    @Test
+    void failedLoadSuspendsAndSkipsNothing() {
+        cluster.await(scenario.operator.attachGroup(
+                Selector.of("rig"),
+                HandlerRuntime.defineGroup(
+                        "strict", "version 1", Handler.ALL_MASK, GroupSpec.ErrorPolicy.DEAD_LETTER)));
+        setMessageHandler("strict", run -> run.failLoad("the briefcase cannot be read"));
+        scenario.sendMessages(stream, 3);
+        scenario.scheduler.runFor(30_000);
+
+        assertThat(rig.state.getDeadLetters()).isEmpty();
+        assertThat(rig.state.findGroup("strict").error.message()).isEqualTo("the briefcase cannot be read");
+    }
+
     private void repairLoopingGroups(GroupSpec.ErrorPolicy policy, boolean immediate, long maxDurationMs) {
         List<MailboxHistory> mailboxes = startLoopingGroups(100, policy, _ -> true);
 

@@ -281,9 +281,9 @@ public final class HandlerScheduler {
             case null -> deferCommit(lane, group, task, List.of(), nowMs);
             case TaskResult.Uncommitted uncommitted -> deferCommit(lane, group, task, uncommitted.effects(), nowMs);
             case TaskResult.Committed committed when task.isPreview -> completePreview(group, committed.effects());
-            case TaskResult.Failed _
+            case TaskResult.Failed failed
             when task.isPreview -> {
-                lanePolicy.recordFailure(group, lane);
+                lanePolicy.recordFailure(group, lane, failed);
                 completePreview(group, List.of());
             }
             case TaskResult.Committed committed -> {
@@ -463,7 +463,7 @@ public final class HandlerScheduler {
         boolean isEncodingFailure = failed.completedCount() == task.runCount;
         int precedingRunCount = isEncodingFailure ? task.runCount - 1 : failed.completedCount();
         if (!group.hasUncommittedRuns() && precedingRunCount == 0) {
-            if (LanePolicy.hasTimedOut(group, lane) && awaitsReplacement(group, task.handler)) {
+            if (LanePolicy.hasTimedOut(failed, lane) && awaitsReplacement(group, task.handler)) {
                 leadership.propose(new Command.AdvanceReplacements(allocateRunId(group)));
                 // Another attempt would occupy the lane for a second timeout.
                 group.proposedFailureCount = Group.MAX_ATTEMPTS;
@@ -472,7 +472,7 @@ public final class HandlerScheduler {
             } else {
                 TaskResult.Failed truncated = leadership.heapPauses.truncateFailure(failed);
                 if (leadership.heapPauses.admitFailure(group, truncated, measureFirstRecord(lane, task))) {
-                    proposeFailure(group, task.handler, truncated, isEncodingFailure);
+                    proposeFailure(group, task.handler, truncated, isEncodingFailure || failed.isLoadFailure());
                 }
             }
             leadership.counters.handlerFailures++;
@@ -483,7 +483,7 @@ public final class HandlerScheduler {
             group.stepStartOffset = isEncodingFailure ? group.proposedOffset : failedOffset;
             group.stepEndOffset = Math.max(group.stepEndOffset, failedOffset + 1);
         }
-        lanePolicy.recordFailure(group, lane);
+        lanePolicy.recordFailure(group, lane, failed);
         rollBack(group);
     }
 

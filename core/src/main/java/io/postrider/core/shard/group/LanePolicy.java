@@ -1,5 +1,6 @@
 package io.postrider.core.shard.group;
 
+import io.postrider.core.handler.TaskResult;
 import io.postrider.core.handler.WorkBatch;
 import io.postrider.core.mailbox.Group;
 import io.postrider.core.shard.term.Leadership;
@@ -96,16 +97,14 @@ public final class LanePolicy {
         }
     }
 
-    /** Returns whether the run of {@code group} that has just failed in {@code lane} timed out or cost the lane its worker. */
-    static boolean hasTimedOut(Group group, Lane lane) {
-        return !isPreemptive(lane.index)
-                && (lane.batch.runTimeMs >= group.definition.timeoutMs()
-                        || !lane.batch.destructiveCodeHashes.isEmpty());
+    /** Returns whether the task that has just failed in {@code lane} timed out or cost the lane its worker. */
+    static boolean hasTimedOut(TaskResult.Failed failed, Lane lane) {
+        return !isPreemptive(lane.index) && failed.wasStopped();
     }
 
     /** With many faulty groups, the fault lane pauses after each, because it would otherwise occupy a core for hours. */
-    void recordFailure(Group group, Lane lane) {
-        if (!hasTimedOut(group, lane)) {
+    void recordFailure(Group group, Lane lane, TaskResult.Failed failed) {
+        if (!hasTimedOut(failed, lane)) {
             return;
         }
         timeouts.addIncident(group.getRunningCodeHash());

@@ -107,7 +107,9 @@ public final class HeapPauses {
                 failed.taskIndex(),
                 failed.completedCount(),
                 truncateText(failed.message()),
-                truncateText(failed.stack()));
+                truncateText(failed.stack()),
+                failed.wasStopped(),
+                failed.isLoadFailure());
     }
 
     public Set<Group> getPausedGroups() {
