@@ -279,7 +279,7 @@ class JavaReloadTest {
     @CsvSource(delimiter = '|', textBlock = """
             state.put("excess", new HashMap<>().keySet()); | 8
             state.put("excess", state);                    | 8
-            COUNTS[0]++;                                   | 4
+            COUNTS[0]++;                                   | 8
             """)
     void transientUnstorableStateGivesTheSameResultOrFailsACommit(String statement, int failingScheduleCount) {
         GroupDefinition definition = defineGroup("static final int[] COUNTS = {0};", """

@@ -291,9 +291,7 @@ export class Definition {
     const isParam = id.startsWith('params');
     const owner = isParam ? this : this.code;
     owner.constants ??= callUntimed(() =>
-      isParam
-        ? new ConstantTable('params', this.params)
-        : this.code.createConstantTable(this.code.object),
+      isParam ? new ConstantTable('params', this.params) : this.code.createConstantTable(this.code.object),
     );
     return owner.constants;
   }

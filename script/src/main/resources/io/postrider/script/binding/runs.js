@@ -55,7 +55,9 @@ function endRun(endTick) {
   const { code } = task.slot.definition;
   if (code.mustRepeatRun) throw REPEAT_RUNS;
   if (resetDecoders(code.moduleObjects))
-    throw new TypeError("the run left a partial character in a module's TextDecoder; keep those bytes in the briefcase");
+    throw new TypeError(
+      "the run left a partial character in a module's TextDecoder; keep those bytes in the briefcase",
+    );
   if ((code.mayCreateUnstorableValue && code.packageSnapshot === null) || task.slot.mayExceedSizeLimit())
     checkBriefcase();
   words[COMPLETED_COUNT]++;
