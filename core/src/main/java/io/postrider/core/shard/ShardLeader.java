@@ -243,6 +243,7 @@ final class ShardLeader implements ShardListener {
     @Override
     public void onMailboxAdded(Mailbox mailbox) {
         predictor.onMailboxAdded(mailbox);
+        timers.stages.gateways.onMailboxAdded(mailbox);
         reporter.onMailboxAdded(mailbox);
         subscriptions.readers.onMailboxAdded(mailbox);
         subscriptions.leases.addMailbox(mailbox);

@@ -3,11 +3,13 @@ package io.postrider.simulator.history;
 import io.postrider.protocol.rpc.ChannelKey;
 import io.postrider.protocol.rpc.Failure;
 import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.routing.ClusterAccess;
 import io.postrider.routing.sending.ClientClock;
 import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SenderSession;
+import io.postrider.simulator.harness.SimulatedClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +36,7 @@ public final class SendStream implements ClusterAccess.ChannelListener {
     public Producer producer;
 
     private final History history;
-    private final SendChannel channel;
+    private SendChannel channel;
     private ClientClock.@Nullable Wait flush;
     private long baseSequence;
     private int answeredCount;
@@ -100,6 +102,23 @@ public final class SendStream implements ClusterAccess.ChannelListener {
             result.complete(failure);
         });
         return result;
+    }
+
+    /** Sends one message as a plain HTTP request through {@code gateway}, which the returned handle ends. All earlier ones must be answered. */
+    public Cancellable sendRequest(SimulatedClient gateway) {
+        ChannelKey key = getKey();
+        channel.cancel();
+        channel = SendChannel.resumePaused(
+                gateway.router().getSendContext(),
+                mailbox,
+                key.mailboxId(),
+                key.channelId(),
+                baseSequence + messages.size() + 1,
+                this);
+        channel.registerGateway();
+        sendMessage(20);
+        channel.startSending();
+        return channel;
     }
 
     public ChannelKey getKey() {

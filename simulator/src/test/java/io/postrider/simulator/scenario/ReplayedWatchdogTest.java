@@ -10,9 +10,11 @@ import io.postrider.protocol.model.GroupSpec;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.MailboxSpec;
 import io.postrider.protocol.model.Target;
+import io.postrider.protocol.runtime.Cancellable;
 import io.postrider.protocol.runtime.Role;
 import io.postrider.simulator.engine.HandlerRuntime;
 import io.postrider.simulator.engine.Run;
+import io.postrider.simulator.harness.SimulatedClient;
 import io.postrider.simulator.harness.SimulatedMachine;
 import io.postrider.simulator.history.GroupHistory;
 import io.postrider.simulator.history.SendStream;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A watchdog on a mailbox that has had only retention records the alarms that it would have raised live, and delivers none. */
 final class ReplayedWatchdogTest {
@@ -96,9 +99,7 @@ final class ReplayedWatchdogTest {
     @ParameterizedTest
     @ValueSource(strings = {"paused leader", "paused gateway", "isolated gateway"})
     void faultOnThePathOfAPlainHttpDeviceCausesNoAlarm(String fault) {
-        SenderHistory gateway = scenario.history.openSender(scenario.cluster.addClient(Role.OPERATOR), null);
-        scenario.cluster.waitUntil("the sender is open", gateway::isOpen);
-        gateway.client.router().getSendContext().reporter.isGateway = true;
+        SenderHistory gateway = openGateway();
         SendStream stream = gateway.getStream(NAME);
         sendHeartbeats(stream, 50);
         switch (fault) {
@@ -127,6 +128,38 @@ final class ReplayedWatchdogTest {
         assertRecordedAlarmCount(attachWatchdog(), 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silenceBeforeAChangeOfTheGatewayCountsUnlessTheOldOneWasPaused(boolean isPaused) {
+        SenderHistory gateway = openGateway();
+        SendStream stream = gateway.getStream(NAME);
+        sendHeartbeats(stream, 50);
+        if (isPaused) {
+            gateway.client.process().pause();
+        }
+        scenario.scheduler.runFor(2 * TIMEOUT_MS);
+
+        Cancellable request = stream.sendRequest(openGateway().client);
+        scenario.waitUntilAnswered(stream);
+        request.cancel();
+
+        gateway.client.process().resume();
+        assertRecordedAlarmCount(attachWatchdog(), isPaused ? 0 : 1);
+    }
+
+    /** A new leader does not know up to which time its predecessor had all requests. */
+    @Test
+    @ExpectedToFail(value = "K112", withExceptions = AssertionError.class)
+    void silenceOfAPlainHttpDeviceThatEndsRightAfterAFailoverIsReplayed() {
+        SendStream stream = openGateway().getStream(NAME);
+        sendHeartbeats(stream, 50);
+        scenario.scheduler.runFor(4 * TIMEOUT_MS);
+        scenario.getMachine(0).kill();
+        scenario.sendMessages(stream, 1);
+
+        assertRecordedAlarmCount(attachWatchdog(), 1);
+    }
+
     @Test
     void silenceBeforeACrashOfAllNodesIsReplayed() {
         SendStream stream = scenario.openStream(NAME);
@@ -138,6 +171,15 @@ final class ReplayedWatchdogTest {
         scenario.openStream(NAME);
 
         assertRecordedAlarmCount(attachWatchdog(), 1);
+    }
+
+    private SenderHistory openGateway() {
+        SimulatedClient client = scenario.cluster.addClient(Role.OPERATOR);
+        client.router().getSendContext().reporter.isGateway = true;
+        SenderHistory gateway = scenario.history.openSender(client, null);
+        scenario.cluster.waitUntil("the sender is open", gateway::isOpen);
+
+        return gateway;
     }
 
     private void sendHeartbeats(SendStream stream, int count) {

@@ -27,7 +27,7 @@ final class ClientQueryBatcher {
     private static final int SHARD_CHECK_DELAY_MS = 5000;
 
     /** By then, a device has repeated the requests that it had in that gateway. */
-    private static final int MAX_GATEWAY_ABSENCE_MS = 60_000;
+    static final int MAX_GATEWAY_ABSENCE_MS = 60_000;
 
     private final Leadership leadership;
     private final TimeSettings settings;

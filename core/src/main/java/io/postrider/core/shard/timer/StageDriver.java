@@ -34,6 +34,8 @@ public final class StageDriver {
     /** Exceeds a round trip between regions, which is the error of a batch's time of creation. */
     private static final int MAX_TRANSIT_MS = 500;
 
+    public final GatewayMonitor gateways;
+
     private final Leadership leadership;
     private final TimeSettings settings;
     private final InputTracker inputs;
@@ -58,6 +60,7 @@ public final class StageDriver {
     StageDriver(Leadership leadership, InputTracker inputs) {
         this.leadership = leadership;
         this.inputs = inputs;
+        gateways = new GatewayMonitor(leadership);
         settings = leadership.context.settings().time();
     }
 
@@ -169,10 +172,21 @@ public final class StageDriver {
                     ? null
                     : mailbox.channels.findById(LittleEndian.getInt(runs.array(), position + MessageRun.CHANNEL_ID));
             if (mailbox != null && channel != null) {
-                boolean isUnknown =
-                        (hasNewGateway && channel.client != null) || inputs.clients.isGatewayDelayed(channel);
-                long timeMs =
-                        isUnknown ? mailbox.lastEventTimeMs : TimerHolds.predictWatermarkMs(leadership.clock, mailbox);
+                boolean isDelayed = inputs.clients.isGatewayDelayed(channel);
+                boolean isUnknown = (hasNewGateway && channel.client != null) || isDelayed;
+                long timeMs = TimerHolds.predictWatermarkMs(leadership.clock, mailbox);
+                if (isUnknown) {
+                    long servedMs = isDelayed || channel.client == null || mailbox.history == null
+                            ? 0
+                            : gateways.getServedTimeMs(channel.client);
+                    timeMs = servedMs == 0
+                            ? mailbox.lastEventTimeMs
+                            : Math.max(mailbox.lastEventTimeMs, Math.min(timeMs, servedMs + mailbox.clockOffsetMs));
+                }
+                if (mailbox.history != null) {
+                    gateways.watchClient(channel.client);
+                    request.registrations().forEach(registration -> gateways.watchClient(registration.client()));
+                }
                 watermarkMs = Math.min(
                         Math.min(watermarkMs, earliestSendMs),
                         isUnknown
