@@ -14,4 +14,4 @@
 - **Replacement:** No observation can tell whether a caller will look again. A `get` that gives up now completes the poll with an empty page, atomically with the delivery, so no
   page can reach an abandoned future (`PollFuture`). The tests of the regressions became `pollWhoseGetTimedOutGivesItsOtherReadersAnEmptyPage` and `timedOutGetsNeitherLoseNorRepeatAPage`.
   A wholly plain future would lose pages again.
-- **Limit:** A derived stage receives its page even if a `get` on that stage has timed out, since its function is the program's own reader.
+- **Remainder:** A derived stage still got the page after its timeout. [N407](n407-abandoned-poll-stage.md) fixed that.

@@ -25,7 +25,7 @@ Test: `SenderTest.handlerThatReceivesOnlyATimeoutIsNoReport`.
 receive a failure counted; now all do. Test: `FailureObservationTest`.
 
 **Second regression.** The same happened after `other.thenCompose(_ -> sender.flush()).join()`, which 0.5.0 counted, and after `minimalCompletionStage`. A future that
-adopts a stage calls its `toCompletableFuture`, which now counts as a reader. The client cannot see that outer future, so a `get` that times out on it hides a later failure, as in 0.5.0.
+adopts a stage calls its `toCompletableFuture`, which now counts as a reader. The client cannot see that outer future, so a `get` that times out on it hid a later failure, until [N417](n417-composed-flush.md).
 
 **Rejected: plain futures.** A failure that counts as reported when it fails any future brings back the first bug and both of its remainders. A script would also hide
 the failure of a `close` after Ctrl-C, because it cancels a derived stage. Tracking only the callers who stop waiting took 156 lines instead of 234, and lost the report of a future that nobody reads.

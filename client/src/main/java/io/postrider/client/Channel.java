@@ -260,7 +260,7 @@ public final class Channel {
         if (current != null) {
             try {
                 current.onFailed(exception);
-            } catch (RuntimeException | Error listenerException) {
+            } catch (Throwable listenerException) {
                 LOGGER.error("onFailed threw for mailbox {}", mailbox, listenerException);
             }
         }
@@ -300,7 +300,7 @@ public final class Channel {
             if (current != null) {
                 try {
                     current.onAcknowledged(sequence);
-                } catch (RuntimeException | Error exception) {
+                } catch (Throwable exception) {
                     LOGGER.error("onAcknowledged threw for mailbox {}", mailbox, exception);
                 }
             }

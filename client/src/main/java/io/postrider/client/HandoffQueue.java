@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,8 @@ final class HandoffQueue {
     /** Covers one batch interval at the highest rate. Messages of a later task would wait for the next batch. */
     private static final int SEGMENTS_PER_TASK = 32;
 
+    private static final int MIN_REFUSAL_LIMIT = 256;
+
     final ClientClock clock;
 
     private final EventLoop loop;
@@ -61,6 +64,9 @@ final class HandoffQueue {
     /** The channels that have refused a message and are still full, with the waits of their threads once the loop has started them. */
     private final Map<Refusal, ClientClock.@Nullable Wait> refusals = new LinkedHashMap<>();
 
+    /** Above this size, {@link #refusals} loses the entries of ended threads. */
+    private int refusalLimit = MIN_REFUSAL_LIMIT;
+
     private final Queue<Runnable> waitChanges = new ConcurrentLinkedQueue<>();
     private long acceptedBytes;
     private long publishedReleasedBytes;
@@ -70,7 +76,7 @@ final class HandoffQueue {
     private long releasedBytes;
     private final CoalescedTask publication;
 
-    private record Refusal(Channel channel, Producer producer) {}
+    private record Refusal(Channel channel, Thread thread, Producer producer) {}
 
     HandoffQueue(EventLoop loop, SendContext context, long clientLimitBytes) {
         this.loop = loop;
@@ -92,7 +98,7 @@ final class HandoffQueue {
                 channel.producer = clock.getProducer();
             }
             if (isFull(channel)) {
-                recordRefusal(new Refusal(channel, Objects.requireNonNull(channel.producer)));
+                recordRefusal(new Refusal(channel, Thread.currentThread(), Objects.requireNonNull(channel.producer)));
                 return false;
             }
             long sendTime = sentAtMs == Channel.NO_TIME && !channel.hasSuppliedTimes()
@@ -166,6 +172,10 @@ final class HandoffQueue {
             if (refusals.containsKey(refusal) && refusals.get(refusal) == null) {
                 refusals.put(refusal, clock.startWait(refusal.producer(), loop.getMonotonicMs()));
             }
+            if (refusals.size() > refusalLimit) {
+                endRefusals(refused -> !refused.thread().isAlive());
+                refusalLimit = MIN_REFUSAL_LIMIT + 2 * refusals.size();
+            }
         } finally {
             lock.unlock();
         }
@@ -236,18 +246,22 @@ final class HandoffQueue {
         lock.lock();
         try {
             publishedReleasedBytes = releasedBytes;
-            refusals.entrySet().removeIf(entry -> {
-                boolean hasSpace = !isFull(entry.getKey().channel());
-                if (hasSpace && entry.getValue() != null) {
-                    entry.getValue().confirm();
-                    entry.getValue().end();
-                }
-                return hasSpace;
-            });
+            endRefusals(refusal -> !isFull(refusal.channel()));
             spaceChange.signalAll();
         } finally {
             lock.unlock();
         }
+    }
+
+    private void endRefusals(Predicate<Refusal> hasEnded) {
+        refusals.entrySet().removeIf(entry -> {
+            boolean isRemoved = hasEnded.test(entry.getKey());
+            if (isRemoved && entry.getValue() != null) {
+                entry.getValue().confirm();
+                entry.getValue().end();
+            }
+            return isRemoved;
+        });
     }
 
     /** Makes blocked producers notice that their sender is closed. */

@@ -1,5 +1,7 @@
 package io.postrider.client;
 
+import io.postrider.protocol.client.PostriderException;
+import io.postrider.protocol.rpc.Failure;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,12 @@ final class ObservedFuture extends ObservedStage<Void> {
     private @Nullable CompletableFuture<Void> call;
     private @Nullable Runnable onObserved;
     private boolean isObserved;
+    private volatile boolean isAbandoned;
+
+    @Override
+    ObservedFuture getCall() {
+        return this;
+    }
 
     /** Makes this future end like {@code source}. */
     ObservedFuture followCall(CompletableFuture<Void> source) {
@@ -33,8 +41,10 @@ final class ObservedFuture extends ObservedStage<Void> {
             outcome.complete(null);
             super.complete(null);
         } else {
-            outcome.completeExceptionally(failure);
-            super.completeExceptionally(failure);
+            Throwable reported =
+                    failure instanceof PostriderException cause ? new ObservedException(this, cause) : failure;
+            outcome.completeExceptionally(reported);
+            super.completeExceptionally(reported);
         }
     }
 
@@ -72,7 +82,19 @@ final class ObservedFuture extends ObservedStage<Void> {
         return isAborted;
     }
 
-    @Override
+    /** Records that the application has stopped waiting for a stage. It may never see what a handler makes of a later failure. */
+    void markAbandoned() {
+        isAbandoned = true;
+    }
+
+    /** Records that a handler has got {@code failure}. */
+    void markReceived(@Nullable Throwable failure) {
+        if (!isAbandoned) {
+            markObserved(failure);
+        }
+    }
+
+    /** Ignores a {@code failure} that is not that of this call. */
     synchronized void markObserved(@Nullable Throwable failure) {
         if (failure == null
                 || outcome.state() != State.FAILED
@@ -84,6 +106,31 @@ final class ObservedFuture extends ObservedStage<Void> {
         if (onObserved != null) {
             onObserved.run();
             onObserved = null;
+        }
+    }
+
+    /** Proves its own receipt if it reaches the application through a future of another origin, whose readers are unknown. */
+    private static final class ObservedException extends PostriderException {
+        private static final long serialVersionUID = 1;
+
+        private final transient @Nullable ObservedFuture future;
+
+        ObservedException(ObservedFuture future, PostriderException cause) {
+            super(new Failure(cause.getCode(), cause.getMessage()), cause.getOutcome() == Outcome.UNKNOWN);
+            this.future = future;
+        }
+
+        @Override
+        protected void onInspected() {
+            if (future != null) {
+                future.markReceived(this);
+            }
+        }
+
+        @Override
+        @SuppressWarnings("OverrideThrowableToString") // Stack traces name the public type.
+        public String toString() {
+            return PostriderException.class.getName() + ": " + getMessage();
         }
     }
 }

@@ -10,36 +10,37 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A future that notices when the application receives its failure on any dependent stage. */
 abstract class ObservedStage<T> extends CompletableFuture<T> {
-    /** Ignores a {@code failure} that is not that of the original future. */
-    abstract void markObserved(@Nullable Throwable failure);
-
-    /** Whether another future has adopted this one, as in {@code thenCompose}. Its readers are unknown, so it counts as one. */
-    private volatile boolean isRelayed;
-
-    /** Other futures call it on the stages that they are given. */
-    @Override
-    public CompletableFuture<T> toCompletableFuture() {
-        isRelayed = true;
-        var _ = super.whenComplete((_, failure) -> markObserved(isRelayed ? failure : null));
-        return this;
-    }
-
-    @Override
-    public CompletionStage<T> minimalCompletionStage() {
-        var _ = toCompletableFuture();
-        return super.minimalCompletionStage();
-    }
+    abstract ObservedFuture getCall();
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
+        ObservedFuture call = getCall();
         return new ObservedStage<>() {
             @Override
-            void markObserved(@Nullable Throwable failure) {
-                ObservedStage.this.markObserved(failure);
+            ObservedFuture getCall() {
+                return call;
+            }
+
+            // Only the application and its timeouts call these three. A preceding stage sets the result directly.
+            @Override
+            public boolean complete(U value) {
+                call.markAbandoned();
+                return super.complete(value);
+            }
+
+            @Override
+            public boolean completeExceptionally(Throwable failure) {
+                call.markAbandoned();
+                return super.completeExceptionally(failure);
+            }
+
+            @Override
+            public boolean cancel(boolean mayInterruptIfRunning) {
+                call.markAbandoned();
+                return super.cancel(mayInterruptIfRunning);
             }
         };
     }
@@ -117,9 +118,11 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
 
     @Override
     public T get() throws InterruptedException, ExecutionException {
-        isRelayed = false;
         try {
             return super.get();
+        } catch (InterruptedException exception) {
+            getCall().markAbandoned();
+            throw exception;
         } catch (ExecutionException exception) {
             throw observeFailure(exception);
         }
@@ -127,9 +130,11 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
 
     @Override
     public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
-        isRelayed = false;
         try {
             return super.get(timeout, unit);
+        } catch (InterruptedException | TimeoutException exception) {
+            getCall().markAbandoned();
+            throw exception;
         } catch (ExecutionException exception) {
             throw observeFailure(exception);
         }
@@ -137,13 +142,16 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
 
     private <U> BiFunction<T, Throwable, U> observeHandler(BiFunction<? super T, Throwable, ? extends U> handler) {
         return (value, failure) -> {
-            markObserved(failure);
+            getCall().markReceived(failure);
             return handler.apply(value, failure);
         };
     }
 
     private <U> Function<Throwable, U> observeRecovery(Function<Throwable, ? extends U> handler) {
-        return failure -> handler.apply(observeFailure(failure));
+        return failure -> {
+            getCall().markReceived(failure);
+            return handler.apply(failure);
+        };
     }
 
     private BiConsumer<? super T, ? super Throwable> observeAction(BiConsumer<? super T, ? super Throwable> action) {
@@ -152,13 +160,13 @@ abstract class ObservedStage<T> extends CompletableFuture<T> {
             return action;
         }
         return (T value, Throwable failure) -> {
-            markObserved(failure);
+            getCall().markReceived(failure);
             action.accept(value, failure);
         };
     }
 
     private <E extends Throwable> E observeFailure(E exception) {
-        markObserved(exception);
+        getCall().markObserved(exception);
         return exception;
     }
 }

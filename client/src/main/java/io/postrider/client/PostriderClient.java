@@ -17,7 +17,6 @@ import io.postrider.routing.RemoteTopologySource;
 import io.postrider.routing.access.Router;
 import io.postrider.routing.access.TopologyPoller;
 import io.postrider.routing.sending.ClockSettings;
-import io.postrider.routing.sending.Producer;
 import io.postrider.routing.sending.SenderSession;
 import io.postrider.transport.ClusterFile;
 import io.postrider.transport.FileErrors;
@@ -38,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +57,8 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
     private final SingleMessageSender singleMessages;
     private final DeviceTokens tokens;
     private final NodeCache nodeCache;
+    private final AtomicBoolean isClosing = new AtomicBoolean();
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private volatile boolean disconnected;
 
     private PostriderClient(Transport transport, Router router, ClusterFile cluster, NodeCache nodeCache) {
@@ -75,7 +77,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                 transport.getLoop(0)::isCurrentThread,
                 new OpenSenders(Integer.getInteger("postrider.maxSenders", (int)
                         Math.min(Runtime.getRuntime().maxMemory() >> 13, 1 << 19))));
-        singleMessages = new SingleMessageSender(router, bufferLimitBytes);
+        singleMessages = new SingleMessageSender(router, getRunner(), bufferLimitBytes);
         router.getSendContext().clock.messageCollector = services.queue()::drainSegments;
     }
 
@@ -177,9 +179,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         } catch (PostriderException exception) {
             return CompletableFuture.failedFuture(exception);
         }
-        Producer producer = services.queue().clock.getProducer();
-        return getRunner()
-                .runCall("sendMessage", options, call -> singleMessages.sendMessage(call, producer, mailbox, bytes));
+        return singleMessages.sendMessage(mailbox, bytes, options);
     }
 
     public CompletableFuture<Sender> openSender() {
@@ -216,7 +216,8 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
 
     /**
      * Closes the open senders, waits for {@code sendMessage} calls, and disconnects. It throws if closing a sender
-     * fails, since messages may then be lost. Other unfinished calls fail with {@code CANCELLED}.
+     * fails, since messages may then be lost. Other unfinished calls, and later ones, fail with {@code CANCELLED}.
+     * Concurrent calls share one outcome.
      */
     @Override
     public void close() {
@@ -226,6 +227,20 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         if (services.isLoopThread().getAsBoolean()) {
             throw new IllegalStateException("close would block the client's event loop");
         }
+        if (!isClosing.compareAndSet(false, true)) {
+            awaitResult(closure);
+            return;
+        }
+        try {
+            flushAndDisconnect();
+            closure.complete(null);
+        } catch (RuntimeException | Error failure) {
+            closure.completeExceptionally(failure);
+            throw failure;
+        }
+    }
+
+    private void flushAndDisconnect() {
         try {
             CompletableFuture<Void> sendersClosed = services.openSenders().closeSenders();
             awaitResult(getRunner().runCall("close", CallOptions.DEFAULT, singleMessages::close));

@@ -1,6 +1,8 @@
 package io.postrider.client;
 
 import io.postrider.protocol.calls.Call;
+import io.postrider.protocol.calls.CallRunner;
+import io.postrider.protocol.client.CallOptions;
 import io.postrider.protocol.client.PostriderException;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.RequestId;
@@ -16,17 +18,20 @@ import io.postrider.routing.sending.SendChannel;
 import io.postrider.routing.sending.SenderSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Implements {@code sendMessage} on the event loop.
  *
  * <p>Each mailbox has a channel of its own unnamed sender. When a send fails, its channel is closed, and the next
- * message starts another: a sequence number is never used for two different messages.
+ * message starts another: a sequence number is never used for two messages that the mailbox may save.
  */
 final class SingleMessageSender {
     private static final int MAX_IDLE_CHANNELS = 1 << 16;
@@ -34,22 +39,51 @@ final class SingleMessageSender {
     /** A check before each message would make it wait for the catalog, which has the controllers of other clients. */
     private static final long VETO_CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The heap of a call apart from its body: its future, timer and callbacks. */
+    private static final int CALL_OVERHEAD_BYTES = 700;
+
     private final Router router;
+    private final CallRunner runner;
     private final long limitBytes;
     private final LinkedHashMap<String, Stream> streams = new LinkedHashMap<>(16, 0.75f, true);
     private final List<Runnable> idleCallbacks = new ArrayList<>();
-    private long pendingBytes;
 
-    SingleMessageSender(Router router, long limitBytes) {
+    /** Counts the open calls, also before they reach the loop, and the ended ones whose messages are still buffered. */
+    private final AtomicLong pendingBytes = new AtomicLong();
+
+    private int totalOpenCallCount;
+    private boolean isClosed;
+
+    SingleMessageSender(Router router, CallRunner runner, long limitBytes) {
+        this.runner = runner;
         this.router = router;
         this.limitBytes = limitBytes;
     }
 
-    void sendMessage(Call<Void> call, Producer producer, String mailbox, byte[] body) {
-        if (pendingBytes >= limitBytes) {
-            throw new PostriderException(
-                    ErrorCode.UNAVAILABLE,
-                    "unacknowledged sendMessage calls hold " + pendingBytes + " bytes; the limit is " + limitBytes);
+    /** Any thread may call it. */
+    CompletableFuture<Void> sendMessage(String mailbox, byte[] body, CallOptions options) {
+        long byteCount = measureCall(body);
+        long previousBytes = pendingBytes.getAndUpdate(total -> total < limitBytes ? total + byteCount : total);
+        if (previousBytes >= limitBytes) {
+            String message =
+                    "unacknowledged sendMessage calls hold " + previousBytes + " bytes; the limit is " + limitBytes;
+            return CompletableFuture.failedFuture(
+                    new PostriderException(new Failure(ErrorCode.UNAVAILABLE, message), false));
+        }
+        Producer producer = router.getSendContext().clock.getProducer();
+        CompletableFuture<Void> result =
+                runner.runCall("sendMessage", options, call -> startCall(call, producer, mailbox, body));
+        var _ = result.whenComplete((_, _) -> pendingBytes.addAndGet(-byteCount));
+        return result;
+    }
+
+    private static long measureCall(byte[] body) {
+        return CALL_OVERHEAD_BYTES + (long) body.length;
+    }
+
+    private void startCall(Call<Void> call, Producer producer, String mailbox, byte[] body) {
+        if (isClosed) {
+            throw new PostriderException(ErrorCode.CANCELLED, "the client is closed");
         }
         PendingMessage message = new PendingMessage(call, producer, body);
         message.mayGetStaleRefusal = streams.containsKey(mailbox);
@@ -58,14 +92,15 @@ final class SingleMessageSender {
             call.finish(stream.veto);
             return;
         }
-        pendingBytes += body.length;
+        totalOpenCallCount++;
         stream.addMessage(message);
         call.setAbortHandler(message::describeAbort);
         call.setStep(message);
     }
 
-    /** Waits until every call has ended, each with its own outcome, and then releases the channels. */
+    /** Refuses further calls, waits until every call has ended, each with its own outcome, and then releases the channels. */
     void close(Call<Void> call) {
+        isClosed = true;
         call.cancelTimeout();
         idleCallbacks.add(() -> {
             List<SendChannel> channels =
@@ -91,7 +126,7 @@ final class SingleMessageSender {
     }
 
     private void checkIdle() {
-        if (pendingBytes == 0) {
+        if (totalOpenCallCount == 0) {
             idleCallbacks.forEach(router.getLoop()::execute);
             idleCallbacks.clear();
         }
@@ -103,6 +138,7 @@ final class SingleMessageSender {
         private final byte[] body;
         private @Nullable Stream stream;
         private boolean ended;
+        private boolean isBuffered;
 
         /** Whether the channel is older than the call, so that its refusal may describe an earlier mailbox or controller. */
         private boolean mayGetStaleRefusal;
@@ -129,11 +165,23 @@ final class SingleMessageSender {
         @Override
         public void cancel() {
             ended = true;
-            pendingBytes -= body.length;
+            totalOpenCallCount--;
+            if (stream != null && isBuffered) {
+                pendingBytes.addAndGet(measureCall(body));
+                stream.channel.requestFiltering();
+            }
             if (stream != null && --stream.openCallCount == 0 && !stream.messages.isEmpty()) {
                 stream.closeStream();
             }
             checkIdle();
+        }
+
+        /** Follows its removal from the stream. */
+        void releaseBuffer() {
+            isBuffered = false;
+            if (ended) {
+                pendingBytes.addAndGet(-measureCall(body));
+            }
         }
     }
 
@@ -155,6 +203,7 @@ final class SingleMessageSender {
 
         void addMessage(PendingMessage message) {
             message.stream = this;
+            message.isBuffered = true;
             messages.add(message);
             openCallCount++;
             channel.send(message.producer, message.body, 0, message.body.length);
@@ -204,8 +253,30 @@ final class SingleMessageSender {
             channel.close(() -> {});
             List<PendingMessage> remaining =
                     messages.stream().filter(message -> !message.ended).toList();
+            messages.forEach(PendingMessage::releaseBuffer);
             messages.clear();
             return remaining;
+        }
+
+        /** Removes the messages of ended calls, unless the mailbox may have them: later messages then need their sequences. */
+        @Override
+        public boolean onFiltering() {
+            int unremovableCount = channel.countUnremovableMessages();
+            BitSet indexes = new BitSet();
+            int messageCount = messages.size();
+            for (int index = 0; index < messageCount; index++) {
+                PendingMessage message = messages.removeFirst();
+                if (message.ended && index >= unremovableCount) {
+                    indexes.set(index);
+                    message.releaseBuffer();
+                } else {
+                    messages.add(message);
+                }
+            }
+            if (!indexes.isEmpty()) {
+                channel.removeMessages(indexes);
+            }
+            return messages.size() > openCallCount;
         }
 
         @Override
@@ -213,7 +284,9 @@ final class SingleMessageSender {
             checkVetoIfDue();
             while (acknowledgedSequence < sequence && !messages.isEmpty()) {
                 acknowledgedSequence++;
-                messages.removeFirst().call.complete(null);
+                PendingMessage message = messages.removeFirst();
+                message.releaseBuffer();
+                message.call.complete(null);
             }
         }
 

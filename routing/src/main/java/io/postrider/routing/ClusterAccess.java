@@ -118,6 +118,11 @@ public interface ClusterAccess {
          */
         default void onFirstThrottling() {}
 
+        /** Precedes each transmission of a channel that was asked to filter its messages. Returns whether it must run again. */
+        default boolean onFiltering() {
+            return false;
+        }
+
         /** All messages up to {@code sequence} are saved. */
         void onAcknowledged(long sequence);
 

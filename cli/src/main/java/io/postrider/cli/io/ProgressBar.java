@@ -34,13 +34,13 @@ public final class ProgressBar {
 
     /** Returns the future's result or throws its failure. An interrupt cancels the future. */
     public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
-        // A get that times out ends a poll with an empty page. One on a dependent stage leaves the call running.
-        CompletableFuture<T> completion = future.copy();
+        // A get that times out ends a poll with an empty page. The result of allOf is no stage of the call.
+        CompletableFuture<?> completion = CompletableFuture.allOf(future).exceptionally(_ -> null);
         try {
             while (true) {
                 try {
-                    return completion.get(
-                            output.isTerminal() ? TERMINAL_INTERVAL_MS : LOG_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                    completion.get(output.isTerminal() ? TERMINAL_INTERVAL_MS : LOG_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                    return future.get();
                 } catch (TimeoutException exception) {
                     drawProgress();
                 }

@@ -42,15 +42,20 @@ public class PostriderException extends RuntimeException {
         this.outcome = outcome;
     }
 
+    /** Runs when the code or the outcome is read, which no future does on its own. */
+    protected void onInspected() {}
+
     public final ErrorCode getCode() {
+        onInspected();
         return code;
     }
 
     public final boolean isRetryable() {
-        return code.isRetryable();
+        return getCode().isRetryable();
     }
 
     public final Outcome getOutcome() {
+        onInspected();
         return outcome;
     }
 

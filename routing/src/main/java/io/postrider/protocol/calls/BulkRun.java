@@ -134,11 +134,7 @@ final class BulkRun<R> implements Cancellable {
 
     private void reportProgress() {
         lastReportAtNs = call.getLoop().getNanoTime();
-        try {
-            call.getOptions().progressListener().onProgress(doneCount, items.size());
-        } catch (RuntimeException exception) {
-            call.fail(exception);
-        }
+        call.reportProgress(doneCount, items.size());
     }
 
     private void scheduleExpiry() {

@@ -9,6 +9,7 @@ import io.postrider.protocol.runtime.EventLoop;
 import io.postrider.routing.PendingItem;
 import io.postrider.routing.sending.ClientClock;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,6 +69,15 @@ public final class Call<T> {
     /** Restarts the timeout. */
     public void recordProgress() {
         lastProgressAtNs = loop.getNanoTime();
+    }
+
+    /** Calls the application's listener. Whatever that throws fails the call. */
+    void reportProgress(int doneCount, int totalCount) {
+        try {
+            options.progressListener().onProgress(doneCount, totalCount);
+        } catch (Throwable failure) {
+            fail(failure instanceof RuntimeException exception ? exception : new CompletionException(failure));
+        }
     }
 
     /** Disables the timeout, for a step that bounds its own duration. */

@@ -18,7 +18,7 @@ final class CountdownProgress implements IntConsumer {
             lastRemainingCount = remainingCount;
             totalCount = Math.max(totalCount, remainingCount);
             call.recordProgress();
-            call.getOptions().progressListener().onProgress(totalCount - remainingCount, totalCount);
+            call.reportProgress(totalCount - remainingCount, totalCount);
         }
     }
 }

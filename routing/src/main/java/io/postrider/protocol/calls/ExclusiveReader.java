@@ -56,6 +56,7 @@ public final class ExclusiveReader extends ExclusiveSubscription {
     private final long readerId;
     private final Map<Integer, ShardPoll> shardPolls = new TreeMap<>();
     private final ArrayDeque<Call<List<LeasedMessage>>> polls = new ArrayDeque<>();
+    private final PageHandoff<LeasedMessage> handoff;
     private final ArrayDeque<Failure> failures = new ArrayDeque<>();
     private final LinkedHashMap<String, Position> positions = new LinkedHashMap<>();
     private final List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
@@ -84,6 +85,7 @@ public final class ExclusiveReader extends ExclusiveSubscription {
         this.runner = runner;
         this.options = options;
         this.cursors = cursors;
+        handoff = new PageHandoff<>(router.getLoop(), this::restorePositions, this::deliverMessages);
         readerId = router.getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
     }
 
@@ -93,6 +95,7 @@ public final class ExclusiveReader extends ExclusiveSubscription {
             call.cancelTimeout();
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             polls.add(call);
+            handoff.limitWait(timeoutMs);
             CancellableSlot expiry = new CancellableSlot();
             expiry.setStep(router.getLoop()
                     .schedule(Math.min(timeoutMs, MAX_POLL_TIMEOUT_MS), TimeUnit.MILLISECONDS, () -> {
@@ -168,16 +171,18 @@ public final class ExclusiveReader extends ExclusiveSubscription {
 
     /** Takes back the last {@code messages} of their mailboxes. Polls return those again that are still leased to this reader. */
     public void returnMessages(List<LeasedMessage> messages) {
-        router.getLoop().execute(() -> {
-            messages.reversed()
-                    .forEach(leased -> positions.computeIfPresent(
-                            leased.mailbox(),
-                            (_, last) -> new Position(
-                                    last.location(),
-                                    leased.leaseId(),
-                                    leased.message().offset())));
-            shardPolls.values().forEach(isActive ? ShardPoll::restart : ShardPoll::stop);
-        });
+        router.getLoop().execute(() -> restorePositions(messages));
+    }
+
+    private void restorePositions(List<LeasedMessage> messages) {
+        messages.reversed()
+                .forEach(leased -> positions.computeIfPresent(
+                        leased.mailbox(),
+                        (_, last) -> new Position(
+                                last.location(),
+                                leased.leaseId(),
+                                leased.message().offset())));
+        shardPolls.values().forEach(isActive ? ShardPoll::restart : ShardPoll::stop);
     }
 
     private SelectedMailbox selectMailbox(String name) {
@@ -305,7 +310,7 @@ public final class ExclusiveReader extends ExclusiveSubscription {
                         .finish(new Failure(ErrorCode.CANCELLED, "subscription '" + cursors.name + "' is closed"));
             } else if (!failures.isEmpty()) {
                 polls.removeFirst().finish(failures.removeFirst());
-            } else if (!deliverPages()) {
+            } else if (!handoff.settleLastPage() || !deliverPages()) {
                 return;
             }
         }
@@ -320,7 +325,7 @@ public final class ExclusiveReader extends ExclusiveSubscription {
         Map<String, Position> newPositions = new LinkedHashMap<>();
         ready.forEach(shard -> shard.pages.forEach(page -> readNewMessages(page, newPositions, messages)));
         // A cancelled poll leaves the pages for the next one.
-        if (messages.isEmpty() || polls.removeFirst().complete(messages)) {
+        if (messages.isEmpty() || handoff.deliverPage(handoff.removeNextPoll(polls), messages)) {
             newPositions.forEach(positions::putLast);
             while (positions.size() > cursors.settings.maxPositionCount()) {
                 positions.pollFirstEntry();

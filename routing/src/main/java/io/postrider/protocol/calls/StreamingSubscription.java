@@ -58,9 +58,11 @@ final class StreamingSubscription extends Subscription {
     private final Function<MailboxLocation, CompletableFuture<Void>> deleter;
     private final Acknowledger acknowledger;
     private final ArrayDeque<Poll> polls = new ArrayDeque<>();
+    private final PageHandoff<Message> handoff;
     private MailboxLocation location;
     private List<Message> messages = new ArrayList<>();
     private int bufferedBytes;
+    private int lastPageBytes;
     private long firstBufferedAtMs;
     private long nextOffset;
     private long lastResponseAtNs;
@@ -93,6 +95,7 @@ final class StreamingSubscription extends Subscription {
         name = opening.name();
         temporary = opening.temporary();
         acknowledger = new Acknowledger(this::sendAcknowledgement);
+        handoff = new PageHandoff<>(router.getLoop(), this::restoreMessages, this::deliverMessages);
     }
 
     @Override
@@ -113,6 +116,7 @@ final class StreamingSubscription extends Subscription {
             Arguments.checkMinimum("timeoutMs", timeoutMs, 0);
             Poll poll = new Poll(call, poller);
             polls.add(poll);
+            handoff.limitWait(timeoutMs);
             replyWaits.startPoll(this, poller);
             CancellableSlot timer = new CancellableSlot();
             timer.setStep(router.getLoop()
@@ -155,6 +159,7 @@ final class StreamingSubscription extends Subscription {
         return runner.runCall("close", options, call -> {
             failure = new Failure(ErrorCode.CANCELLED, "subscription '" + name + "' is closed");
             messages.clear();
+            handoff.forgetLastPage();
             Objects.requireNonNullElse(fetch, Cancellable.NONE).cancel();
             Objects.requireNonNullElse(tailTimer, Cancellable.NONE).cancel();
             deliverMessages();
@@ -211,15 +216,16 @@ final class StreamingSubscription extends Subscription {
     }
 
     private void deliverMessages() {
-        while (!polls.isEmpty() && (!messages.isEmpty() || failure != null)) {
-            Poll poll = polls.removeFirst();
+        while (!polls.isEmpty() && handoff.settleLastPage() && (!messages.isEmpty() || failure != null)) {
+            Poll poll = handoff.removeNextPoll(polls);
             Call<List<Message>> call = poll.call();
             replyWaits.recordDelivery(poll.poller(), mailbox, messages);
             if (messages.isEmpty()) {
                 call.finish(failure);
-            } else if (call.complete(messages)) {
+            } else if (handoff.deliverPage(call, messages)) {
                 // A cancelled poll leaves the messages for the next one.
                 messages = new ArrayList<>();
+                lastPageBytes = bufferedBytes;
                 bufferedBytes = 0;
             }
         }
@@ -230,6 +236,11 @@ final class StreamingSubscription extends Subscription {
             lastResponseAtNs = router.getLoop().getNanoTime();
             fetch = router.getPages().fetchAt(mailbox, location, new StreamListener());
         }
+    }
+
+    private void restoreMessages(List<Message> page) {
+        messages.addAll(0, page);
+        bufferedBytes += lastPageBytes;
     }
 
     private void bufferMessages(DataResponse.Page page) {

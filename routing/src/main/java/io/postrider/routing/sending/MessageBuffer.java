@@ -4,6 +4,7 @@ import io.postrider.protocol.codec.ByteWriter;
 import io.postrider.protocol.codec.LittleEndian;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.rpc.ClientTime;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,26 @@ final class MessageBuffer {
         messageCount -= count;
         sentBytes = Math.max(0, sentBytes - length);
         sentCount = Math.max(0, sentCount - count);
+        if (messageCount == 0) {
+            releaseStorage();
+        }
+    }
+
+    /** Removes the messages with the {@code indexes}, none of which is marked as sent. */
+    void removeUnsent(BitSet indexes) {
+        byte[] array = getArray();
+        int source = startPosition + sentBytes;
+        int target = source;
+        for (int index = sentCount; index < messageCount; index++) {
+            int length = Integer.BYTES + LittleEndian.getInt(array, source);
+            if (!indexes.get(index)) {
+                System.arraycopy(array, source, array, target, length);
+                target += length;
+            }
+            source += length;
+        }
+        byteCount = target - startPosition;
+        messageCount -= indexes.cardinality();
         if (messageCount == 0) {
             releaseStorage();
         }

@@ -23,6 +23,7 @@ import io.postrider.routing.MailboxTracker;
 import io.postrider.routing.OperationCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +77,9 @@ public final class SendChannel extends MailboxTracker
     private long attemptStartSequence;
     /** The last message of any transmission whose outcome will never be known. */
     private long inDoubtSequence;
+
+    private long maxTransmittedSequence;
+    private boolean needsFiltering;
 
     /** The client that answers for a resumed channel, once that is determined. An outbox has none. */
     private @Nullable ClientId client;
@@ -305,9 +309,16 @@ public final class SendChannel extends MailboxTracker
 
     private void recordBlock(long blockedMs, long endMs) {
         if (blockedMs > 0) {
-            blocks = blocks == null ? new ArrayDeque<>(1) : blocks;
-            blocks.add(new PendingBlock(getLastSentSequence() + 1, blockedMs, endMs));
+            recordBlock(getLastSentSequence() + 1, blockedMs, endMs);
         }
+    }
+
+    /** The block of a removed message passes to the next one. */
+    private void recordBlock(long sequence, long blockedMs, long endMs) {
+        blocks = blocks == null ? new ArrayDeque<>(1) : blocks;
+        boolean isMerged = !blocks.isEmpty() && blocks.getLast().sequence() == sequence;
+        blocks.add(new PendingBlock(
+                sequence, blockedMs + (isMerged ? blocks.removeLast().blockedMs() : 0), endMs));
     }
 
     private ShardSender getStream(int shardId) {
@@ -396,6 +407,30 @@ public final class SendChannel extends MailboxTracker
     /** Records that a call awaits the acknowledgement of all buffered messages. */
     public void markAwaited() {
         clock.markAwaited();
+    }
+
+    /** Makes the listener's {@code onFiltering} precede the next transmission. */
+    public void requestFiltering() {
+        needsFiltering = true;
+    }
+
+    /** Returns how many of the first buffered messages must keep their sequences, because the mailbox may save them. */
+    public int countUnremovableMessages() {
+        long lastSequence = Math.max(inDoubtSequence, unansweredRunCount > 0 ? maxTransmittedSequence : 0);
+        return Math.clamp(lastSequence - acknowledgedSequence, buffer.getSentCount(), buffer.getMessageCount());
+    }
+
+    /** Removes the buffered messages with the {@code indexes}, and renumbers the later ones. Only for {@code onFiltering}. */
+    public void removeMessages(BitSet indexes) {
+        buffer.removeUnsent(indexes);
+        ArrayDeque<PendingBlock> previousBlocks = blocks;
+        blocks = null;
+        if (previousBlocks != null) {
+            for (PendingBlock block : previousBlocks) {
+                int index = (int) (block.sequence() - acknowledgedSequence - 1);
+                recordBlock(block.sequence() - indexes.get(0, index).cardinality(), block.blockedMs(), block.endMs());
+            }
+        }
     }
 
     /** Sends the buffered messages without waiting for more. */
@@ -547,6 +582,7 @@ public final class SendChannel extends MailboxTracker
     /** Takes this channel's turn in a batch, and returns the number of messages written. */
     int writeRuns(ByteWriter writer, AppendBatch batch, int targetBytes) {
         queuedShardId = NOT_QUEUED;
+        needsFiltering = needsFiltering && listener.onFiltering();
         int endBytes = writer.getSize() + targetBytes;
         int messageCount = 0;
         // A block ends a run. If it ended the turn too, a busy channel would fall further behind with each.
@@ -570,6 +606,7 @@ public final class SendChannel extends MailboxTracker
         int byteCount = writer.getSize() - position - MessageRun.HEADER_BYTES;
         batch.addRun(new AppendBatch.Run(this, attempt, firstSequence + messageCount - 1, messageCount, byteCount));
         unansweredRunCount++;
+        maxTransmittedSequence = Math.max(maxTransmittedSequence, firstSequence + messageCount - 1);
         // The leader's holds cover a refused run, whose wait must not backdate the other runs of the batch.
         if (!isStamping && remoteClock == null && retryCount == 0 && context.reporter.isGateway) {
             batch.gatewayWaitMs = Math.max(batch.gatewayWaitMs, context.loop.getMonotonicMs() - earliestSendMs);

@@ -39,8 +39,8 @@ class ArchitectureTest {
     private static final String FILE_ADAPTERS =
             "io\\.postrider\\.replication\\.disk\\.(FileDisk|LocalFile|WatermarkFile).*";
 
-    /** Its blocking methods run on the application's threads, whose interrupt flag it must restore. */
-    private static final String POLL_FUTURE = "io.postrider.protocol.calls.PollFuture";
+    /** Their blocking methods run on the application's threads, whose interrupt flag they must restore. */
+    private static final String POLL_FUTURES = "io\\.postrider\\.protocol\\.calls\\.Poll(Future|Stage)";
 
     private static final DescribedPredicate<JavaClass> PROTOCOL_LOGIC = JavaClass.Predicates.resideInAnyPackage(
                     "io.postrider.protocol..",
@@ -51,7 +51,7 @@ class ArchitectureTest {
             .and(DescribedPredicate.describe(
                     "are not adapters",
                     type -> !type.getName().matches(FILE_ADAPTERS)
-                            && !type.getName().equals(POLL_FUTURE)));
+                            && !type.getName().matches(POLL_FUTURES)));
 
     @Test
     void modulesDependOnlyOnEarlierModules() {
