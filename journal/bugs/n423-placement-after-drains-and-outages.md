@@ -9,7 +9,7 @@
 | N425 | A drained machine's mailboxes were never balanced. | The balancer inferred "failed over to another site" from an empty pack, and an orphan is in no pack. | The probe states whether the owner is at this site. | `BusyMachineTest.mailboxesOfADrainedMachineLeaveABusyOne` |
 | N426 | A secondary node adopted a primary node's shard with its mailboxes. | Adoption ignored `isSecondary`. | A node adopts only orphans of its own kind. | `OrphanPlacementTest` |
 | N422 | A drained machine returned as active, if its address had been reused before. | The drain skipped a replaced node, and a join makes that active. | A drain retires it. | `OrphanPlacementTest` |
-| N431 | While one of three sites was down, a send to a cross-site template timed out at a site without such a shard. | The resolver waited 45 s for a new shard that needs all three sites, and the template's fallback came too late. | It gives up on a new shard after 12 s, and says why. | `CrossSiteMailboxTest.templateUsesAnotherSiteWhileNoNewShardCanStart` |
+| N431 | While one of three sites was down, a send to a cross-site template timed out at a site without such a shard. | The resolver waited 45 s for a new shard that needs all three sites, and the template's fallback came too late. | It gives up on a new shard after 12 s, and says why. The first version waited that long twice, once for the ticket, so all resolutions of a target now share the time. | `CrossSiteMailboxTest.templateUsesAnotherSiteWhileNoNewShardCanStart` |
 
 Each test failed without its fix. The catalog's leader now logs its format version, and the three rules of the catalog apply from format 5, so an earlier log replays as it did. The first leader of format 5 corrects the goals of existing orphans.
 

@@ -150,7 +150,6 @@ public final class TargetResolver {
         private int retryCount;
         private boolean probesOtherShards;
         private boolean hasRequestedShard;
-        private long shardAddedAtNs;
         private boolean precedesMove;
         private boolean awaitsTopology;
         private boolean areProbesDone;
@@ -287,7 +286,7 @@ public final class TargetResolver {
                 widenScopeOrFail("no matching node leads a shard");
             } else if (hasRequestedShard
                     && matches.preferredIds.isEmpty()
-                    && TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - shardAddedAtNs) > NEW_SHARD_TIMEOUT_MS) {
+                    && matches.measureShardWaitMs(loop.getNanoTime()) > NEW_SHARD_TIMEOUT_MS) {
                 widenScopeOrFail(
                         "its first shard with the failureDomain 'site' needs a responding node in three sites");
             } else {
@@ -355,7 +354,6 @@ public final class TargetResolver {
                             cancel();
                             onFailed.accept(failure);
                         } else {
-                            shardAddedAtNs = loop.getNanoTime();
                             scheduleRetry();
                         }
                     }));

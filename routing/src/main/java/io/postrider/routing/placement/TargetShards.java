@@ -8,8 +8,11 @@ import io.postrider.protocol.topology.TopologySnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The data shards that can serve a target in one version of the topology. */
 final class TargetShards {
@@ -27,6 +30,7 @@ final class TargetShards {
 
     private final TopologySnapshot topology;
     private final Scope scope;
+    private @Nullable Long shardWaitStartNs;
 
     record Scope(Target target, boolean includesSecondaries) {}
 
@@ -73,6 +77,12 @@ final class TargetShards {
                     .mapToObj(shardIds::get)
                     .toList());
         }
+    }
+
+    /** Returns the time since the first call. All resolutions share it, until a new shard changes the topology. */
+    long measureShardWaitMs(long nowNs) {
+        shardWaitStartNs = Objects.requireNonNullElse(shardWaitStartNs, nowNs);
+        return TimeUnit.NANOSECONDS.toMillis(nowNs - shardWaitStartNs);
     }
 
     int countCandidates() {

@@ -119,7 +119,7 @@ class CrossSiteMailboxTest {
         SenderSession.createUnnamed(fixture.getClient().router().getSendContext(), "site-1")
                 .openChannel("rig/1", ClusterFixture.createListener(acknowledgedSequence::set))
                 .send(Values.encode(1));
-        fixture.runFor(30_000);
+        fixture.runFor(18_000);
 
         assertThat(acknowledgedSequence).hasValue(1);
     }
