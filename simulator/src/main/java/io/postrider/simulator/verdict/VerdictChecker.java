@@ -80,6 +80,27 @@ final class VerdictChecker {
         }
     }
 
+    void checkMarks() {
+        for (Heartbeat heartbeat : device.heartbeats) {
+            Uncertainty mark = heartbeat.alarm == null
+                    ? Uncertainty.NONE
+                    : heartbeat.alarm.getInvocation().uncertainty();
+            if (mark != Uncertainty.NONE
+                    && !incidents.hasMarkCause(
+                            mark, upstreamMailboxes::contains, getMinDueMs(heartbeat), getMaxDueMs(heartbeat))) {
+                throw createViolation("needless mark", heartbeat, mark + " has no cause");
+            }
+        }
+    }
+
+    private long getMinDueMs(Heartbeat heartbeat) {
+        return heartbeat.sentMs + Watchdogs.TIMEOUT_MS - errorMs;
+    }
+
+    private long getMaxDueMs(Heartbeat heartbeat) {
+        return heartbeat.sentMs + Watchdogs.TIMEOUT_MS + heartbeat.maxBlockedMs + errorMs;
+    }
+
     private void checkSilence(Heartbeat heartbeat, long nextMs) {
         long minSilenceMs = nextMs - heartbeat.sentMs - heartbeat.maxBlockedMs;
         // Once a mailbox has stopped waiting for a sender, the messages of others hide the silences among its late
@@ -102,22 +123,16 @@ final class VerdictChecker {
 
     private void checkAlarm(Heartbeat heartbeat, Run alarm, long nextMs) {
         long maxSilenceMs = nextMs - heartbeat.sentMs - heartbeat.minBlockedMs;
-        long minDueMs = heartbeat.sentMs + Watchdogs.TIMEOUT_MS - errorMs;
-        long maxDueMs = heartbeat.sentMs + Watchdogs.TIMEOUT_MS + heartbeat.maxBlockedMs + errorMs;
         Uncertainty mark = alarm.getInvocation().uncertainty();
         coverage.count("alarm of a " + device.kind + " device");
         coverage.count("alarm with the mark " + mark);
-        if (alarm.getStartMs() < minDueMs - skewMs) {
+        if (alarm.getStartMs() < getMinDueMs(heartbeat) - skewMs) {
             throw createViolation("early alarm", heartbeat, "it ran at " + alarm.getStartMs() + " ms");
         }
         if (mark == Uncertainty.NONE && maxSilenceMs < Watchdogs.TIMEOUT_MS - errorMs) {
             throw createViolation("false alarm", heartbeat, "the silence lasted " + maxSilenceMs + " ms");
         }
-        if (mark != Uncertainty.NONE
-                && !incidents.hasMarkCause(mark, upstreamMailboxes::contains, minDueMs, maxDueMs)) {
-            throw createViolation("needless mark", heartbeat, mark + " at " + alarm.getStartMs() + " ms has no cause");
-        }
-        checkLateness("late alarm", heartbeat, maxDueMs, alarm.getStartMs());
+        checkLateness("late alarm", heartbeat, getMaxDueMs(heartbeat), alarm.getStartMs());
     }
 
     private void checkLateness(String problem, Heartbeat heartbeat, long dueMs, long runMs) {

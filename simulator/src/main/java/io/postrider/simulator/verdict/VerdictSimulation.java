@@ -58,6 +58,11 @@ public final class VerdictSimulation implements SeededRun {
 
     @Override
     public void run() {
+        checkVerdicts().forEach(VerdictChecker::checkMarks);
+    }
+
+    /** Runs the seed with every check but that of the marks' causes. */
+    List<VerdictChecker> checkVerdicts() {
         cluster.getHandlers().setBehavior(watchdogs);
         checked.history().addListener(watchdogs);
         int maxSkewMs = spec.faultKinds().contains(FaultKind.CLOCK_SKEW) ? MAX_SKEW_MS : 0;
@@ -75,8 +80,11 @@ public final class VerdictSimulation implements SeededRun {
         devices.forEach(device -> device.startHeartbeats(DURATION_MS));
         new VerdictFaults(cluster, operator, watchdogs, incidents, devices).runFaults(spec.faultKinds(), DURATION_MS);
         scheduler.runFor(SETTLING_MS);
-        devices.forEach(
-                device -> new VerdictChecker(device, devices, incidents, maxSkewMs, getCoverage()).checkHeartbeats());
+        List<VerdictChecker> checkers = devices.stream()
+                .map(device -> new VerdictChecker(device, devices, incidents, maxSkewMs, getCoverage()))
+                .toList();
+        checkers.forEach(VerdictChecker::checkHeartbeats);
+        return checkers;
     }
 
     private List<String> createMailboxes(ClusterClient operator) {
