@@ -201,6 +201,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [A backlog hid a silence](bugs/k11-backlog-hides-silence.md)
 - [K116a: `deleteSink` succeeded for a mistyped name or glob](bugs/k116a-mistyped-delete-sink.md)
 - [A relay lost the end of a silence](bugs/k12-relay-loses-silence.md)
+- [K129: `deleteMailbox` right after a send threw `UNREAD_MESSAGES` despite a healthy sink](bugs/k129-delete-waits-for-sink.md)
 - [A dead client hid the silence of senders that share a timer](bugs/k13-shared-timer.md)
 - [A change of leader shifted timers](bugs/k14-failover-shifts-timers.md)
 - [A device that changed sites under overload got a false alarm](bugs/k15-timers-under-overload.md)
@@ -300,6 +301,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N220: a Python reader that kept acknowledging lost its lease after 34 s](bugs/n220-http-acknowledgement-renews-lease.md)
 - [N221: a move to a new node took the lease from a live reader](bugs/n221-lease-on-new-shard.md)
 - [N222: a sink repeated a message without end after some answers with status 204](bugs/n222-sink-repeats-after-204.md)
+- [N223: a sender that was open during a delete discarded a message despite the template](bugs/n223-template-open-sender.md)
 - [N224: a refused `delete()` had removed the glob](bugs/n224-refused-delete-removes-glob.md)
 - [A log that was renamed before its first line was lost](bugs/n225-rename-before-first-line.md)
 - [A second writer's line in a renamed log was lost or repeated the file](bugs/n226-late-writer.md)
@@ -367,6 +369,7 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N321: an operator could not delete a glob once one mailbox refused it](bugs/n321-undeletable-glob.md)
 - [The agent was ready with a key that did not match its certificate](bugs/n322-mismatched-tls-key.md)
 - [A deleted log stayed open](bugs/n323-deleted-log-stays-open.md)
+- [Examples failed on the tutorial's cluster, and the archive had dead links (N324)](bugs/n324-manual-examples.md)
 - [N326: every group of the Java client made its mailbox sort](bugs/n326-java-client-groups-sort.md)
 - [A scenario expected fixed offsets in a mailbox with retention](bugs/n329-replay-scenario-offsets.md)
 - [N33: a preemption left a cache partly filled](bugs/n33-partial-cache.md)
@@ -386,6 +389,8 @@ Each entry describes the code of its own time. One whose mechanism is gone has a
 - [N410: an acknowledgement that had applied reported `LEASE_LOST` and `notApplied`](bugs/n410-applied-acknowledgement.md)
 - [N411: a former holder polled messages that another reader had acknowledged](bugs/n411-former-holder-polls-stale-page.md)
 - [N415: an isolated former leader kept posting after `deleteSink` had returned](bugs/n415-isolated-leader-posts.md)
+- [N418: a burst stopped all sinks to a single-threaded receiver](bugs/n418-sinks-overload-serial-receiver.md)
+- [N419: a Python exclusive reader returned `[]` for 80 s while its node was cut off](bugs/n419-python-reader-on-isolated-node.md)
 - [A module's local date had two values in one run](bugs/n42-module-time-zone.md)
 - [Wrong placement after a drain, and during a site's outage (N422 to N426, N430, N431)](bugs/n423-placement-after-drains-and-outages.md)
 - [N43: a Java handler used the locale of its node](bugs/n43-java-locale.md)

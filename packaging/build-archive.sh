@@ -12,6 +12,9 @@ mkdir -p "$staging_directory/$name/"{bin,python} target
 cp bin/postrider bin/find-jdk.sh "$staging_directory/$name/bin"
 cp -R python/postrider python/pyproject.toml "$staging_directory/$name/python"
 cp -R lib docs examples postrider.d.ts LICENSE ./*.md packaging/postrider.service "$staging_directory/$name"
+# The manual links to these.
+cp -R --parents journal verification/README.md simulator/src/test/resources/format-* \
+  protocol/src/main/resources/io/postrider/protocol/codec/format-1.schema "$staging_directory/$name"
 (
   cd lib
   LC_ALL=C

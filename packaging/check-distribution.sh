@@ -12,6 +12,12 @@ postrider=$work_directory/bin/postrider
 trap '"$postrider" cluster stop --data-dir "$work_directory/cluster" || true; rm -rf "$work_directory"' EXIT
 tar -C "$work_directory" --strip-components 1 -xzf "$archive"
 
+for page in "$work_directory"/*.md "$work_directory"/docs/*.md; do
+  while read -r target; do
+    [[ -e ${page%/*}/$target ]] || { echo "the archive lacks $target, to which $page links" >&2 && exit 1; }
+  done < <(grep -oP '\]\(\K[^)#:]+(?=[)#])' "$page")
+done
+
 # A jar that remains from an earlier release must not reach the class path.
 mkdir -p "$work_directory/stale/io/postrider/cli"
 echo invalid >"$work_directory/stale/io/postrider/cli/Main.class"

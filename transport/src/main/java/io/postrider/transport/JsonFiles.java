@@ -29,6 +29,9 @@ public final class JsonFiles {
     public static <T> T readFile(Path path, Class<T> type) {
         try {
             JsonNode tree = MAPPER.readTree(Files.readAllBytes(path));
+            if (tree.isMissingNode()) {
+                throw new IllegalArgumentException(path + " is empty");
+            }
             JsonNode version = tree instanceof ObjectNode object ? object.remove(VERSION_FIELD) : null;
             if (version == null || version.asInt() != FORMAT_VERSION) {
                 throw new IllegalArgumentException(path + " has " + VERSION_FIELD + " " + version

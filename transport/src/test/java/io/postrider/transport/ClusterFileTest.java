@@ -36,6 +36,12 @@ class ClusterFileTest {
     }
 
     @Test
+    void emptyFileIsNamedAsSuch() throws IOException {
+        Path path = Files.createFile(directory.resolve("node.json"));
+        assertThatThrownBy(() -> ClusterFile.read(path)).hasMessage(path + " is empty");
+    }
+
+    @Test
     void readsAFileSavedOnWindowsAndNamesAnUnknownVersion() throws IOException {
         Path path = directory.resolve("node.json");
         cluster.write(path);

@@ -11,9 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/** Runs the code blocks of the agent's page in their order, on free ports. */
+/** Runs the code blocks of the agent's page in their order, after those of the tutorial, on free ports. */
 class TutorialTest extends AgentFixture {
     @Test
     void codeBlocksProduceTheDocumentedOutput() throws Exception {
@@ -21,7 +22,15 @@ class TutorialTest extends AgentFixture {
         Path webhookOutput = directory.resolve("webhook.txt");
         int comparisonCount = 0;
         String page = Files.readString(Path.of("../docs/agent.md")).replace("8080", Integer.toString(findFreePort()));
-        Matcher block = Pattern.compile("(?ms)^```(\\w+)\n(.*?)^```").matcher(page);
+        Pattern blockPattern = Pattern.compile("(?ms)^```(\\w+)\n(.*?)^```");
+        String tutorial = blockPattern
+                .matcher(Files.readString(Path.of("../docs/tutorial.md")))
+                .results()
+                .filter(result -> result.group(1).equals("js"))
+                .map(result -> result.group(2))
+                .collect(Collectors.joining());
+        Commands.runWithInput(tutorial, "console", sharedCluster.getOption()).requireSuccess();
+        Matcher block = blockPattern.matcher(page);
         while (block.find()) {
             switch (block.group(1)) {
                 case "python" -> {

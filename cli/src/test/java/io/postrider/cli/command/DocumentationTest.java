@@ -32,6 +32,12 @@ class DocumentationTest {
     @ValueSource(strings = {"tutorial", "scripting", "maintenance", "history", "commands"})
     void codeBlocksProduceTheDocumentedOutput(String pageName) throws IOException {
         String page = Files.readString(Path.of("../docs", pageName + ".md"));
+        if (!pageName.equals("tutorial")) {
+            // A reader has the tutorial's cluster.
+            String tutorial = Files.readString(Path.of("../docs/tutorial.md"));
+            Commands.runWithInput(String.join("", listBlocks(tutorial, "js")), "console", cluster.getOption())
+                    .requireSuccess();
+        }
         Commands.Result console =
                 Commands.runWithInput(String.join("", listBlocks(page, "js")), "console", cluster.getOption());
         assertThat(console.err()).doesNotContain("Uncaught");
