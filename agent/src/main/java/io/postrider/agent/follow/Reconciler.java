@@ -43,7 +43,7 @@ final class Reconciler {
     private final List<String> ownNames = new ArrayList<>();
     private long firstNewId;
 
-    /** The file whose content has moved to a copy. The generations before it are copies too. */
+    /** A file that was truncated. The generations before it are copies too. */
     private @Nullable FileEntry truncatedEntry;
 
     /** How many new compressed files the files that have vanished can explain. */
@@ -123,6 +123,9 @@ final class Reconciler {
         }
         if (entry.createdAtNs() != 0 && known.createdAtNs() != 0) {
             return entry.createdAtNs() == known.createdAtNs() ? entry : null;
+        }
+        if (isCompressed(entry) != isCompressed(known)) {
+            return null;
         }
         // Without content, nothing but its name shows that another device's file has not reused the inode.
         return file.getSent().length() > 0
@@ -258,6 +261,7 @@ final class Reconciler {
         if (sameFile != null ? resumeAtMark(orphan, sameFile) : copy == null && resumeInReplacement(orphan, content)) {
             return;
         }
+        truncatedEntry = sameFile != null && orphan.state() == State.LIVE ? sameFile : truncatedEntry;
         boolean isOwn =
                 orphan.state() != State.IGNORED || isGeneration(orphan.entry().getName());
         vanishedCount += orphan.isNamed() && isOwn && !isCompressed(orphan.entry()) ? 1 : 0;

@@ -24,8 +24,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomRotationTest extends FollowerFixture {
     private static final int STEP_COUNT = 150;
 
+    /** No character repeats, so the rest of a cut line does not start like its previous piece. */
+    private static final String PADDING = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+
     private final List<Object> expected = new ArrayList<>();
     private final List<String> trace = new ArrayList<>();
+
+    /** For each remaining rotated file, the number of lines that had been started before its rotation. */
+    private final List<Integer> rotatedLineCounts = new ArrayList<>();
+
     private SplittableRandom random;
     private Naming naming;
     private boolean stepsClock;
@@ -77,6 +84,8 @@ class RandomRotationTest extends FollowerFixture {
                     unwritten = "";
                 }
                 rotateFile(mixesRotations ? Rotation.values()[random.nextInt(Rotation.values().length)] : usual);
+            } else if (random.nextInt(10) == 0) {
+                deleteOldestFile();
             } else {
                 writeLines();
             }
@@ -101,13 +110,26 @@ class RandomRotationTest extends FollowerFixture {
     private void writeLines() throws IOException {
         StringBuilder text = new StringBuilder(unwritten);
         for (int count = random.nextInt(random.nextBoolean() ? 3 : 40); count > 0; count--) {
-            expected.add(expected.size() + " " + "x".repeat(random.nextInt(60)));
+            expected.add(expected.size() + " " + PADDING.substring(random.nextInt(PADDING.length())));
             text.append(expected.getLast()).append(random.nextBoolean() ? "\n" : "\r\n");
         }
         int length = random.nextBoolean() ? text.length() : Math.max(0, text.length() - random.nextInt(20));
         unwritten = text.substring(length);
         writeText(text.substring(0, length));
         appendText(getPath(random.nextBoolean() ? "console2.log.1" : "console-left.log"), "another device\n");
+    }
+
+    /** Frees an inode for the next file, once the lines of the oldest one are durable. */
+    private void deleteOldestFile() throws IOException {
+        if (rotatedLineCounts.isEmpty() || rotatedLineCounts.getFirst() > syncedLineCount) {
+            return;
+        }
+        trace.add("delete");
+        Files.delete(
+                naming == Naming.NEWEST_FIRST
+                        ? getPath("console.log." + rotatedLineCounts.size())
+                        : getRotatedPath(rotationCount - rotatedLineCounts.size()));
+        rotatedLineCounts.removeFirst();
     }
 
     private void writeText(String text) throws IOException {
@@ -156,10 +178,15 @@ class RandomRotationTest extends FollowerFixture {
     }
 
     private Path chooseRotatedPath() throws IOException {
-        String date = LocalDate.of(2027, 1, 1).plusDays(rotationCount++).format(DateTimeFormatter.BASIC_ISO_DATE);
+        rotatedLineCounts.add(expected.size());
+        return getRotatedPath(rotationCount++);
+    }
+
+    private Path getRotatedPath(int index) throws IOException {
+        String date = LocalDate.of(2027, 1, 1).plusDays(index).format(DateTimeFormatter.BASIC_ISO_DATE);
         return switch (naming) {
             case NEWEST_FIRST -> shiftFiles();
-            case OLDEST_FIRST -> getPath("console.log-" + rotationCount);
+            case OLDEST_FIRST -> getPath("console.log-" + (index + 1));
             case DATE_SUFFIX -> getPath("console.log-" + date);
             case DATE_BEFORE_EXTENSION -> getPath("console-" + date + ".log");
         };

@@ -73,12 +73,12 @@ class RecoveryTest extends AgentFixture {
         }
         device.publishText("lab/probe/1", 1, 1, "0");
         readMessages("rig", 1);
-        client.deleteMailbox(Selector.of("log/*"), true).join();
 
         proxy.setBlocked(direction -> direction.sourceMachine() == 1);
         device.publishText("lab/probe/1", 1, 1, "1");
         readMessages("rig", 2);
         client.deleteMailbox(Selector.of("probe/1"), true).join();
+        client.deleteMailbox(Selector.of("log/*"), true).join();
         for (String log : logs) {
             device.publishText("lab/" + log, 1, 1, "1");
         }
