@@ -69,6 +69,8 @@ class RecoveryTest extends AgentFixture {
                 IntStream.range(0, 8).mapToObj(index -> "log/" + index).toList();
         for (String log : logs) {
             device.publishText("lab/" + log, 1, 1, "0");
+            // A receipt can precede the creation.
+            waitUntil(() -> client.describeMailbox(log).join().isPresent());
             readMessages(log, 1);
         }
         device.publishText("lab/probe/1", 1, 1, "0");
