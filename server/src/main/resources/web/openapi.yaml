@@ -505,3 +505,4 @@ components:
             retryable: { type: boolean }
             outcome: { type: string, enum: [notApplied, unknown] }
             lastSequence: { type: integer, description: Only with the codes that start with SEQUENCE. }
+            templateVersion: { type: integer, description: Only if opening the channel again creates its mailbox. }

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -190,14 +191,18 @@ final class CreationServer {
 
     /** The reservation has the subscriptions that precede it in the log. */
     private void admitSubscriptions(DirectoryRequest.Create request, @Nullable Failure[] failures) {
-        List<GlobSubscription> subscriptions = state.getGlobSubscriptions().subscriptions();
+        Set<String> names = request.mailboxes().stream()
+                .map(DirectoryRequest.NewMailbox::name)
+                .collect(Collectors.toSet());
+        List<GlobSubscription> subscriptions = state.getGlobSubscriptions().listMatches(names);
         admission.admitSubscriptions(request, subscriptions, failures, admitted -> {
             if (isStopped) {
                 return;
             }
-            if (globSubscriptions.isChanging()) {
-                globSubscriptions.awaitChanges(() -> admitSubscriptions(request, failures));
-            } else if (subscriptions.equals(state.getGlobSubscriptions().subscriptions())) {
+            if (globSubscriptions.deferUntilChanged(names, () -> admitSubscriptions(request, failures))) {
+                return;
+            }
+            if (subscriptions.equals(state.getGlobSubscriptions().listMatches(names))) {
                 reserveNames(request, failures, admitted);
             } else {
                 admitSubscriptions(request, failures);

@@ -4,6 +4,7 @@ import io.postrider.core.code.CodeTable;
 import io.postrider.core.log.RecordSnapshots;
 import io.postrider.core.log.StateSampler;
 import io.postrider.core.mailbox.Interner;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.cluster.ShardIds;
 import io.postrider.protocol.codec.Codec;
 import io.postrider.protocol.codec.Tag;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a directory shard. */
@@ -299,6 +301,14 @@ final class DirectoryState {
         }
         if (recordsOutcome) {
             creations.putOutcome(reservation.token(), outcome.buildOutcome());
+        }
+        if (reservation.subscriptions().stream()
+                .anyMatch(item -> !Selector.isGlob(item.subscription().glob()))) {
+            globSubscriptions = globSubscriptions.removeNames(createdByShard.values().stream()
+                    .flatMap(List::stream)
+                    .map(NamedId::name)
+                    .collect(Collectors.toSet()));
+            measureTables();
         }
         createdByShard.forEach((dataShardId, mailboxes) -> addUnconfirmed(
                 dataShardId,

@@ -11,9 +11,11 @@ import io.postrider.protocol.rpc.GlobSubscription;
 import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.rpc.Response;
 import io.postrider.protocol.runtime.Principal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +27,9 @@ final class GlobSubscriptionServer {
     private final ReplicatedLog log;
     private final CreationAdmission admission;
     private final BiConsumer<DirectoryCommand, Runnable> proposer;
-    private final List<Runnable> waitingCreations = new ArrayList<>();
-    private int pendingChangeCount;
+    private final ArrayDeque<PendingChange> pendingChanges = new ArrayDeque<>();
+
+    private record PendingChange(String pattern, List<Runnable> creations) {}
 
     GlobSubscriptionServer(
             ShardContext context,
@@ -80,24 +83,26 @@ final class GlobSubscriptionServer {
         }
         // Readers that start again change nothing, and must not delay creations.
         boolean isChange = !updated.subscriptions().equals(table.subscriptions());
-        pendingChangeCount += isChange ? 1 : 0;
+        if (isChange) {
+            pendingChanges.add(new PendingChange(request.glob(), new ArrayList<>()));
+        }
         proposer.accept(change, () -> {
             responder.accept(state.getLastSubscriptionResult());
-            if (isChange && --pendingChangeCount == 0) {
-                List<Runnable> creations = List.copyOf(waitingCreations);
-                waitingCreations.clear();
-                creations.forEach(Runnable::run);
+            if (isChange) {
+                pendingChanges.remove().creations().forEach(Runnable::run);
             }
         });
     }
 
-    /** Returns whether a reservation that is proposed now would follow a change that it lacks. */
-    boolean isChanging() {
-        return pendingChangeCount > 0;
-    }
-
-    void awaitChanges(Runnable creation) {
-        waitingCreations.add(creation);
+    /** Returns whether a reservation of {@code names} would follow a change that it lacks. If so, {@code creation} runs after that. */
+    boolean deferUntilChanged(Set<String> names, Runnable creation) {
+        for (PendingChange change : pendingChanges.reversed()) {
+            if (GlobSubscriptionTable.matchesAny(change.pattern(), names)) {
+                change.creations().add(creation);
+                return true;
+            }
+        }
+        return false;
     }
 
     private static GlobSubscription createSubject(

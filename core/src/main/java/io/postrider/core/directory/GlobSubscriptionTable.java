@@ -2,6 +2,7 @@ package io.postrider.core.directory;
 
 import io.postrider.core.directory.DirectoryCommand.ChangeGlobSubscription;
 import io.postrider.core.state.Ownership;
+import io.postrider.protocol.client.Selector;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.model.Glob;
 import io.postrider.protocol.rpc.DirectoryResponse;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,10 @@ record GlobSubscriptionTable(List<GlobSubscription> subscriptions, long addition
     /** Applies to operators and to devices separately. */
     private static final int MAX_COUNT = 1024;
 
-    private static final int MAX_TOKEN_COUNT = MAX_COUNT / 4;
+    /** The same for exact names, each of which is in only one shard. */
+    private static final int MAX_NAME_COUNT = 4096;
+
+    private static final int TOKEN_DIVISOR = 4;
 
     /** A device's subscription must not take the name of a sink. */
     private static final Comparator<GlobSubscription> SINKS_FIRST =
@@ -57,33 +63,58 @@ record GlobSubscriptionTable(List<GlobSubscription> subscriptions, long addition
             return null;
         }
         boolean isOperator = change.subscription().token() == null;
-        long count = subscriptions.stream()
-                .filter(other -> (other.token() == null) == isOperator)
-                .count();
-        return count < MAX_COUNT
-                ? null
-                : new Failure(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        (isOperator ? "operators" : "devices") + " have " + count
-                                + " sinks and exclusive subscriptions with a glob; the limit is " + MAX_COUNT);
+        String holder = isOperator ? "operators have " : "devices have ";
+        return checkCount(change.subscription(), other -> (other.token() == null) == isOperator, 1, holder);
     }
 
     /** Returns null unless {@code added} would give one issued token too much of the space that all devices share. */
     @Nullable
     Failure checkTokenLimit(GlobSubscription added) {
         String owner = added.opening().owner();
-        long count = subscriptions.stream()
-                .filter(other -> other.opening().owner().equals(owner))
-                .count();
-        return count < MAX_TOKEN_COUNT
-                        || added.token() == null
-                        || owner.equals(DeviceToken.SHARED.name())
-                        || findIndex(added) >= 0
+        return added.token() == null || owner.equals(DeviceToken.SHARED.name()) || findIndex(added) >= 0
                 ? null
-                : new Failure(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "token '" + owner + "' has " + count + " exclusive subscriptions with a glob; the limit is "
-                                + MAX_TOKEN_COUNT);
+                : checkCount(
+                        added,
+                        other -> other.opening().owner().equals(owner),
+                        TOKEN_DIVISOR,
+                        "token '" + owner + "' has ");
+    }
+
+    private @Nullable Failure checkCount(
+            GlobSubscription added, Predicate<GlobSubscription> isCounted, int divisor, String holder) {
+        boolean isGlob = Selector.isGlob(added.glob());
+        long count = subscriptions.stream()
+                .filter(other -> Selector.isGlob(other.glob()) == isGlob)
+                .filter(isCounted)
+                .count();
+        int maxCount = (isGlob ? MAX_COUNT : MAX_NAME_COUNT) / divisor;
+        String subject = isGlob
+                ? " sinks and exclusive subscriptions with a glob"
+                : " exclusive subscriptions of missing mailboxes in one directory shard";
+        return count < maxCount
+                ? null
+                : new Failure(ErrorCode.LIMIT_EXCEEDED, holder + count + subject + "; the limit is " + maxCount);
+    }
+
+    /** Returns the entries that match any of {@code names}. */
+    List<GlobSubscription> listMatches(Set<String> names) {
+        return subscriptions.stream()
+                .filter(entry -> matchesAny(entry.glob(), names))
+                .toList();
+    }
+
+    static boolean matchesAny(String pattern, Set<String> names) {
+        return Selector.isGlob(pattern)
+                ? names.stream().anyMatch(new Glob(pattern)::matchesName)
+                : names.contains(pattern);
+    }
+
+    /** The entry of a name ends with the creation of its mailbox, since readers that only close would fill the table. */
+    GlobSubscriptionTable removeNames(Set<String> createdNames) {
+        List<GlobSubscription> remaining = subscriptions.stream()
+                .filter(entry -> entry.firstMailboxId() == 0 || !createdNames.contains(entry.glob()))
+                .toList();
+        return new GlobSubscriptionTable(remaining, additionVersion, removalVersion);
     }
 
     /** Returns how far the entries that the owner of {@code subject} may read, or may remove, cover its glob. */

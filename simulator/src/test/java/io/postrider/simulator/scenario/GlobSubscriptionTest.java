@@ -35,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A glob of a sink or an exclusive subscription covers later mailboxes from their first message. */
 class GlobSubscriptionTest {
@@ -196,18 +197,33 @@ class GlobSubscriptionTest {
     }
 
     @Test
-    void missingNameIsCoveredFromItsFirstMessageUntilTheDeletion() {
-        var reader = cluster.await(scenario.operator.openExclusiveSubscription(Selector.of("rig/1"), "workers"));
-        scenario.createMailbox("rig/1", scenario.getMachine(0), "a");
-        scenario.openStream("rig/1");
-        scenario.waitUntilHandled("rig/1");
+    void missingNameIsCoveredFromItsFirstMessage() {
+        var reader = cluster.await(
+                scenario.operator.openExclusiveSubscription(Selector.of(List.of("rig/1", "rig/2")), "workers"));
+        sendToHandledMailbox();
         assertThat(cluster.await(reader.poll(10_000))).hasSize(1);
         assertThat(cluster.await(scenario.operator.listGlobSubscriptions()))
                 .extracting(GlobSubscriptionInfo::glob)
-                .containsExactly("rig/1");
+                .containsExactly("rig/2");
 
         cluster.await(reader.delete());
         assertThat(cluster.await(scenario.operator.listGlobSubscriptions())).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "N219", withExceptions = AssertionError.class)
+    void nameIsCoveredAfterItsMailboxIsCreatedAgain() {
+        scenario.createMailbox("rig/1", scenario.getMachine(0));
+        var reader = cluster.await(scenario.operator.openExclusiveSubscription(Selector.of("rig/1"), "workers"));
+        cluster.await(scenario.operator.deleteMailbox(Selector.of("rig/1"), false));
+        sendToHandledMailbox();
+        assertThat(cluster.await(reader.poll(10_000))).hasSize(1);
+    }
+
+    @Test
+    void missingNamesLeaveTheSpaceOfGlobs() {
+        IntStream.range(0, 300).forEach(index -> changeAsToken("*", "commands/" + index, false, "rig/1"));
+        assertThat(changeAsToken("*", "commands/*", false, "rig/1")).isNotInstanceOf(Failure.class);
     }
 
     @Test
@@ -267,6 +283,12 @@ class GlobSubscriptionTest {
         cluster.await(scenario.operator.removeMailboxTemplate("rig/*"));
         cluster.await(scenario.operator.deleteSink(RIGS, "pager"));
         assertThat(directory.getStateBytes()).isZero();
+    }
+
+    private void sendToHandledMailbox() {
+        scenario.createMailbox("rig/1", scenario.getMachine(0), "a");
+        scenario.openStream("rig/1");
+        scenario.waitUntilHandled("rig/1");
     }
 
     private Response changeAsToken(String scope, String glob, boolean isRemoval, String mailbox) {
