@@ -27,6 +27,9 @@ public final class TimerApplier {
     private static final Comparator<Timer> DUE_ORDER =
             Comparator.comparingLong(Timer::dueMs).thenComparing(Timer::name);
 
+    private static final int MAX_EXACT_SKIP_COUNT = 16;
+    private static final int MIN_FAILING_PERIOD_MS = 100;
+
     private TimerApplier() {}
 
     public static void applyTick(ShardState state, Command.Tick tick) {
@@ -145,6 +148,10 @@ public final class TimerApplier {
         Timer timer = isFormat1Event
                 ? Objects.requireNonNull(group.findTimer(tick.name()))
                 : Collections.min(group.getTimers(), DUE_ORDER);
+        if (state.getFormatVersion() >= 5 && timer.repeatMs() > 0) {
+            group.putTimer(skipPeriod(timer));
+            return timer.name();
+        }
         // A replay has no present from which the next period could count.
         boolean isEventBased = group.isReplaying();
         long dueMs = timer.repeatMs()
@@ -162,6 +169,22 @@ public final class TimerApplier {
                         isEventBased,
                         0));
         return timer.name();
+    }
+
+    /** A skip takes several commits, so a short timer that always fails would starve the group's messages. */
+    private static Timer skipPeriod(Timer timer) {
+        long skippedCount = Math.max(0, -timer.generation()) + 1;
+        long stepMs = Math.max(timer.repeatMs(), skippedCount > MAX_EXACT_SKIP_COUNT ? MIN_FAILING_PERIOD_MS : 0);
+        return new Timer(
+                timer.name(),
+                timer.dueMs() + stepMs,
+                timer.repeatMs(),
+                -skippedCount,
+                false,
+                timer.senderMask(),
+                0,
+                true,
+                timer.delayMs());
     }
 
     public static void setFormat1Timer(Group group, String name, long dueMs, long repeatMs) {

@@ -7,7 +7,7 @@ import io.postrider.protocol.codec.Field;
  *
  * @param dueMs a time on the mailbox's clock
  * @param repeatMs the period, or 0 for a single expiration
- * @param generation only in entries of format 1: identifies the expiration
+ * @param generation in entries of format 1, identifies the expiration. If negative, that many successive periods were skipped.
  * @param queued only in entries of format 1: whether the expiration is in the inbox
  * @param senderMask the {@link SenderHash} of the message whose run last set it
  * @param doubtMs if not 0, it may have expired in a history that a forced recovery has lost, which then lasted at most this much longer
