@@ -47,7 +47,8 @@ public final class OutboxPromises {
         Frontier frontier = inputs.computeFrontier(relay, Math.max(targetMs, nextTargetMs), 0);
         int mark = Math.max(frontier.mark, relay.getBlockMark(targetMs - toleranceMs));
         long pendingMs = presentMs;
-        if (relay.stage != null) {
+        boolean awaitsInputs = awaitsInputs(relay, frontier, presentMs);
+        if (relay.stage != null && awaitsInputs) {
             pendingMs = Math.min(pendingMs, relay.stage.getFirstTimeMs());
             mark = Math.max(mark, TimeFlags.getMark(relay.stage.getFirstEvent().flags()));
         }
@@ -77,8 +78,9 @@ public final class OutboxPromises {
             }
         }
         // An offset can make an early time negative. A promise of 0 means none, and would never advance along a cycle.
-        long promiseMs =
-                relay.feedsTimers() ? Math.max(RunStamper.MIN_TIME_MS, Math.min(pendingMs, frontier.timeMs)) : 0;
+        long promiseMs = relay.feedsTimers()
+                ? Math.max(RunStamper.MIN_TIME_MS, awaitsInputs ? Math.min(pendingMs, frontier.timeMs) : pendingMs)
+                : 0;
         if (isRefused(route) || (awaitsControl(relay, route) && hasRefusedRoute(relay))) {
             // A full backlog may drain only after this promise, and must not stop the caller's other inputs.
             promiseMs = presentMs;
@@ -107,6 +109,23 @@ public final class OutboxPromises {
                 relay.awaitedInput != null && frontier.timeMs <= pendingMs ? relay.awaitedInput : "");
     }
 
+    /** Returns false if no group could pass their messages on, or if the backlog of a stalled group has long kept those out. */
+    private boolean awaitsInputs(Mailbox relay, Frontier frontier, long presentMs) {
+        boolean hasStalledGroup = false;
+        boolean hasRunningGroup = false;
+        for (Group group : relay.groups) {
+            if (group.sendsInOrder()) {
+                boolean isStalled = isStalled(group);
+                hasStalledGroup |= isStalled;
+                hasRunningGroup |= !isStalled;
+            }
+        }
+        return !hasStalledGroup
+                || (hasRunningGroup
+                        && !(frontier.timeMs < presentMs - stallTimeoutMs
+                                && TimerHolds.isRefusing(leadership.clock, relay)));
+    }
+
     private boolean isRefused(Route route) {
         return route.sender instanceof RouteSender sender && sender.isRefusedFor(stallTimeoutMs);
     }
@@ -120,13 +139,16 @@ public final class OutboxPromises {
     }
 
     /**
-     * A faulty handler must not stop the timers of other mailboxes, nor one that a full backlog has paused. One whose runs time out
+     * A faulty handler must not stop the timers of other mailboxes, nor one that a full backlog or heap has paused. One whose runs time out
      * advances too, by making dead letters.
      */
     private boolean isStalled(Group group) {
         Mailbox relay = group.mailbox;
         return group.error != null
                 || (leadership.growth.isPaused(group) && hasRefusedRoute(relay))
+                || ((group.awaitsHeapSpace || !leadership.messages.hasSpaceForTick(relay))
+                        && group.findPendingTimeMs()
+                                < leadership.clock.getNowMs() + relay.clockOffsetMs - stallTimeoutMs)
                 || (relay.getDeadLetterBytes() > 0
                         && group.executedOffset < relay.inbox.getNextOffset()
                         && !group.isAtReleasedEvent()
