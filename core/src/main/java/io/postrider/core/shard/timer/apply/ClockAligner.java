@@ -57,13 +57,19 @@ public final class ClockAligner {
     static void updateWallOffset(ShardState state, Mailbox mailbox, boolean isClockCurrent) {
         long errorMs = measureWallErrorMs(mailbox, state.clockMs, state.timeMs);
         long previousOffsetMs = mailbox.wallOffsetMs;
-        boolean awaitsReadings = errorMs < 0 && !isClockCurrent && mailbox.isMerging();
+        boolean awaitsReadings =
+                !isClockCurrent && (errorMs < 0 ? mailbox.isMerging() : followsWallClock(state, mailbox));
         if (mailbox.lastEventTimeMs == 0 || (mustSetWallOffset(errorMs, isClockCurrent) && !awaitsReadings)) {
             mailbox.wallOffsetMs += errorMs;
         }
         if (mailbox.provisionalSinceMs != 0 && !hasWallError(mailbox, state.clockMs, state.timeMs)) {
             ProvisionalOffsets.confirmChannels(state, mailbox, previousOffsetMs);
         }
+    }
+
+    /** Supplied times can fall into an outage of any length, so the mailbox's clock must make up for all of it. */
+    private static boolean followsWallClock(ShardState state, Mailbox mailbox) {
+        return mailbox.hasHadSuppliedTimes && state.getFormatVersion() >= 5;
     }
 
     public static void confirmClock(ShardState state, Command.ConfirmClock command) {
@@ -239,7 +245,7 @@ public final class ClockAligner {
         long wallErrorMs = measureWallErrorMs(mailbox, state.clockMs, state.timeMs);
         boolean isTrusted = !channel.isLink() && (mailbox.hasOneInput() || wallErrorMs < -MAX_WALL_ERROR_MS);
         long stepMs = isTrusted ? leadMs : Math.min(leadMs, wallErrorMs);
-        if (stepMs <= 0 || stepMs > MAX_STEP_MS) {
+        if (stepMs <= 0 || (stepMs > MAX_STEP_MS && !followsWallClock(state, mailbox))) {
             return 0;
         }
         for (Group group : mailbox.groups) {
