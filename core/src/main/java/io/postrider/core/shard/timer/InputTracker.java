@@ -130,9 +130,7 @@ final class InputTracker {
                 ? links.findTimeMs(frontier, mailbox, channel, nowMs)
                 : clients.findTimeMs(frontier, mailbox, channel, nowMs);
         if (mailbox.stage != null && timeMs < frontier.targetMs) {
-            timeMs = Math.max(
-                    timeMs,
-                    mailbox.stage.getLastTimeMs(channel.sender.identity().name()));
+            timeMs = Math.max(timeMs, StageApplier.findLastStagedMs(mailbox, channel));
         }
         InputProgress progress = channel.progress;
         if ((progress != null && isLost(progress, maxLagMs, timeMs, frontier.targetMs, nowMs))

@@ -52,7 +52,7 @@ final class ProvisionalOffsets {
     private static Stage restoreTimes(Stage stage, long wallOffsetMs) {
         Stage restored = new Stage();
         for (StagedEvent event : stage.listEvents()) {
-            long previousMs = restored.getLastTimeMs(event.sender());
+            long previousMs = restored.getLastTimeMs(event.sender(), event.source() == StagedEvent.Source.LINK);
             long timeMs = event.timeMs();
             if (event.isLate()) {
                 timeMs = Math.min(timeMs, event.sentAtMs() - wallOffsetMs);

@@ -42,10 +42,18 @@ public final class StageApplier {
         return findLastStagedMs(mailbox, channel) != 0;
     }
 
-    private static long findLastStagedMs(Mailbox mailbox, Channel channel) {
+    private static StagedEvent.Source getSource(ShardState state, Channel channel) {
+        if (state.getFormatVersion() < 5) {
+            return StagedEvent.Source.UNKNOWN;
+        }
+        return channel.isLink() ? StagedEvent.Source.LINK : StagedEvent.Source.CLIENT;
+    }
+
+    /** Returns 0 if the channel's sender has no staged event. */
+    public static long findLastStagedMs(Mailbox mailbox, Channel channel) {
         return mailbox.stage == null
                 ? 0
-                : mailbox.stage.getLastTimeMs(channel.sender.identity().name());
+                : mailbox.stage.getLastTimeMs(channel.sender.identity().name(), channel.isLink());
     }
 
     /** Stages the next message of the selected channel. */
@@ -66,7 +74,8 @@ public final class StageApplier {
                 times.flags,
                 Arrays.copyOfRange(array, position, position + length),
                 0,
-                times.sentAtMs);
+                times.sentAtMs,
+                getSource(state, channel));
         mailbox.stageEvent(message);
         mailbox.setSelectedSequence(sequence);
         state.listener.onMessageStaged(mailbox, message);
@@ -81,7 +90,15 @@ public final class StageApplier {
         } else {
             String sender = channel.sender.identity().name();
             mailbox.stageEvent(new StagedEvent(
-                    Math.max(lastStagedMs, startMs), sender, state.timeMs, 0, 0, Slice.EMPTY.array(), delayMs, 0));
+                    Math.max(lastStagedMs, startMs),
+                    sender,
+                    state.timeMs,
+                    0,
+                    0,
+                    Slice.EMPTY.array(),
+                    delayMs,
+                    0,
+                    getSource(state, channel)));
         }
     }
 

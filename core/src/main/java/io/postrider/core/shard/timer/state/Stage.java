@@ -10,8 +10,9 @@ import java.util.Set;
 public final class Stage {
     private final PriorityQueue<Item> items = new PriorityQueue<>(2);
 
-    /** All channels of one sender name keep one order. */
-    private final Map<String, Item> lastItemsBySender = new HashMap<>(2);
+    // All channels of one sender name keep one order. A client can have the name of a mailbox.
+    private final Map<String, Item> lastClientItems = new HashMap<>(2);
+    private final Map<String, Item> lastLinkItems = new HashMap<>(2);
 
     private long addedCount;
     private long byteCount;
@@ -30,7 +31,12 @@ public final class Stage {
     public void addEvent(StagedEvent event) {
         Item item = new Item(event, event.timeMs(), addedCount++);
         items.add(item);
-        lastItemsBySender.put(event.sender(), item);
+        if (event.source() != StagedEvent.Source.LINK) {
+            lastClientItems.put(event.sender(), item);
+        }
+        if (event.source() != StagedEvent.Source.CLIENT) {
+            lastLinkItems.put(event.sender(), item);
+        }
         byteCount += event.getByteCount();
         maxTimeMs = Math.max(maxTimeMs, event.timeMs());
         if (event.isMessage()) {
@@ -41,7 +47,8 @@ public final class Stage {
 
     public StagedEvent removeFirst() {
         Item item = items.remove();
-        lastItemsBySender.remove(item.event.sender(), item);
+        lastClientItems.remove(item.event.sender(), item);
+        lastLinkItems.remove(item.event.sender(), item);
         byteCount -= item.event.getByteCount();
         messageCount -= item.event.isMessage() ? 1 : 0;
         return item.event;
@@ -55,8 +62,8 @@ public final class Stage {
     }
 
     /** Returns the time of the last event of {@code sender}, or 0 if it has none here. */
-    public long getLastTimeMs(String sender) {
-        Item item = lastItemsBySender.get(sender);
+    public long getLastTimeMs(String sender, boolean isLink) {
+        Item item = (isLink ? lastLinkItems : lastClientItems).get(sender);
         return item == null ? 0 : item.event.timeMs();
     }
 

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.timer.state;
 
+import io.postrider.protocol.codec.Field;
 import io.postrider.protocol.model.SuppliedTimes;
 import io.postrider.protocol.model.TimeFlags;
 
@@ -18,8 +19,16 @@ public record StagedEvent(
         int flags,
         byte[] body,
         long postponementMs,
-        long sentAtMs) {
+        long sentAtMs,
+        @Field(8) Source source) {
     private static final int OVERHEAD_BYTES = 112;
+
+    public enum Source {
+        /** Format 4 did not record it. */
+        UNKNOWN,
+        CLIENT,
+        LINK
+    }
 
     public boolean isMessage() {
         return postponementMs == 0;
@@ -27,7 +36,8 @@ public record StagedEvent(
 
     StagedEvent addDelay(long delayMs) {
         long sentMs = sentAtMs + (isLate() ? delayMs : 0);
-        return new StagedEvent(timeMs + delayMs, sender, acceptedAtMs, sequence, flags, body, postponementMs, sentMs);
+        return new StagedEvent(
+                timeMs + delayMs, sender, acceptedAtMs, sequence, flags, body, postponementMs, sentMs, source);
     }
 
     /** Returns whether {@code sentAtMs} is a send time that precedes {@code timeMs}. */
@@ -36,7 +46,8 @@ public record StagedEvent(
     }
 
     public StagedEvent withTime(long newTimeMs) {
-        return new StagedEvent(newTimeMs, sender, acceptedAtMs, sequence, flags, body, postponementMs, sentAtMs);
+        return new StagedEvent(
+                newTimeMs, sender, acceptedAtMs, sequence, flags, body, postponementMs, sentAtMs, source);
     }
 
     /** Returns the approximate heap use. */
