@@ -94,6 +94,9 @@ public final class Mailbox extends MailboxLeaderFields implements HistorySource 
     /** The intervals in which a relay's events had marks, for the mailboxes downstream that lag. No event depends on them. */
     public Marks passedMarks = Marks.NONE;
 
+    /** The channel that has first added to {@link #lagMs}, or 0. */
+    public int firstLagChannelId;
+
     /** The shortest delay with which a handler has set a timer, or 0 if none has. */
     public long shortestTimeoutMs;
 

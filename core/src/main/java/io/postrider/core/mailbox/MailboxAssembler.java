@@ -139,6 +139,7 @@ public final class MailboxAssembler {
         mailbox.setHandOvers(times.handOvers());
         mailbox.pendingMarks = Marks.of(times.pendingMarks());
         mailbox.passedMarks = Marks.of(times.passedMarks());
+        mailbox.firstLagChannelId = times.firstLagChannelId();
     }
 
     private Group restoreGroup(Mailbox mailbox, MailboxPart.GroupImage image) {

@@ -140,8 +140,9 @@ public sealed interface MailboxPart {
             long provisionalSinceMs,
             List<HandOver> handOvers,
             @Field(11) List<MarkInterval> pendingMarks,
-            @Field(12) List<MarkInterval> passedMarks) {
-        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false, 0, List.of(), List.of(), List.of());
+            @Field(12) List<MarkInterval> passedMarks,
+            @Field(13) int firstLagChannelId) {
+        static final Times NONE = new Times(0, 0, 0, 0, 0, 0, 0, 0, false, 0, List.of(), List.of(), List.of(), 0);
     }
 
     @Tag(190)

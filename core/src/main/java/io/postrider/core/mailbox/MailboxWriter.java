@@ -295,7 +295,8 @@ public final class MailboxWriter {
                 mailbox.provisionalSinceMs,
                 mailbox.getHandOvers(),
                 mailbox.pendingMarks.intervals(),
-                mailbox.passedMarks.intervals());
+                mailbox.passedMarks.intervals(),
+                mailbox.firstLagChannelId);
         return times.equals(MailboxPart.Times.NONE) ? null : times;
     }
 

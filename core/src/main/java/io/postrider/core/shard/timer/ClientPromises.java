@@ -1,6 +1,7 @@
 package io.postrider.core.shard.timer;
 
 import io.postrider.core.mailbox.Channel;
+import io.postrider.core.mailbox.Group;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
@@ -248,7 +249,8 @@ final class ClientPromises {
         boolean hasAnswer = progress != null && progress.sequence == channel.getLastSequence();
         // The blocked time of a console must not cost each of its mailboxes an event.
         boolean mayHaveTimers = channel.isBound()
-                && nowMs + mailbox.clockOffsetMs - (channel.getLastStampMs() + channel.getOffsetMs()) < 2L * maxLagMs;
+                && mayHaveTimers(
+                        mailbox, nowMs + mailbox.clockOffsetMs - (channel.getLastStampMs() + channel.getOffsetMs()));
         long blockedMs = progress != null && hasAnswer && mayHaveTimers
                 ? Math.max(0, channel.measureNewBlockMs(progress.blockedMs))
                 : 0;
@@ -288,6 +290,20 @@ final class ClientPromises {
         return client.isGateway() && !channel.isBound()
                 ? Math.min(timeMs, TimerHolds.predictWatermarkMs(leadership.clock, mailbox))
                 : timeMs;
+    }
+
+    /** Returns whether a message that is {@code ageMs} old may have set a timer that is about to expire, here or downstream. */
+    private boolean mayHaveTimers(Mailbox mailbox, long ageMs) {
+        long excessMs = ageMs - 2L * maxLagMs;
+        if (excessMs < mailbox.getLongestKnownTimeoutMs()) {
+            return true;
+        }
+        for (Group group : mailbox.groups) {
+            if (excessMs < group.findFirstTimerDelayMs()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The wait is replicated, so that moves do not prolong it. */

@@ -189,8 +189,12 @@ public final class ClockAligner {
             // place.
             StageApplier.runTimersBefore(state, mailbox, block.hasExactEnd() ? startMs : 0);
             mailbox.inbox.addPostponement(state.timeMs, 0, newMs);
-            // In a cycle without other inputs, the lag must not circulate forever.
-            mailbox.lagMs += (int) (channel.isLink() ? newMs - 1 - newMs / 64 : newMs);
+            mailbox.firstLagChannelId = mailbox.firstLagChannelId == 0 && state.getFormatVersion() >= 5
+                    ? channel.id
+                    : mailbox.firstLagChannelId;
+            // A lag must not circulate forever. It can return only to a mailbox that first had one from another input.
+            boolean mayCirculate = channel.isLink() && channel.id != mailbox.firstLagChannelId;
+            mailbox.lagMs += (int) (mayCirculate ? newMs - 1 - newMs / 64 : newMs);
         }
     }
 
