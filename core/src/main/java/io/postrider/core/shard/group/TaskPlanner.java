@@ -202,6 +202,14 @@ final class TaskPlanner {
         int mark = inbox.readEventTimeMs(offset) == EventRecord.UNSTAMPED
                 ? TimeFlags.createMark(inbox.readUncertainty(offset))
                 : TimeFlags.getMark(EventRecord.getFlags(header, 0));
+        boolean isUpload = (EventRecord.getFlags(header, 0) & TimeFlags.SUPPLIED) != 0;
+        // The promise of a buffered device can precede those of its relay too.
+        int flags = isUpload || (kind == Expirations.Kind.TICK && group.mailbox.findSuppliedChannel() != null)
+                ? mark | TimeFlags.SUPPLIED
+                : mark;
+        long uploadAgeMs = isUpload
+                ? loop.getWallClockMs() - LittleEndian.getLong(header, EventRecord.ACCEPTED_AT_MS)
+                : Long.MAX_VALUE;
         long replayEndMs = ReplayedTasks.findReplayEndMs(group);
         boolean isReplayed = group.minTimerDueMs < replayEndMs;
         int recordPosition = lane.batch.records.getSize();
@@ -210,7 +218,13 @@ final class TaskPlanner {
         Expirations expirations = group.getLiveTimers()
                 .beginExpirations(
                         new Expirations.Trigger(
-                                timeMs, kind, mark, EventRecord.getLagMs(header, 0), isReplayed, messageTimesMs),
+                                timeMs,
+                                kind,
+                                flags,
+                                EventRecord.getLagMs(header, 0),
+                                isReplayed,
+                                messageTimesMs,
+                                uploadAgeMs),
                         Math.min(
                                 limitMs == Long.MAX_VALUE ? limitMs : limitMs + 1,
                                 isReplayed ? replayEndMs : Long.MAX_VALUE),
@@ -276,7 +290,7 @@ final class TaskPlanner {
         }
         task.lastEventTimeMs = expirations.getDueMs(names.size() - 1);
         task.nowMs = nowMs;
-        task.uncertainty = TimeFlags.getUncertainty(expirations.mark);
+        task.uncertainty = TimeFlags.getUncertainty(expirations.flags);
         return task;
     }
 

@@ -241,7 +241,7 @@ public final class TaskEffects {
         }
         byte[] records = batch.records.getArray();
         Expirations expired = findExpirations();
-        int flags = expired == null ? EventRecord.getFlags(records, recordPosition) : expired.mark;
+        int flags = expired == null ? EventRecord.getFlags(records, recordPosition) : expired.flags;
         int lagMs = expired == null ? EventRecord.getLagMs(records, recordPosition) : expired.lagMs;
         return new Effect.Send(
                 send.mailbox(),

@@ -17,7 +17,7 @@ public final class Expirations {
     private static final int MAX_STEP_COUNT = 10_000;
 
     // Those of the events that they precede, which the sends of the expirations pass on.
-    public final int mark;
+    public final int flags;
     public final int lagMs;
 
     private final long triggerMs;
@@ -43,10 +43,18 @@ public final class Expirations {
      * The event before which timers expire. A replay is not late, and lacks the ticks of a live group, so it skips no period.
      *
      * @param messageTimesMs the event times of the messages that may join the task; unless it is empty, the first is {@code timeMs}
+     * @param uploadAgeMs the time since the acceptance of a message with a supplied time, and otherwise {@link Long#MAX_VALUE}
      */
-    public record Trigger(long timeMs, Kind kind, int mark, int lagMs, boolean isReplayed, LongList messageTimesMs) {
-        public Trigger(long timeMs, Kind kind, int mark, int lagMs) {
-            this(timeMs, kind, mark, lagMs, false, LongList.of());
+    public record Trigger(
+            long timeMs,
+            Kind kind,
+            int flags,
+            int lagMs,
+            boolean isReplayed,
+            LongList messageTimesMs,
+            long uploadAgeMs) {
+        public Trigger(long timeMs, Kind kind, int flags, int lagMs) {
+            this(timeMs, kind, flags, lagMs, false, LongList.of(), Long.MAX_VALUE);
         }
 
         long findLastTimeMs() {
@@ -64,12 +72,12 @@ public final class Expirations {
         messageTimesMs = trigger.messageTimesMs();
         kind = trigger.kind();
         isReplayed = trigger.isReplayed();
-        mark = trigger.mark();
+        flags = trigger.flags();
         lagMs = trigger.lagMs();
         PriorityQueue<Expiration> queue = new PriorityQueue<>(
                 dueTimers.size(), Comparator.comparingLong(Expiration::dueMs).thenComparing(Expiration::name));
         queue.addAll(dueTimers);
-        minStepMs = isReplayed ? 1 : pace.beginTask(nowMs, queue.element().dueMs());
+        minStepMs = isReplayed ? 1 : pace.beginTask(nowMs, queue.element().dueMs(), trigger.uploadAgeMs());
         while (items.size() < Math.min(maxCount, MAX_COUNT)
                 && (messageTimesMs.isEmpty() || messageCount < messageTimesMs.size())) {
             Expiration next = queue.peek();

@@ -25,9 +25,11 @@ final class TimerPace {
     private long growthMs;
 
     /** Returns the least time between an expiration of the task that starts at {@code nowMs} and a timer that it sets or repeats. */
-    long beginTask(long nowMs, long firstDueMs) {
+    long beginTask(long nowMs, long firstDueMs, long uploadAgeMs) {
         long latenessMs = nowMs - firstDueMs;
-        if (latenessMs <= MAX_LATENESS_MS || nowMs - lastEndMs > IDLE_MS) {
+        // An upload is late by design. A reading that has arrived since the last task shows that the group has waited
+        // for it.
+        if (latenessMs <= MAX_LATENESS_MS || nowMs - lastEndMs > Math.min(IDLE_MS, uploadAgeMs)) {
             growthMs = 0;
         } else if (growthMs < MAX_LATENESS_MS) {
             growthMs = Math.max(0, growthMs + Math.min(latenessMs - lastLatenessMs, MAX_GROWTH_PER_TASK_MS));
