@@ -255,6 +255,7 @@ final class ShardLeader implements ShardListener {
             }
         }
         outboxes.onMailboxAdded(mailbox);
+        timers.onMailboxAdded(mailbox);
         operations.wakeItems(mailbox.id);
         onMailboxChanged(mailbox);
     }

@@ -251,6 +251,10 @@ public sealed interface Command {
     @Tag(195)
     record ExtendSuspension(long mailboxId, int channelId) implements Command {}
 
+    /** Gives offsets to all staged events, with a mark, because an operation has waited too long for them. */
+    @Tag(196)
+    record ReleaseStage(long mailboxId) implements Command {}
+
     /** Has no effect beyond the clock of its entry. */
     @Tag(41)
     record AdvanceClock() implements Command {}

@@ -129,6 +129,7 @@ public final class CommandApplier {
             case Command.ConfirmClock confirm -> ClockAligner.confirmClock(state, confirm);
             case Command.EndHandOver end -> ChannelApplier.endHandOver(state, end);
             case Command.ExtendSuspension extend -> SuppliedBlocks.extendSuspension(state, extend);
+            case Command.ReleaseStage release -> StageApplier.releaseStage(state, release);
             case Command.RecordClientClose close -> ChannelApplier.recordClientClose(state, close);
             case Command.DiscardKeptMessages discard ->
                 SubscriptionApplier.discardKeptMessages(state, discard.mailboxId());

@@ -57,6 +57,7 @@ public final class MessagePredictor implements EntryBuffer.Predictor {
             case Command.ConfirmClock confirm -> suspendPredictions(confirm.mailboxId());
             case Command.EndHandOver end -> suspendPredictions(end.mailboxId());
             case Command.ExtendSuspension extend -> suspendPredictions(extend.mailboxId());
+            case Command.ReleaseStage release -> suspendPredictions(release.mailboxId());
             case Command.RecordClientClose close -> suspendPredictions(close.mailboxId());
             case Command.RecordTimeout timeout -> suspendPredictions(timeout.mailboxId());
             case Command.RecordDownstreamTimeout timeout -> suspendPredictions(timeout.mailboxId());

@@ -251,6 +251,8 @@ public final class OperationEvaluator {
     private @Nullable OperationResult checkHandled(
             Item item, Mailbox mailbox, boolean reportsPausedGroups, boolean previewsDetach) {
         if (!awaitStage(item, mailbox)) {
+            // A deletion does not wait for an absent sender.
+            scheduler.timers.stages.blocksOperation(mailbox, item.operation, item.request.requestId());
             return null;
         }
         long targetOffset = fixTargetOffset(item, mailbox, mailbox.inbox.getNextOffset());

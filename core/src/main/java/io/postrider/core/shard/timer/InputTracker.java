@@ -8,11 +8,13 @@ import io.postrider.core.shard.timer.apply.ClockAligner;
 import io.postrider.core.shard.timer.apply.StageApplier;
 import io.postrider.core.shard.timer.state.HandOver;
 import io.postrider.core.shard.timer.state.InputProgress;
+import io.postrider.core.shard.timer.state.PendingWaits;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.model.SenderIdentity;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,6 +24,9 @@ final class InputTracker {
     private static final int CHANNELS_PER_SCAN_MS = 1000;
 
     private static final int MAX_QUERIES_PER_SCAN = 8192;
+
+    /** Every input of a busy mailbox has a shorter one. */
+    private static final int MIN_CARRIED_WAIT_MS = 250;
 
     final ClientPromises clients;
 
@@ -93,6 +98,29 @@ final class InputTracker {
             recentScans.put(mailbox.id, new Scan(frontier, nowMs + scanIntervalMs, targetMs));
         }
         return frontier;
+    }
+
+    static List<PendingWaits.InputWait> listWaits(Mailbox mailbox) {
+        List<PendingWaits.InputWait> waits = new ArrayList<>(0);
+        for (Channel channel : mailbox.channels.listInputCandidates()) {
+            InputProgress progress = channel.progress;
+            if (progress != null && progress.stalledMs > MIN_CARRIED_WAIT_MS && channel.isInput()) {
+                waits.add(new PendingWaits.InputWait(channel.id, progress.awaitedMs, progress.stalledMs));
+            }
+        }
+        return waits;
+    }
+
+    void restoreWaits(Mailbox mailbox, List<PendingWaits.InputWait> waits) {
+        for (PendingWaits.InputWait wait : waits) {
+            Channel channel = mailbox.channels.findById(wait.channelId());
+            if (channel != null) {
+                InputProgress progress = channel.getOrCreateProgress();
+                progress.awaitedMs = wait.awaitedMs();
+                progress.stalledMs = wait.stalledMs();
+                progress.countedAtMs = leadership.clock.getNowMs();
+            }
+        }
     }
 
     void removeMailbox(Mailbox mailbox) {

@@ -5,6 +5,8 @@ import io.postrider.core.mailbox.Channel;
 import io.postrider.core.mailbox.Mailbox;
 import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
+import io.postrider.core.shard.timer.apply.StageApplier;
+import io.postrider.core.shard.timer.state.PendingWaits;
 import io.postrider.core.shard.timer.state.Stage;
 import io.postrider.core.state.Command;
 import io.postrider.protocol.codec.LittleEndian;
@@ -20,6 +22,7 @@ import io.postrider.protocol.rpc.Operation;
 import io.postrider.protocol.runtime.Cancellable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the release limit of each mailbox with several inputs at its frontier plus its tolerance. The limit is raised just ahead of
@@ -46,8 +49,8 @@ public final class StageDriver {
         int proposedMark;
         long nextPreparationMs;
 
-        /** When an operation began to wait for the staged messages, or 0. */
-        long operationWaitStartMs;
+        @Nullable
+        OperationWaits operationWaits;
 
         Cancellable check = Cancellable.NONE;
 
@@ -64,26 +67,30 @@ public final class StageDriver {
         settings = leadership.context.settings().time();
     }
 
-    /** Returns whether {@code operation} takes a position in the mailbox's order, and should wait until nothing is staged. */
+    /** Returns whether {@code operation} takes a position in the mailbox's order, and must wait for staged messages. */
     public boolean blocksOperation(Mailbox mailbox, Operation operation, RequestId requestId) {
         Merge merge = mailbox.getStagedCount() == 0 ? null : merges.get(mailbox.id);
-        boolean isOrdered = switch (operation) {
-            case Operation.AttachGroups _ -> true;
-            case Operation.OpenSubscription open -> mailbox.findSubscription(open.name()) == null;
-            case Operation.ReplaceGroup replace -> !replace.immediate();
-            case Operation.SetParams set -> !set.immediate();
-            case Operation.DetachGroup detach -> !detach.force();
-            default -> false;
-        };
         // The promise of the mailbox that has an effect may be the awaited one.
-        if (merge == null || !isOrdered || requestId.sessionId() < 0) {
+        if (merge == null
+                || requestId.sessionId() < 0
+                || !StageApplier.getOrder(operation).waits()
+                || (operation instanceof Operation.OpenSubscription open
+                        && mailbox.findSubscription(open.name()) != null)) {
             return false;
         }
-        long nowMs = leadership.clock.getNowMs();
-        if (nowMs - merge.operationWaitStartMs > 2L * settings.operationWaitMs()) {
-            merge.operationWaitStartMs = nowMs;
+        if (merge.operationWaits == null) {
+            merge.operationWaits = new OperationWaits(leadership, mailbox, listOperationWaits(mailbox));
         }
-        return nowMs - merge.operationWaitStartMs < settings.operationWaitMs();
+        return merge.operationWaits.blocksOperation(operation, requestId);
+    }
+
+    List<PendingWaits.OperationWait> listOperationWaits(Mailbox mailbox) {
+        Merge merge = mailbox.hasMerge ? merges.get(mailbox.id) : null;
+        if (merge != null && merge.operationWaits != null) {
+            return merge.operationWaits.listWaits();
+        }
+        PendingWaits inherited = mailbox.moveHold == null || mailbox.stage == null ? null : mailbox.moveHold.waits();
+        return inherited == null ? List.of() : inherited.operations();
     }
 
     void onMailboxChanged(Mailbox mailbox) {

@@ -89,7 +89,7 @@ public final class OperationApplier {
                                 && DeletionDrain.refusesSender(mailbox, opening.sender())))) {
             return new Failure(ErrorCode.MAILBOX_NOT_FOUND, "mailbox '" + mailbox.name + "' is being deleted");
         }
-        if (mailbox.stage != null && followsAllMessages(operation)) {
+        if (mailbox.stage != null && StageApplier.releasesStage(state, operation, requestId)) {
             StageApplier.releaseAllEvents(state, mailbox);
             state.listener.onMessagesAccepted(mailbox, 0);
         }
@@ -147,14 +147,6 @@ public final class OperationApplier {
             case Operation.Refuse refusal -> refusal.failure();
             case Operation.Read _ -> null;
         };
-    }
-
-    private static boolean followsAllMessages(Operation operation) {
-        return operation instanceof Operation.AttachGroups
-                || operation instanceof Operation.ReplaceGroup
-                || operation instanceof Operation.SetParams
-                || operation instanceof Operation.DetachGroup
-                || operation instanceof Operation.Delete;
     }
 
     private static @Nullable OperationResult updateGroup(

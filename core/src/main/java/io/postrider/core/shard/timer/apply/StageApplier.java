@@ -11,8 +11,10 @@ import io.postrider.core.state.Command;
 import io.postrider.core.state.ShardState;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.MarkInterval;
+import io.postrider.protocol.model.RequestId;
 import io.postrider.protocol.model.TimeFlags;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +27,56 @@ public final class StageApplier {
     /** Exceeds the part of a wait that a client does not report. */
     private static final int MIN_SOLE_INPUT_GAP_MS = 400;
 
+    /** How an operation is ordered with the staged messages. */
+    public enum Order {
+        /** It takes no position among the mailbox's events. */
+        ANY,
+        /** It waits for them, and passes them after a timeout. */
+        PREFERABLY_LAST,
+        /** It waits for them, and releases them after a timeout. An effect cannot wait. */
+        LAST,
+        /** It releases them at once. */
+        RELEASING;
+
+        public boolean waits() {
+            return this == PREFERABLY_LAST || this == LAST;
+        }
+    }
+
     private StageApplier() {}
+
+    public static Order getOrder(Operation operation) {
+        return switch (operation) {
+            case Operation.OpenSubscription _ -> Order.PREFERABLY_LAST;
+            case Operation.AttachGroups _, Operation.ReplayDeadLetters _, Operation.PrepareDeletion _ -> Order.LAST;
+            case Operation.ReplaceGroup replace -> replace.immediate() ? Order.ANY : Order.LAST;
+            case Operation.SetParams set -> set.immediate() ? Order.ANY : Order.LAST;
+            case Operation.DetachGroup detach -> detach.force() ? Order.RELEASING : Order.LAST;
+            case Operation.Delete _ -> Order.RELEASING;
+            default -> Order.ANY;
+        };
+    }
+
+    /** Returns whether the staged messages must get their offsets before {@code operation} applies. */
+    public static boolean releasesStage(ShardState state, Operation operation, RequestId requestId) {
+        Order order = getOrder(operation);
+        if (state.getFormatVersion() >= 5) {
+            return order == Order.RELEASING || (order == Order.LAST && requestId.sessionId() < 0);
+        }
+        return operation instanceof Operation.AttachGroups
+                || operation instanceof Operation.ReplaceGroup
+                || operation instanceof Operation.SetParams
+                || operation instanceof Operation.DetachGroup
+                || operation instanceof Operation.Delete;
+    }
+
+    public static void releaseStage(ShardState state, Command.ReleaseStage command) {
+        Mailbox mailbox = state.findForUpdate(command.mailboxId());
+        if (mailbox != null) {
+            releaseAllEvents(state, mailbox);
+            state.finishUpdate(mailbox);
+        }
+    }
 
     /** Returns whether a message of the selected channel with {@code eventTimeMs} must wait. */
     public static boolean mustStage(Mailbox mailbox, long eventTimeMs, long lastEventTimeMs) {

@@ -1,5 +1,6 @@
 package io.postrider.core.shard.timer.state;
 
+import io.postrider.protocol.codec.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,15 +9,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Later delays merge into the second pair. They do not prolong the first, so timers expire under continual delays too.
  *
  * @param deferralTimes only in stored data of format 3
+ * @param waits only in the hold with which a mailbox departs
  */
 public record TimerHold(
         long limitMs,
         long releaseMs,
         long nextLimitMs,
         long nextReleaseMs,
-        @Nullable DeferralTimes deferralTimes) {
+        @Nullable DeferralTimes deferralTimes,
+        @Field(5) @Nullable PendingWaits waits) {
     private TimerHold(long limitMs, long releaseMs, long nextLimitMs, long nextReleaseMs) {
-        this(limitMs, releaseMs, nextLimitMs, nextReleaseMs, null);
+        this(limitMs, releaseMs, nextLimitMs, nextReleaseMs, null, null);
+    }
+
+    public TimerHold withWaits(PendingWaits newWaits) {
+        return new TimerHold(limitMs, releaseMs, nextLimitMs, nextReleaseMs, null, newWaits);
     }
 
     public static TimerHold of(long limitMs, long releaseMs) {
