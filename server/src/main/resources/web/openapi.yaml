@@ -62,7 +62,7 @@ paths:
       parameters:
         - { name: channel, in: query, schema: { type: string } }
         - { name: location, in: query, description: The latest that a response had., schema: { type: string } }
-        - { name: blockedMs, in: query, description: The blocked time since the message lastSequence., schema: { type: integer } }
+        - { name: blockedMs, in: query, description: The blocked time since lastSequence., schema: { type: integer } }
         - { name: lastSequence, in: query, schema: { type: integer } }
         - $ref: "#/components/parameters/timeoutMs"
       responses:
