@@ -370,9 +370,10 @@ public final class SendChannel extends MailboxTracker
                     : new ChannelPromise(presentMs, pending.blockedMs(), pending.endMs(), true, true);
         }
         PendingBlock block = blocks == null ? null : blocks.getFirst();
+        long promiseMs = limitPromise(presentMs);
         return block != null && block.sequence() == acknowledgedSequence + 1
-                ? new ChannelPromise(limitPromise(presentMs), block.blockedMs(), block.endMs(), false, true)
-                : new ChannelPromise(limitPromise(presentMs), 0, false, true);
+                ? new ChannelPromise(promiseMs, block.blockedMs(), block.endMs(), false, true)
+                : new ChannelPromise(promiseMs, 0, false, true);
     }
 
     boolean isOpened() {

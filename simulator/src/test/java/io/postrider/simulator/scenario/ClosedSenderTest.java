@@ -6,6 +6,10 @@ import io.postrider.core.handler.Effect;
 import io.postrider.core.mailbox.Channel;
 import io.postrider.protocol.model.Handler;
 import io.postrider.protocol.model.Uncertainty;
+import io.postrider.protocol.rpc.DataRequest;
+import io.postrider.protocol.rpc.Operation;
+import io.postrider.protocol.rpc.RequestFrame;
+import io.postrider.protocol.runtime.FrameType;
 import io.postrider.routing.sending.ClientClock;
 import io.postrider.simulator.engine.Run;
 import io.postrider.simulator.harness.ClusterSpec;
@@ -111,6 +115,29 @@ class ClosedSenderTest {
         scenario.startTraffic(successor.getStream("rig"), 100_000);
         scenario.scheduler.runFor(5000);
         assertThat(alarms).isEmpty();
+    }
+
+    @Test
+    void handOverAtTheEndOfAPartitionRaisesNoSecondAlarm() {
+        SenderHistory successor = scenario.openSender("successor");
+        scenario.cluster.getNetwork().isolateHost(device.sender.client.host());
+        scenario.scheduler.scheduleMs(10_000, scenario.cluster.getNetwork()::healPartitions);
+        // The hand-over arrives between the message and the report of its own wait.
+        long startMs = scenario.scheduler.getNowMs();
+        scenario.cluster
+                .getNetwork()
+                .addFilter((_, _, type, frame, _) -> !(type == FrameType.REQUEST
+                        && RequestFrame.CODEC.decode(frame).request() instanceof DataRequest.Execute execute
+                        && execute.groups().getFirst().operation() instanceof Operation.HandOver handOver
+                        && scenario.scheduler.getNowMs() - startMs < (handOver.block() == null ? 13_000 : 17_000)));
+        scenario.scheduler.runFor(200);
+        device.sendMessage(20);
+        awaitCall(device.handOver("successor"));
+        scenario.waitUntilAnswered(device);
+        closeSender(device.sender);
+        scenario.startTraffic(successor.getStream("rig"), 100_000);
+        scenario.scheduler.runFor(5000);
+        assertThat(alarms).containsExactly(Uncertainty.CLIENT_TIMEOUT);
     }
 
     @Test

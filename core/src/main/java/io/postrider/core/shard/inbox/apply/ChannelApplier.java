@@ -188,6 +188,14 @@ public final class ChannelApplier {
         long timeMs = channel.isBound() && !channel.hasSuppliedTimes()
                 ? Math.min(presentMs, operation.stampMs() + channel.getOffsetMs())
                 : mailbox.lastEventTimeMs;
+        if (state.getFormatVersion() >= 5
+                && mailbox.hasOneInput()
+                && timeMs < mailbox.lastEventTimeMs - mailbox.getToleranceMs()) {
+            // The mailbox had given up on this client. Its late messages must keep their times when the sorting begins.
+            mailbox.lastEventTimeMs = Math.min(
+                    timeMs, Math.max(RunStamper.MIN_TIME_MS, channel.getLastStampMs() + channel.getOffsetMs()));
+            mailbox.releaseLimitMs = Math.min(mailbox.releaseLimitMs, mailbox.lastEventTimeMs);
+        }
         // A repeated request adds a copy, which ends together with the original.
         mailbox.setHandOvers(ImmutableLists.append(
                 mailbox.getHandOvers(),
