@@ -59,6 +59,20 @@ class LongTimeSpanTest {
     }
 
     @Test
+    void moveToANodeWhoseClockIsAheadChangesNoVerdictOfABufferedDevice() {
+        test.scenario.getMachine(1).getHost().setWallClockOffsetMs(3000);
+        test.scenario.startTraffic(test.openStream("console", "rig"), 100_000);
+        SendStream logger = test.openStream("logger", "rig");
+        test.markHeartbeat(logger.sendBufferedMessage(0), List.of());
+        test.scheduler.runFor(500);
+        test.scenario.moveMailbox("rig", test.scenario.getMachine(1));
+        test.scheduler.runFor(3500);
+        test.markHeartbeat(logger.sendBufferedMessage(0), List.of());
+        test.scheduler.runFor(1000);
+        assertThat(test.listMarks()).containsExactly(Uncertainty.NONE);
+    }
+
+    @Test
     void skippedPeriodCostsNoOtherPeriod() {
         replaceGroup(HandlerRuntime.defineGroup("main", "2", Handler.ALL_MASK, GroupSpec.ErrorPolicy.DEAD_LETTER));
         long[] failingMs = {0};

@@ -27,6 +27,8 @@ public final class ClockAligner {
     /** Up to this, the wall clock may be ahead because the mailbox's clock has stood still, which only a current reading can tell. */
     private static final int MAX_UNCONFIRMED_WALL_ERROR_MS = 600_000;
 
+    private static final int MAX_NODE_SKEW_MS = 10_000;
+
     private ClockAligner() {}
 
     /**
@@ -227,7 +229,15 @@ public final class ClockAligner {
             return;
         }
         long errorMs = measureErrorMs(mailbox, senderNowMs + channel.getOffsetMs(), minShardClockMs, maxShardClockMs);
-        if (errorMs > 0) {
+        if (errorMs > 0 && errorMs <= MAX_NODE_SKEW_MS && channel.hasSuppliedTimes() && state.getFormatVersion() >= 5) {
+            // This node's wall clock may only differ from the previous one's. A live input can tell, and another offset
+            // would shorten a gap.
+            if (mailbox.channels.listInputCandidates().stream()
+                    .noneMatch(input -> input.isInput() && !input.hasSuppliedTimes())) {
+                stepClock(state, mailbox, channel, errorMs);
+            }
+            errorMs = 0;
+        } else if (errorMs > 0) {
             errorMs -= stepClock(state, mailbox, channel, errorMs);
         } else if (-errorMs > mailbox.getToleranceMs() / 2) {
             // The sender's clock has stood still.
