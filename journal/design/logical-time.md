@@ -12,7 +12,7 @@ Every message carries a **stamp**, its send time. Every input gives **promises**
 from the **event time** of the run that sets it. Before each event, a group runs all timers that are due earlier. Without an event, the
 **frontier**, the least promise of the inputs, permits a tick. The log holds the event times, so a rollback or a failover repeats the same expirations.
 
-[Blocked time](blocked-senders.md), [times from devices](supplied-times.md) and [the timeout of a client](client-witnesses.md) have their own entries.
+[Blocked time](blocked-senders.md), [marks](mark-intervals.md), [times from devices](supplied-times.md) and [the timeout of a client](client-witnesses.md) have their own entries.
 The leader's side is in `core.shard.timer`, with `TimeSettings`. The replicated side is `RunStamper`, `ClockAligner` and `StageApplier`.
 
 ## State and invariants
@@ -109,6 +109,5 @@ The first two keep their strict forms as tests of N161.
 - A message to a quiet mailbox with an idle second channel costs a round trip to that client, and an entry. In the campaign on 120 VMs, those queries rose from 12 to 43 a second per site within 80 s,
   as rigs relocated. A dormant input could hold the limit only at the next due time. That would hide at most a silence that follows its first message.
 - A hub asks each idle relay singly. With 2,000 of them and W = 100 ms, a tester (a model) measured 120 to 150 ms per message, and 15 ms with 0.6.0.
-- `blockedClient` has no start time, so a mailbox that lags also marks expirations that were due before the block.
 - A promise relies on uncommitted runs. If a handler sends only when its run is repeated, that message can be late.
 - **N162:** after a restart of all replicas, a stale batch of a relay or of a Python client can still [follow the timer of a later run](../bugs/logical-time-random-seeds.md#a-clock-that-is-behind).
