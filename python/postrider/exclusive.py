@@ -15,6 +15,8 @@ from .values import decode_value
 _MAX_WAIT_MS = 5000
 # Opening or deleting changes every mailbox of the selector.
 _BULK_TIMEOUT_MS = 20_000
+# The first attempt may reach a node that is cut off. Each failed one doubles it.
+_FIRST_OPENING_TIMEOUT_MS = 4000
 _MAX_ACKNOWLEDGEMENT_COUNT = 2000
 
 
@@ -49,6 +51,7 @@ class ExclusiveSubscription:
         self._opening = json.dumps({"selector": selector if isinstance(selector, str) else [*selector], "name": name})
         self._is_closed = False
         self._reader: _Reader | None = None
+        self._opening_timeout_ms = _FIRST_OPENING_TIMEOUT_MS
         self._pool.run_with_retry(self._get_reader)
 
     def __enter__(self) -> "ExclusiveSubscription":
@@ -103,12 +106,14 @@ class ExclusiveSubscription:
             self._pool.adopt_primary()
             node = self._pool.create_pinned_copy(self._pool.get_node_url())
             try:
-                result = node.call_once("POST", "/v1/readers", {"timeoutMs": _BULK_TIMEOUT_MS}, self._opening)
+                result = node.call_once("POST", "/v1/readers", {"timeoutMs": self._opening_timeout_ms}, self._opening)
             except PostriderError as error:
                 node.close()
                 if error.retryable:
+                    self._opening_timeout_ms = min(2 * self._opening_timeout_ms, _BULK_TIMEOUT_MS)
                     self._pool.switch_node()
                 raise
+            self._opening_timeout_ms = _FIRST_OPENING_TIMEOUT_MS
             self._reader = _Reader(node, result["readerId"])
         return self._reader
 
