@@ -43,13 +43,13 @@ A digest that matches no prefix means a recreated mailbox or another process wit
 With a spool, a message's time is its arrival, and the agent promises the present for each idle channel every 0.2 to 1 s. That alone gives a false alarm after
 every reboot that outlasts a watchdog, because devices cannot publish meanwhile. A heartbeat in the spool therefore dates the stop, and each channel gets an item for the interval until its
 next message. It becomes a promise of the kind `BLOCKED`, which postpones timers like the [blocked time](blocked-senders.md) of a live sender. It is an interval up to a time, so a repeat adds nothing.
-A freeze and a full spool take the same path. Spreading a device's burst over the interval was rejected, since it invents times and does nothing for QoS 0.
+A freeze and a full spool take the same path; [the agent's time](agent-time.md) has the rules. Spreading a device's burst over the interval was rejected, since it invents times and does nothing for QoS 0.
 
 A channel with supplied times could never end, so each client with a random id would have needed promises forever. The kind `FINAL` closes it.
 
 ## Limits
 
 - A true silence within the agent's own downtime goes unreported. With several senders, the alarms around it have `'blockedClient'`.
-- An agent with a spool that stops for good holds its mailboxes' timers for `maxLagMs`, and marks their alarms until the channels expire.
+- An agent with a spool that crashes for good holds its mailboxes' timers for `maxLagMs`, and marks their alarms until the channels expire.
 - If a mailbox is deleted and created again while the agent is down after a kill, the messages of its last 500 ms go to the new one too.
 - The agent does not run in the simulator. `BufferedDeviceTest` covers the two kinds of promise there.

@@ -255,6 +255,7 @@ public final class Agent implements AutoCloseable {
             if (mqtt != null) {
                 mqtt.close();
             }
+            Objects.requireNonNull(forwarder).beginStop();
             awaitDrain(deadlineNs, drained);
         });
         drained.completeOnTimeout(null, 2 * DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS)
@@ -263,12 +264,11 @@ public final class Agent implements AutoCloseable {
 
     private void awaitDrain(long deadlineNs, CompletableFuture<Void> drained) {
         Forwarder started = Objects.requireNonNull(forwarder);
-        long backlog = started.countBacklog();
-        if (backlog > 0 && System.nanoTime() < deadlineNs) {
+        if (!started.isDrained() && System.nanoTime() < deadlineNs) {
             var _ = loop.schedule(DRAIN_POLL_INTERVAL_MS, () -> awaitDrain(deadlineNs, drained));
         } else {
             started.writeCheckpoint();
-            log.printLine("stopping with " + backlog + " messages in " + options.directory());
+            log.printLine("stopping with " + started.countBacklog() + " messages in " + options.directory());
             Objects.requireNonNull(spool).runAfterSync(() -> loop.execute(() -> drained.complete(null)));
         }
     }

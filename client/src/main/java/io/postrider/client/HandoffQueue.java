@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,9 @@ final class HandoffQueue {
     private static final int MIN_REFUSAL_LIMIT = 256;
 
     final ClientClock clock;
+
+    /** The present, for the check of supplied times. */
+    volatile LongSupplier wallClock;
 
     private final EventLoop loop;
     private final BatchClock batchClock;
@@ -80,6 +84,7 @@ final class HandoffQueue {
 
     HandoffQueue(EventLoop loop, SendContext context, long clientLimitBytes) {
         this.loop = loop;
+        wallClock = loop::getWallClockMs;
         batchClock = context.batchClock;
         clock = context.clock;
         this.clientLimitBytes = clientLimitBytes;
@@ -103,7 +108,7 @@ final class HandoffQueue {
             }
             long sendTime = sentAtMs == Channel.NO_TIME && !channel.hasSuppliedTimes()
                     ? loop.getNanoTime()
-                    : channel.advanceTime("sentAtMs", sentAtMs, loop.getWallClockMs());
+                    : channel.advanceTime("sentAtMs", sentAtMs, wallClock.getAsLong());
             Segment segment = segments.peekLast();
             int recordBytes = RECORD_HEADER_BYTES + length;
             if (segment == null || recordBytes > SEGMENT_BYTES - segment.bytes.getSize()) {
@@ -132,7 +137,7 @@ final class HandoffQueue {
         lock.lock();
         try {
             channel.checkUsable();
-            channel.advanceTime("untilMs", untilMs, loop.getWallClockMs());
+            channel.advanceTime("untilMs", untilMs, wallClock.getAsLong());
         } finally {
             lock.unlock();
         }

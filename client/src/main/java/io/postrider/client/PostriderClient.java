@@ -155,6 +155,10 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
         return this;
     }
 
+    public ClusterClock getClock() {
+        return new ClusterClock(router, getRunner(), services.queue());
+    }
+
     public DeviceTokens getTokens() {
         return tokens;
     }

@@ -9,6 +9,7 @@ package io.postrider.agent.forward;
  * @param digest the mailbox's digest of this sender's messages at that sequence
  * @param lastTimeMs the time of the last item
  * @param blockedSinceMs since when the agent has been unable to accept the device's messages, or 0
+ * @param periodMs the usual gap between the device's messages, or 0
  */
 record ChannelState(
         long queueId,
@@ -19,4 +20,5 @@ record ChannelState(
         long sequence,
         int digest,
         long lastTimeMs,
-        long blockedSinceMs) {}
+        long blockedSinceMs,
+        long periodMs) {}

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * The agent's client, which connects in the background. Calls start on a thread of their own, because the client counts the
- * waits of a sending thread as blocked time, which would hide the silences of all devices.
+ * The agent's client, which connects in the background. Calls start on a thread of their own, which never sends, so that
+ * their waits are the blocked time of no device.
  */
 public final class ClusterLink implements AutoCloseable {
     private static final long CONNECT_TIMEOUT_MS = 5000;

@@ -38,6 +38,10 @@ final class Delivery implements AcknowledgementListener {
     private volatile boolean isInDoubt;
     private int unacknowledgedBytes;
     private long lastSentTimeMs;
+
+    /** The last time that the client has got, on the cluster's clock. */
+    private long lastSuppliedTimeMs;
+
     private boolean isPromising;
     private boolean isSkipping;
     private boolean hasEnded;
@@ -61,13 +65,25 @@ final class Delivery implements AcknowledgementListener {
         return unacknowledged.isEmpty() && !isPromising && !isSkipping;
     }
 
+    /** Returns the number of unacknowledged messages. */
+    int countSentItems() {
+        return unacknowledged.size() / 2;
+    }
+
+    boolean canSendItem(long endIndex) {
+        return !hasEnded
+                && !isSkipping
+                && cursor.index + countSentItems() < endIndex
+                && unacknowledgedBytes < WINDOW_BYTES;
+    }
+
     /** Sends some of the items before {@code endIndex}, and returns whether it could send more. */
     boolean sendItems(long endIndex) {
         for (int count = 0; count < MAX_ITEMS_PER_TURN; count++) {
-            int sentCount = unacknowledged.size() / 2;
-            if (hasEnded || isSkipping || cursor.index + sentCount >= endIndex || unacknowledgedBytes >= WINDOW_BYTES) {
+            if (!canSendItem(endIndex)) {
                 return false;
             }
+            int sentCount = countSentItems();
             Item item = Item.decode(queue.readItem(cursor.index + sentCount));
             if (item.isLost()) {
                 if (isIdle()) {
@@ -145,11 +161,12 @@ final class Delivery implements AcknowledgementListener {
         }
     }
 
-    /** Returns the nearest time that the client accepts. */
+    /** Returns the nearest time on the cluster's clock that the client accepts. */
     private long advanceTime(long timeMs) {
-        long nowMs = System.currentTimeMillis();
-        lastSentTimeMs = Math.max(lastSentTimeMs, Math.clamp(timeMs, nowMs - MAX_AGE_MS, nowMs));
-        return lastSentTimeMs;
+        long minTimeMs = forwarder.clock.readClusterTimeMs() - MAX_AGE_MS;
+        lastSentTimeMs = Math.max(lastSentTimeMs, timeMs);
+        lastSuppliedTimeMs = Math.max(lastSuppliedTimeMs, Math.max(minTimeMs, forwarder.clock.convertTime(timeMs)));
+        return lastSuppliedTimeMs;
     }
 
     /** The first promise lets the timers expire that were due before the interval. */
@@ -188,7 +205,7 @@ final class Delivery implements AcknowledgementListener {
             if (failure.code() == ErrorCode.MAILBOX_NOT_FOUND) {
                 // A deleted mailbox needs no fence, and a new instance would lose the other channels' acknowledgements.
                 forwarder.link.runCall(_ -> sender.abandonChannel(channel), _ -> {}, _ -> {});
-                owner.onMailboxDeleted(isInDoubt ? unacknowledged.size() / 2 : 0);
+                owner.onMailboxDeleted(isInDoubt ? countSentItems() : 0);
             } else {
                 forwarder.senders.discardSender(sender);
             }

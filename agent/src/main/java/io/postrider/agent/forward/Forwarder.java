@@ -19,7 +19,7 @@ public final class Forwarder {
     private static final long TICK_INTERVAL_MS = 100;
     private static final long CHECKPOINT_INTERVAL_MS = 500;
 
-    /** A longer time without a tick means that the agent was frozen, or that the wall clock has stepped. */
+    /** A longer time without a tick means that the agent was frozen, or its machine suspended. */
     private static final long MAX_TICK_DELAY_MS = 1000;
 
     /** A turn may last as long as the loop's other work before it. So neither a backlog nor new messages starve the other. */
@@ -49,12 +49,16 @@ public final class Forwarder {
     /** Whether a message is settled once it is in the spool. Its channel then supplies times. */
     final boolean givesReceipts;
 
-    private final SpoolTable<Heartbeat> heartbeats;
+    final AgentClock clock;
+
     private final SpoolTable<LastSequence> lastSequences;
     private final Set<Key> permanentKeys = new HashSet<>();
     private final Map<Key, SpooledChannel> channels = new HashMap<>();
+    private final Map<String, Device> devices = new HashMap<>();
     private final ArrayDeque<SpooledChannel> readyChannels = new ArrayDeque<>();
     private boolean isTurnScheduled;
+    private boolean isStopping;
+    private boolean hasRefusedConnection;
     private long turnEndNs = System.nanoTime();
     private long lastTickMs;
     private long lastCheckpointMs;
@@ -68,8 +72,6 @@ public final class Forwarder {
 
     private record LastSequence(long sequence) {}
 
-    private record Heartbeat(long timeMs) {}
-
     public Forwarder(AgentLoop loop, AgentLog log, Spool spool, ClusterLink link, String site, boolean givesReceipts) {
         this.loop = loop;
         this.log = log;
@@ -78,13 +80,23 @@ public final class Forwarder {
         this.givesReceipts = givesReceipts;
         senders = new SenderPool(link, site);
         states = spool.openTable(SpoolTable.Id.CHANNELS, ChannelState.class);
-        heartbeats = spool.openTable(SpoolTable.Id.CLOCK, Heartbeat.class);
         lastSequences = spool.openTable(SpoolTable.Id.LAST_SEQUENCES, LastSequence.class);
         states.copyEntries().values().forEach(this::addChannel);
-        Heartbeat heartbeat = heartbeats.get("");
-        lastTickMs = System.currentTimeMillis();
-        if (heartbeat != null) {
-            blockChannels(heartbeat.timeMs(), lastTickMs);
+        clock = new AgentClock(
+                new SystemClocks(),
+                spool.openTable(SpoolTable.Id.CLOCK, AgentClock.Heartbeat.class),
+                channels.values().stream()
+                        .mapToLong(SpooledChannel::findLatestTimeMs)
+                        .max()
+                        .orElse(0));
+        lastTickMs = clock.readTimeMs();
+        if (clock.getLastHeartbeatMs() != 0) {
+            interruptChannels(clock.getLastHeartbeatMs(), lastTickMs);
+        }
+        channels.values().forEach(channel -> channel.saveProgress(lastTickMs));
+        saveHeartbeat();
+        if (givesReceipts) {
+            new ClockMonitor(this, clock).measureError();
         }
         loop.schedulePeriodically(TICK_INTERVAL_MS, this::runTick);
     }
@@ -97,10 +109,32 @@ public final class Forwarder {
             LastSequence last = lastSequences.get(new Key(sender, mailbox).formatKey());
             long sequence = last == null ? 0 : last.sequence();
             channel = addChannel(
-                    new ChannelState(queueId, sender, mailbox, givesReceipts, false, sequence, 0, readTimeMs(), 0));
+                    new ChannelState(queueId, sender, mailbox, givesReceipts, false, sequence, 0, readTimeMs(), 0, 0));
             channel.saveState();
+            channel.saveProgress(readTimeMs());
         }
         return channel;
+    }
+
+    /** The result is valid while it has a channel, a connection or a wait, and otherwise until the next tick. */
+    public Device getDevice(String sender) {
+        return devices.computeIfAbsent(sender, _ -> new Device(this, sender));
+    }
+
+    /** Any device without a connection may be the one that the agent has refused. */
+    public void recordRefusedConnection() {
+        hasRefusedConnection = true;
+    }
+
+    /** Records that the agent accepts nothing from now on, and tells the mailboxes so. */
+    public void beginStop() {
+        isStopping = true;
+        runTick();
+    }
+
+    /** Returns whether the cluster has all messages, and knows of the stop. */
+    public boolean isDrained() {
+        return channels.values().stream().allMatch(SpooledChannel::isDrained);
     }
 
     /** Keeps the last sequence of the pair after its idle channel is removed, so that a restore of the mailbox is still noticed. */
@@ -121,19 +155,32 @@ public final class Forwarder {
     public void writeCheckpoint() {
         lastCheckpointMs = readTimeMs();
         channels.values().forEach(channel -> channel.saveProgress(lastCheckpointMs));
-        if (givesReceipts && !channels.isEmpty()) {
-            heartbeats.put("", new Heartbeat(lastCheckpointMs));
-        }
+        saveHeartbeat();
         spool.reclaimSpace();
     }
 
     long readTimeMs() {
-        long nowMs = System.currentTimeMillis();
+        long nowMs = clock.readTimeMs();
         if (nowMs - lastTickMs > MAX_TICK_DELAY_MS) {
-            blockChannels(lastTickMs, nowMs);
+            interruptChannels(lastTickMs, nowMs);
             lastTickMs = nowMs;
         }
         return nowMs;
+    }
+
+    boolean isStopping() {
+        return isStopping;
+    }
+
+    /** Time that the clock skips is no silence. */
+    void correctClock(long errorMs) {
+        long nowMs = readTimeMs();
+        long skippedMs = clock.correctError(errorMs);
+        if (skippedMs > 0) {
+            lastTickMs += skippedMs;
+            devices.values().forEach(device -> device.waits.addInterval(nowMs, nowMs + skippedMs));
+        }
+        saveHeartbeat();
     }
 
     long getIdleTimeoutMs() {
@@ -148,7 +195,9 @@ public final class Forwarder {
         if (permanentKeys.contains(key)) {
             lastSequences.put(key.formatKey(), new LastSequence(lastSequence));
         }
-        senders.removeChannel(sender);
+        if (--getDevice(sender).channelCount == 0) {
+            senders.closeSender(sender);
+        }
     }
 
     void addReadyChannel(SpooledChannel channel) {
@@ -160,14 +209,21 @@ public final class Forwarder {
     }
 
     private SpooledChannel addChannel(ChannelState state) {
-        SpooledChannel channel = new SpooledChannel(this, state);
+        Device device = getDevice(state.sender());
+        device.channelCount++;
+        SpooledChannel channel = new SpooledChannel(this, device, state);
         channels.put(new Key(state.sender(), state.mailbox()), channel);
-        senders.addChannel(state.sender());
         return channel;
     }
 
-    private void blockChannels(long sinceMs, long untilMs) {
-        channels.values().forEach(channel -> channel.recordBlock(sinceMs, untilMs));
+    private void saveHeartbeat() {
+        if (givesReceipts && !channels.isEmpty()) {
+            clock.saveHeartbeat();
+        }
+    }
+
+    private void interruptChannels(long sinceMs, long untilMs) {
+        channels.values().forEach(channel -> channel.recordInterruption(sinceMs, untilMs));
     }
 
     private void runTurn() {
@@ -183,17 +239,32 @@ public final class Forwarder {
     }
 
     private void runTick() {
+        clock.runTick();
         long nowMs = readTimeMs();
         lastTickMs = nowMs;
+        if (isStopping) {
+            interruptChannels(nowMs, nowMs);
+        } else if (hasRefusedConnection) {
+            hasRefusedConnection = false;
+            channels.forEach((key, channel) -> {
+                if (!permanentKeys.contains(key) && !getDevice(key.sender()).isConnected()) {
+                    channel.recordInterruption(nowMs, nowMs);
+                }
+            });
+        }
         List.copyOf(channels.values()).forEach(channel -> channel.runTick(nowMs));
-        if (Math.abs(nowMs - lastCheckpointMs) >= CHECKPOINT_INTERVAL_MS) {
+        if (!givesReceipts) {
+            devices.values().forEach(device -> device.updateClientWait(nowMs));
+        }
+        devices.values().removeIf(Device::isUnused);
+        if (nowMs - lastCheckpointMs >= CHECKPOINT_INTERVAL_MS) {
             writeCheckpoint();
             reportStall(nowMs);
         }
     }
 
     private void reportStall(long nowMs) {
-        if (Math.abs(nowMs - lastStallReportMs) >= STALL_REPORT_INTERVAL_MS) {
+        if (nowMs - lastStallReportMs >= STALL_REPORT_INTERVAL_MS) {
             channels.values().stream()
                     .filter(channel -> channel.measureStallMs(nowMs) > STALL_TIMEOUT_MS)
                     .findAny()

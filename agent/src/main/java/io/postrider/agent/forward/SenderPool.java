@@ -6,13 +6,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** One instance of each sender name, which all its channels share, since a second would fence the first. */
 final class SenderPool {
     private final ClusterLink link;
     private final String site;
     private final Map<String, CompletableFuture<Sender>> senders = new HashMap<>();
-    private final Map<String, Integer> channelCounts = new HashMap<>();
 
     SenderPool(ClusterLink link, String site) {
         this.link = link;
@@ -25,28 +25,28 @@ final class SenderPool {
                 (_, current) -> current != null && !current.isCompletedExceptionally()
                         ? current
                         : link.startCall(client -> client.openSender(
-                                SenderOptions.DEFAULT.withName(name).withSite(site))));
+                                        SenderOptions.DEFAULT.withName(name).withSite(site))
+                                .thenApply(sender -> {
+                                    sender.representDevice();
+                                    return sender;
+                                })));
+    }
+
+    /** Returns the instance if it is open. */
+    @Nullable
+    Sender findSender(String name) {
+        CompletableFuture<Sender> current = senders.get(name);
+        return current != null && current.state() == Future.State.SUCCESS ? current.resultNow() : null;
     }
 
     /** Makes the next {@link #getSender} return a new instance, after whose opening no message of this one can be saved. */
     void discardSender(Sender sender) {
-        CompletableFuture<Sender> current = senders.get(sender.getName());
-        if (current != null && current.state() == Future.State.SUCCESS && current.resultNow() == sender) {
+        if (findSender(sender.getName()) == sender) {
             closeSender(sender.getName());
         }
     }
 
-    void addChannel(String name) {
-        channelCounts.merge(name, 1, Integer::sum);
-    }
-
-    void removeChannel(String name) {
-        if (channelCounts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1) == null) {
-            closeSender(name);
-        }
-    }
-
-    private void closeSender(String name) {
+    void closeSender(String name) {
         CompletableFuture<Sender> sender = senders.remove(name);
         if (sender != null) {
             link.runCall(_ -> sender.thenCompose(Sender::close), _ -> {}, _ -> {});

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpooledChannel {
     /** How long a first receipt waits for the cluster to say whether the mailbox exists. */
-    private static final long VERIFICATION_TIMEOUT_MS = 2000;
+    private static final long VERIFICATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long RETRY_DELAY_MS = 1000;
     private static final long REPORT_INTERVAL_MS = TimeUnit.MINUTES.toMillis(1);
@@ -34,10 +34,10 @@ public final class SpooledChannel {
     private static final long MAX_PROMISE_INTERVAL_MS = 1000;
     private static final int SILENCE_PER_PROMISE_INTERVAL = 16;
 
-    /** A device needs about as long to reconnect as it has been refused, since clients back off exponentially. */
-    private static final long MIN_RECONNECT_TIMEOUT_MS = TimeUnit.SECONDS.toMillis(10);
+    /** A longer interruption suspends the channel, so that no other sender's message waits for its end. */
+    private static final long MIN_SUSPENSION_MS = 2000;
 
-    private static final long MAX_RECONNECT_TIMEOUT_MS = TimeUnit.SECONDS.toMillis(130);
+    private static final long MAX_PERIOD_ERROR_MS = 1000;
 
     /** A new sender instance resolves these. */
     private static final Set<ErrorCode> INSTANCE_ERRORS =
@@ -49,7 +49,9 @@ public final class SpooledChannel {
     private final SpoolQueue queue;
     private final Cursor cursor;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-    private final long verificationDeadlineMs;
+    private final Device device;
+    private final BlockTracker blocks;
+    private final long verificationDeadlineNs = System.nanoTime() + VERIFICATION_TIMEOUT_NS;
     private @Nullable Delivery delivery;
 
     /** Why the cluster refuses the kept messages. */
@@ -61,17 +63,24 @@ public final class SpooledChannel {
     /** The items before this index exist nowhere else, so a refusal must not discard them. */
     private long keptIndex;
 
-    private long lastTimeMs;
-    private long blockedSinceMs;
-    private long blockedUntilMs;
+    /** The tail index at the previous tick. */
+    private long previousTailIndex;
+
+    /** The size of the last message, while the spool has had no space for it since, or -1. */
+    private int refusedBytes = -1;
+
+    private long savedSinceMs;
+    private long savedPeriodMs;
     private long nextOpenMs;
     private long nextReportMs;
-    private long lastProgressMs = System.currentTimeMillis();
+    private long lastProgressMs;
     private boolean keepsMessages;
     private boolean isBound;
     private boolean isOpening;
     private boolean isReady;
     private boolean isRemoved;
+    private boolean isDelayed;
+    private boolean isSuspended;
     private boolean wasMailboxDeleted;
 
     /** Learns whether a message may be acknowledged to its device. */
@@ -85,8 +94,9 @@ public final class SpooledChannel {
     /** {@code sender} is null if the channel is not worth opening. */
     private record Opening(@Nullable Sender sender, long sequence, int digest) {}
 
-    SpooledChannel(Forwarder forwarder, ChannelState state) {
+    SpooledChannel(Forwarder forwarder, Device device, ChannelState state) {
         this.forwarder = forwarder;
+        this.device = device;
         sender = state.sender();
         mailbox = state.mailbox();
         queue = forwarder.spool.getQueue(state.queueId());
@@ -98,9 +108,14 @@ public final class SpooledChannel {
         long lastItemMs = getBacklog() == 0
                 ? 0
                 : Item.decode(queue.readItem(syncedIndex - 1)).timeMs();
-        lastTimeMs = Math.max(state.lastTimeMs(), lastItemMs);
-        blockedSinceMs = state.blockedSinceMs();
-        verificationDeadlineMs = System.currentTimeMillis() + VERIFICATION_TIMEOUT_MS;
+        savedSinceMs = state.blockedSinceMs();
+        savedPeriodMs = state.periodMs();
+        blocks = new BlockTracker(
+                device.waits,
+                this::appendInterval,
+                Math.max(state.lastTimeMs(), lastItemMs),
+                savedSinceMs,
+                savedPeriodMs);
         if (keepsMessages != state.keepsMessages()) {
             saveState();
         }
@@ -122,7 +137,11 @@ public final class SpooledChannel {
     /** Returns why {@link #appendMessage} must not be called with {@code body}, or null. */
     public @Nullable Failure checkMessage(byte[] body) {
         Limits limits = forwarder.link.getLimits();
-        Failure failure = refusal != null ? refusal : Refusals.checkMessageSize("message body", body.length, limits);
+        if (refusal != null) {
+            recordRefusal();
+            return refusal;
+        }
+        Failure failure = Refusals.checkMessageSize("message body", body.length, limits);
         if (failure != null) {
             return failure;
         }
@@ -137,16 +156,20 @@ public final class SpooledChannel {
         if (shortage == null) {
             return null;
         }
-        long nowMs = forwarder.readTimeMs();
-        recordBlock(nowMs, nowMs);
+        // A message that no spool of this size could take must not stop the device's timers forever.
+        refusedBytes = (int) Math.min(body.length, forwarder.spool.getCapacityBytes() / 2);
+        recordRefusal();
         return new Failure(ErrorCode.DISK_FULL, shortage);
     }
 
     /** Adds a message and returns its index. With {@code isKept}, no refusal discards it. */
     public long appendMessage(byte[] body, boolean isKept) {
         long nowMs = forwarder.readTimeMs();
-        endBlock(nowMs);
+        recordPublication(nowMs);
+        blocks.recordMessage(nowMs);
         appendItem(nowMs, 0, Slice.of(body));
+        refusedBytes = -1;
+        saveInterruption();
         if (isKept) {
             keptIndex = queue.getTailIndex();
             if (!keepsMessages) {
@@ -175,27 +198,39 @@ public final class SpooledChannel {
         return refusal == null && getBacklog() > 0 ? nowMs - lastProgressMs : 0;
     }
 
-    /** Records an interval in which the device could not send. It lasts until the next message. */
-    void recordBlock(long sinceMs, long untilMs) {
-        if (forwarder.givesReceipts && queue.getTailIndex() > 0) {
-            blockedUntilMs = untilMs;
-            if (blockedSinceMs == 0) {
-                blockedSinceMs = Math.max(sinceMs, lastTimeMs);
-                saveState();
-            }
+    /** Returns the latest time that the spool has of this channel. */
+    long findLatestTimeMs() {
+        return Math.max(blocks.getLastTimeMs(), blocks.getSinceMs());
+    }
+
+    /** Returns whether a stop has nothing more to tell the mailbox. */
+    boolean isDrained() {
+        boolean needsSuspension = blocks.getSinceMs() != 0 && isBound && refusal == null && !isSuspended;
+        return getBacklog() == 0 && !(needsSuspension && forwarder.link.hasConnected());
+    }
+
+    /** Records an interval in which the agent could not accept the device's messages. */
+    void recordInterruption(long sinceMs, long untilMs) {
+        if (!forwarder.givesReceipts) {
+            device.markDelayedChannel();
+        } else if (queue.getTailIndex() > 0) {
+            blocks.recordInterruption(sinceMs, untilMs);
+            saveInterruption();
         }
     }
 
     void saveProgress(long nowMs) {
         boolean hasAdvanced = cursor.index > queue.getHeadIndex();
-        lastProgressMs = hasAdvanced || getBacklog() == 0 ? nowMs : lastProgressMs;
-        if (hasAdvanced) {
+        lastProgressMs = hasAdvanced || getBacklog() == 0 || lastProgressMs == 0 ? nowMs : lastProgressMs;
+        if (hasAdvanced || Math.abs(blocks.getPeriodMs() - savedPeriodMs) > MAX_PERIOD_ERROR_MS) {
             saveState();
         }
     }
 
     void saveState() {
         queue.removeItems(cursor.index);
+        savedSinceMs = blocks.getSinceMs();
+        savedPeriodMs = blocks.getPeriodMs();
         forwarder.states.put(
                 Long.toString(queue.getId()),
                 new ChannelState(
@@ -206,12 +241,16 @@ public final class SpooledChannel {
                         isBound,
                         cursor.sequence,
                         cursor.digest,
-                        lastTimeMs,
-                        blockedSinceMs));
+                        blocks.getLastTimeMs(),
+                        savedSinceMs,
+                        savedPeriodMs));
     }
 
     void sendItems() {
         isReady = false;
+        if (isDelayed && delivery != null && delivery.canSendItem(syncedIndex)) {
+            device.confirmClientWait();
+        }
         if (delivery != null && delivery.sendItems(syncedIndex)) {
             requestTurn();
         }
@@ -249,30 +288,61 @@ public final class SpooledChannel {
     }
 
     void runTick(long nowMs) {
-        long reconnectTimeoutMs =
-                Math.clamp(2 * (blockedUntilMs - blockedSinceMs), MIN_RECONNECT_TIMEOUT_MS, MAX_RECONNECT_TIMEOUT_MS);
-        if (nowMs > blockedUntilMs + reconnectTimeoutMs) {
-            endBlock(blockedUntilMs);
+        if (refusedBytes >= 0 && forwarder.spool.checkSpace(queue, refusedBytes) == null) {
+            refusedBytes = -1;
         }
+        if (refusedBytes >= 0 || (refusal != null && forwarder.givesReceipts)) {
+            recordInterruption(nowMs, nowMs);
+        }
+        blocks.expireInterruption(forwarder.clock::convertTime, nowMs);
+        saveInterruption();
         settleMessages();
         openIfNeeded(nowMs);
         requestTurn();
-        if (getBacklog() > 0 || isOpening || blockedSinceMs != 0 || (delivery != null && !delivery.isIdle())) {
+        if (!forwarder.givesReceipts) {
+            detectDelay();
+        }
+        if (getBacklog() > 0 || isOpening || (delivery != null && !delivery.isIdle())) {
             return;
         }
-        long silenceMs = nowMs - lastTimeMs;
-        boolean isExpired = silenceMs > forwarder.getIdleTimeoutMs();
+        boolean isExpired = nowMs - blocks.getLastTimeMs() > forwarder.getIdleTimeoutMs();
         if (!forwarder.givesReceipts || !isBound) {
             if (isExpired || delivery == null) {
                 removeChannel();
             }
-        } else if (delivery != null
-                && nowMs - delivery.getLastSentTimeMs()
-                        >= Math.clamp(
-                                silenceMs / SILENCE_PER_PROMISE_INTERVAL,
-                                MIN_PROMISE_INTERVAL_MS,
-                                MAX_PROMISE_INTERVAL_MS)) {
-            delivery.promiseTime(nowMs, isExpired ? Kind.FINAL : Kind.SILENT, () -> {
+        } else if (delivery != null && blocks.getSinceMs() != 0) {
+            suspendIfNeeded(delivery, nowMs);
+        } else if (delivery != null) {
+            promiseIfNeeded(delivery, nowMs, isExpired);
+        }
+    }
+
+    /** Without a spool, a message gets its time when it is sent, so its time in the queue must count as blocked. The client measures the wait of a full window. */
+    private void detectDelay() {
+        isDelayed = refusal == null
+                && (delivery == null ? cursor.index < previousTailIndex : delivery.canSendItem(previousTailIndex));
+        previousTailIndex = queue.getTailIndex();
+        if (isDelayed) {
+            device.markDelayedChannel();
+        }
+    }
+
+    private void suspendIfNeeded(Delivery idle, long nowMs) {
+        long sinceMs = blocks.getSinceMs();
+        if (!isSuspended && (forwarder.isStopping() || nowMs - sinceMs >= MIN_SUSPENSION_MS)) {
+            idle.promiseTime(sinceMs, Kind.SUSPENDED, () -> isSuspended = blocks.getSinceMs() == sinceMs);
+        }
+    }
+
+    private void promiseIfNeeded(Delivery idle, long nowMs, boolean isExpired) {
+        blocks.recordWaits();
+        long untilMs = device.waits.findUnblockedUntilMs(nowMs);
+        long intervalMs = Math.clamp(
+                (nowMs - blocks.getLastTimeMs()) / SILENCE_PER_PROMISE_INTERVAL,
+                MIN_PROMISE_INTERVAL_MS,
+                MAX_PROMISE_INTERVAL_MS);
+        if (getBacklog() == 0 && untilMs - idle.getLastSentTimeMs() >= intervalMs) {
+            idle.promiseTime(untilMs, isExpired ? Kind.FINAL : Kind.SILENT, () -> {
                 if (isExpired && getBacklog() == 0) {
                     removeChannel();
                 }
@@ -280,19 +350,34 @@ public final class SpooledChannel {
         }
     }
 
-    private void endBlock(long untilMs) {
-        if (blockedSinceMs != 0) {
-            long blockedMs = untilMs - blockedSinceMs;
-            blockedSinceMs = 0;
-            if (blockedMs > 0) {
-                appendItem(untilMs, blockedMs, Slice.EMPTY);
-            }
+    private void recordPublication(long nowMs) {
+        device.recordPublication(nowMs);
+        blocks.recordPublication(nowMs);
+    }
+
+    private void recordRefusal() {
+        long nowMs = forwarder.readTimeMs();
+        recordPublication(nowMs);
+        if (forwarder.givesReceipts) {
+            recordInterruption(nowMs, nowMs);
+        }
+    }
+
+    /** The start and the end of an interruption are saved in the same frame as their items. */
+    private void saveInterruption() {
+        if (blocks.getSinceMs() != savedSinceMs) {
+            isSuspended = false;
             saveState();
         }
     }
 
+    private void appendInterval(long endMs, long lengthMs) {
+        if (forwarder.givesReceipts && queue.getTailIndex() > 0) {
+            appendItem(endMs, lengthMs, Slice.EMPTY);
+        }
+    }
+
     private void appendItem(long timeMs, long blockedMs, Slice body) {
-        lastTimeMs = timeMs;
         queue.appendItem(new Item(timeMs, blockedMs, body).encode(forwarder.itemWriter));
         long tailIndex = queue.getTailIndex();
         forwarder.spool.runAfterSync(() -> {
@@ -323,14 +408,15 @@ public final class SpooledChannel {
         return isBound
                 || keptIndex > 0
                 || !forwarder.link.hasConnected()
-                || System.currentTimeMillis() >= verificationDeadlineMs;
+                || System.nanoTime() - verificationDeadlineNs >= 0;
     }
 
     private void openIfNeeded(long nowMs) {
         boolean isIdle = getBacklog() == 0;
         if (delivery != null
                 || isOpening
-                || (nowMs < nextOpenMs && nowMs >= nextOpenMs - RETRY_DELAY_MS)
+                || nowMs < nextOpenMs
+                || (forwarder.givesReceipts && !forwarder.clock.isAligned())
                 || (isIdle && !(forwarder.givesReceipts && isBound))) {
             return;
         }
@@ -390,6 +476,7 @@ public final class SpooledChannel {
         refusal = null;
         nextReportMs = 0;
         isBound = true;
+        isSuspended = false;
         saveState();
         forwarder.spool.runAfterSync(() -> {
             isOpening = false;

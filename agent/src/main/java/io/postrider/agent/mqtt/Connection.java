@@ -48,6 +48,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final MqttDecoder decoder;
     private final ReplyQueue replies;
+    private final ConnectionWaits waits = new ConnectionWaits();
 
     /** The packets that followed CONNECT before its token was checked. */
     private final ArrayDeque<MqttMessage> earlyPackets = new ArrayDeque<>(0);
@@ -66,7 +67,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.server = server;
         this.channel = channel;
         this.decoder = decoder;
-        replies = new ReplyQueue(server.loop, channel, this::resumeTraffic);
+        replies = new ReplyQueue(server.loop, channel, waits, this::resumeTraffic);
         server.connections.add(this);
     }
 
@@ -94,6 +95,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         server.connections.remove(this);
+        waits.recordClose();
         detachSession(true);
         earlyPackets.forEach(ReferenceCountUtil::release);
         earlyPackets.clear();
@@ -173,7 +175,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void shutDown() {
         MqttMessage packet = createDisconnect(Packets.SERVER_SHUTTING_DOWN, "the agent is stopping");
         detachSession(false);
-        replies.addReply().completeAndClose(packet);
+        replies.addReply(false).completeAndClose(packet);
     }
 
     private void handlePacket(MqttMessage packet) {
@@ -209,6 +211,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void handleConnect(MqttConnectMessage connect) {
         request = ConnectRequest.of(connect);
+        lastReadNs = System.nanoTime();
         ConnectRequest.Refusal refusal = request.findRefusal(connect, server.link.getLimits());
         String password = request.password();
         if (refusal != null) {
@@ -258,6 +261,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 : server.sessions.createSession(request.clientId(), request.isAnonymous());
         session = current;
         origin = new Publisher.Origin(current.getSender(), principal);
+        waits.attachDevice(
+                server.forwarder.getDevice(current.getSender()),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastReadNs));
         current.updateState(principal.getName(), request.expirySeconds());
         current.attachConnection(this, request.createWill(connect, origin));
         decoder.setMaxBytesInMessage(server.getMaxPacketBytes());
@@ -340,7 +346,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         int packetId = packet.variableHeader().packetId();
         MqttQoS qos = packet.fixedHeader().qosLevel();
         byte[] payload = ByteBufUtil.getBytes(packet.payload());
-        ReplyQueue.Reply reply = replies.addReply();
+        waits.recordPublication();
+        ReplyQueue.Reply reply = replies.addReply(qos != MqttQoS.AT_MOST_ONCE);
         int contentHash = qos == MqttQoS.EXACTLY_ONCE ? 31 * topic.hashCode() + Arrays.hashCode(payload) : 0;
         CompletableFuture<@Nullable Failure> settlement =
                 qos == MqttQoS.EXACTLY_ONCE ? current.findSettlement(packetId, contentHash) : null;
@@ -436,21 +443,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         boolean isAuthenticating = session == null && request != ConnectRequest.NONE;
         // A closing connection discards its input until the client closes too.
-        channel.config()
-                .setAutoRead(isClosing
-                        || (!isAuthenticating && !awaitsSpool && replies.getSize() <= MAX_PENDING_REPLY_COUNT));
+        boolean isPaused =
+                !isClosing && (isAuthenticating || awaitsSpool || replies.getSize() > MAX_PENDING_REPLY_COUNT);
+        channel.config().setAutoRead(!isPaused);
+        // A client that does not read its replies blocks itself.
+        waits.setPaused(isPaused && channel.isWritable());
     }
 
     private void refuseConnection(int reasonCode, String reason) {
         server.log.printLine("refused " + describeClient() + ": " + reason);
         isClosing = true;
-        replies.addReply().completeAndClose(request.createRefusal(reasonCode));
+        replies.addReply(false).completeAndClose(request.createRefusal(reasonCode));
     }
 
     private void closeConnection(int reasonCode, String reason) {
         if (!isClosing) {
             server.log.printLine("closed " + describeClient() + ": " + reason);
-            replies.addReply().completeAndClose(createDisconnect(reasonCode, reason));
+            replies.addReply(false).completeAndClose(createDisconnect(reasonCode, reason));
         }
         detachSession(true);
     }

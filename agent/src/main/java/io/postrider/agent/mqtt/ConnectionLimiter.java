@@ -15,13 +15,15 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private static final long REPORT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
     private final AgentLog log;
+    private final Runnable onRefused;
     private final long maxConnectionCount;
     private final String limitName;
     private int connectionCount;
     private long nextReportNs = System.nanoTime();
 
-    ConnectionLimiter(AgentLog log, int reservedDescriptorCount) {
+    ConnectionLimiter(AgentLog log, int reservedDescriptorCount, Runnable onRefused) {
         this.log = log;
+        this.onRefused = onRefused;
         long heapLimit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
         long descriptorLimit = Long.MAX_VALUE;
         if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
@@ -48,6 +50,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             log.printLine("refusing new connections, because the agent's " + limitName + " allows only "
                     + maxConnectionCount);
         }
+        onRefused.run();
         accepted.unsafe().closeForcibly();
     }
 }

@@ -33,6 +33,7 @@ public final class MqttServer implements AutoCloseable {
     final AgentLog log;
     final Spool spool;
     final ClusterLink link;
+    final Forwarder forwarder;
     final Publisher publisher;
     final SessionTable sessions;
     final Authenticator authenticator;
@@ -60,6 +61,7 @@ public final class MqttServer implements AutoCloseable {
         this.log = log;
         this.spool = spool;
         this.link = link;
+        this.forwarder = forwarder;
         this.tls = tls;
         publisher = new Publisher(forwarder, link, routes);
         holderId = Long.parseLong(agentId, 16) + 1;
@@ -81,7 +83,7 @@ public final class MqttServer implements AutoCloseable {
                 .group(loop.getEventLoop())
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new ConnectionLimiter(log, reservedDescriptorCount))
+                .handler(new ConnectionLimiter(log, reservedDescriptorCount, forwarder::recordRefusedConnection))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<>() {

@@ -16,6 +16,7 @@ final class ReplyQueue {
 
     private final AgentLoop loop;
     private final Channel channel;
+    private final ConnectionWaits waits;
     private final Runnable onFlushed;
     private final ArrayDeque<Reply> replies = new ArrayDeque<>();
     private int unorderedCount;
@@ -29,9 +30,14 @@ final class ReplyQueue {
 
     /** A position in the queue. */
     final class Reply {
+        private final boolean isAwaited;
         private @Nullable MqttMessage packet;
         private boolean isReady;
         private boolean closesConnection;
+
+        private Reply(boolean isAwaited) {
+            this.isAwaited = isAwaited;
+        }
 
         /** A null packet only releases the position. */
         void complete(@Nullable MqttMessage newPacket) {
@@ -53,15 +59,24 @@ final class ReplyQueue {
         }
     }
 
-    ReplyQueue(AgentLoop loop, Channel channel, Runnable onFlushed) {
+    ReplyQueue(AgentLoop loop, Channel channel, ConnectionWaits waits, Runnable onFlushed) {
+        this.waits = waits;
         this.loop = loop;
         this.channel = channel;
         this.onFlushed = onFlushed;
     }
 
     Reply addReply() {
-        Reply reply = new Reply();
+        return addReply(true);
+    }
+
+    /** Without {@code isAwaited}, the client expects no packet. */
+    Reply addReply(boolean isAwaited) {
+        Reply reply = new Reply(isAwaited);
         replies.add(reply);
+        if (isAwaited) {
+            waits.addReply();
+        }
         return reply;
     }
 
@@ -71,15 +86,17 @@ final class ReplyQueue {
             writePacket(packet);
             channel.flush();
         } else {
-            addReply().complete(packet);
+            addReply(false).complete(packet);
         }
     }
 
     /** Returns the consumer of a reply that delays no other, and waits for none. */
     Consumer<MqttMessage> addUnorderedReply() {
         unorderedCount++;
+        waits.addSubscribe();
         return packet -> loop.execute(() -> {
             unorderedCount--;
+            waits.removeSubscribe();
             sendEarly(packet);
             onFlushed.run();
         });
@@ -104,20 +121,30 @@ final class ReplyQueue {
     }
 
     private void flushReplies() {
-        while (!hasEnded && channel.isActive() && !replies.isEmpty() && replies.getFirst().isReady) {
+        int awaitedCount = 0;
+        while (!replies.isEmpty() && replies.getFirst().isReady) {
             Reply reply = replies.removeFirst();
-            if (reply.packet != null) {
-                hasSentPacket = true;
-                writePacket(reply.packet);
-            }
-            if (reply.closesConnection) {
-                hasEnded = true;
-                var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> shutDownOutput());
-                return;
+            awaitedCount += reply.isAwaited ? 1 : 0;
+            if (!hasEnded && channel.isActive()) {
+                writeReply(reply);
             }
         }
         isFlushScheduled = false;
-        channel.flush();
-        onFlushed.run();
+        waits.removeReplies(awaitedCount);
+        if (!hasEnded) {
+            channel.flush();
+            onFlushed.run();
+        }
+    }
+
+    private void writeReply(Reply reply) {
+        if (reply.packet != null) {
+            hasSentPacket = true;
+            writePacket(reply.packet);
+        }
+        if (reply.closesConnection) {
+            hasEnded = true;
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> shutDownOutput());
+        }
     }
 }

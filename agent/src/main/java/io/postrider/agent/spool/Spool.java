@@ -128,6 +128,10 @@ public final class Spool implements AutoCloseable {
         return Objects.requireNonNull(queues.get(id));
     }
 
+    public long getCapacityBytes() {
+        return capacityBytes;
+    }
+
     /** Returns why {@code queue} cannot take an item, or null. The last eighth is for short queues, so that a stalled one stops no other. */
     public @Nullable String checkSpace(SpoolQueue queue, int itemBytes) {
         String writeFailure = writer.getWriteFailure();

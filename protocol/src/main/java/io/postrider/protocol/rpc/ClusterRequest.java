@@ -24,7 +24,7 @@ public sealed interface ClusterRequest extends Request {
     default Role getRequiredRole() {
         return switch (this) {
             case Ping _, CheckEligibility _, GetTopology _, Relay _, WatchLeader _, WatchNode _ -> Role.DEVICE;
-            case ReadHints _, CheckToken _ -> Role.DEVICE;
+            case ReadHints _, CheckToken _, ReadClock _ -> Role.DEVICE;
             case CallWitness call -> call.request() instanceof DataRequest.QueryClient ? Role.NODE : Role.DEVICE;
             case GetNodeReport _, CollectReports _, RecoverReplica _, RecordReconciliation _ -> Role.OPERATOR;
             case AddTokens _, ListTokens _, RevokeTokens _, AllocateVersion _ -> Role.OPERATOR;
@@ -44,6 +44,10 @@ public sealed interface ClusterRequest extends Request {
     /** Answered by any node: with {@code DONE}, or a failure if it knows that the caller's token is revoked. */
     @Tag(355)
     record CheckToken() implements ClusterRequest {}
+
+    /** Answered by any node with its {@code WallClock}. */
+    @Tag(356)
+    record ReadClock() implements ClusterRequest {}
 
     /** A {@code PollQueries}, {@code CloseClient} or {@code QueryClient} for this node as a witness of the client. */
     @Tag(250)

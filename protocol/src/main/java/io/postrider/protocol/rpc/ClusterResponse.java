@@ -29,6 +29,9 @@ public sealed interface ClusterResponse extends Response {
     @Tag(72)
     record NodeReports(List<NodeReport> reports, long wallClockMs) implements ClusterResponse {}
 
+    @Tag(356)
+    record WallClock(long timeMs) implements ClusterResponse {}
+
     /**
      * What a node knows of the cluster.
      *

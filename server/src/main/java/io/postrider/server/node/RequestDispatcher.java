@@ -6,6 +6,7 @@ import io.postrider.protocol.codec.MalformedDataException;
 import io.postrider.protocol.codec.Slice;
 import io.postrider.protocol.model.ErrorCode;
 import io.postrider.protocol.rpc.ClusterRequest;
+import io.postrider.protocol.rpc.ClusterResponse;
 import io.postrider.protocol.rpc.DataRequest;
 import io.postrider.protocol.rpc.DataResponse;
 import io.postrider.protocol.rpc.DirectoryRequest;
@@ -196,6 +197,8 @@ final class RequestDispatcher implements Network.Receiver {
             case ClusterRequest.CheckToken _ ->
                 responder.accept(
                         Objects.requireNonNullElse(agent.getRevocations().checkToken(principal), Response.DONE));
+            case ClusterRequest.ReadClock _ ->
+                responder.accept(new ClusterResponse.WallClock(router.getLoop().getWallClockMs()));
             case ClusterRequest.CheckEligibility _ ->
                 responder.accept(Objects.requireNonNullElse(loop.checkEligibility(), Response.DONE));
             case ClusterRequest.ReserveReplica reserve ->
