@@ -6,7 +6,7 @@ import time
 from collections import deque
 from typing import Any
 
-from .clock import Producer, read_clock_ms
+from .clock import ClusterTimeBound, Producer, read_clock_ms
 from .connection import ATTEMPT_TIMEOUT_MS
 from .errors import PostriderError
 
@@ -45,6 +45,8 @@ class Channel:
         self._blocks_ms: list[int] = []
         # The last supplied time or promise. While it is 0, the stamps come from the clock of this process.
         self.supplied_time_ms = 0
+        # Converts monotonic time to the default time of a message, which a step of the wall clock must not change.
+        self._default_time_offset_ms = 0
         # The thread of the last message, and its blocked time then.
         self._producer = Producer()
         self._producer_blocked_seconds = 0.0
@@ -57,19 +59,27 @@ class Channel:
         self._producer = producer
         self._producer_blocked_seconds = producer.blocked_seconds
 
-    def advance_time(self, name: str, time_ms: float | None) -> None:
+    def advance_time(self, name: str, time_ms: float | None, cluster_time: ClusterTimeBound) -> None:
         """Checks and records a supplied time. None stands for the present."""
-        now_ms = int(time.time() * 1000)
-        time_ms = max(now_ms, self.supplied_time_ms) if time_ms is None else math.floor(time_ms)
+        now_ms, monotonic_ms = int(time.time() * 1000), read_clock_ms()
+        if time_ms is None and self.supplied_time_ms:
+            self.supplied_time_ms = max(monotonic_ms + self._default_time_offset_ms, self.supplied_time_ms)
+            return
+        time_ms = now_ms if time_ms is None else math.floor(time_ms)
         if not self.supplied_time_ms and (self.bodies or self.acknowledged_count):
             problem = f"not possible, because this sender's first message to {self.mailbox!r} had no sent_at_ms"
         elif time_ms < now_ms - _MAX_AGE_MS:
             problem = f"over 20 days before the present {now_ms}; expected milliseconds since the Unix epoch"
         elif time_ms > now_ms + _MAX_LEAD_MS:
             problem = f"{time_ms - now_ms} ms in the future; the limit is {_MAX_LEAD_MS}"
+        elif (lead_ms := time_ms - cluster_time.read_time_ms()) > _MAX_LEAD_MS:
+            problem = f"{lead_ms:.0f} ms ahead of the cluster's clock; the limit is {_MAX_LEAD_MS}"
         elif time_ms < self.supplied_time_ms:
             problem = f"before the time {self.supplied_time_ms} of this channel's previous message or promise"
         else:
+            # A supplied time that follows a forward step takes the default along, which would otherwise stand still.
+            offset_ms = max(self._default_time_offset_ms, min(time_ms, now_ms) - monotonic_ms)
+            self._default_time_offset_ms = offset_ms if self.supplied_time_ms else now_ms - monotonic_ms
             self.supplied_time_ms = time_ms
             return
         raise PostriderError("INVALID_ARGUMENT", f"{name} {time_ms} is {problem}")

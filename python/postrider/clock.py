@@ -16,6 +16,19 @@ def read_clock_ms() -> int:
     return int((time.monotonic() + _EPOCH_OFFSET_SECONDS) * 1000)
 
 
+class ClusterTimeBound:
+    """An upper bound of the cluster's wall clock. Create it before the request whose response has a node's time."""
+
+    def __init__(self) -> None:
+        self.node_time_ms = math.inf
+        self._start_time = time.monotonic()
+        self._start_wall_time = time.time()
+
+    def read_time_ms(self) -> float:
+        """The monotonic clock stops while this machine is suspended, and the wall clock can step back."""
+        return self.node_time_ms + 1000 * max(time.monotonic() - self._start_time, time.time() - self._start_wall_time)
+
+
 class Producer:
     """One thread that sends. Only that thread changes the state."""
 

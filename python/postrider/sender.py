@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import Any, NamedTuple, NoReturn
 
 from .channel import BATCH_BYTES, CONTENT_ERROR_CODES, Channel, Runs, SendQueue
-from .clock import MIN_BLOCK_SECONDS, get_producer, read_clock_ms
+from .clock import ClusterTimeBound, MIN_BLOCK_SECONDS, get_producer, read_clock_ms
 from .connection import ConnectionPool, compute_retry_delay
 from .errors import PostriderError, parse_error
 from .reporter import PromiseReporter
@@ -35,7 +35,9 @@ class Sender:
     """
 
     def __init__(self, pool: ConnectionPool, name: str, site: str) -> None:
+        self._cluster_time = ClusterTimeBound()
         result = pool.call_with_retry("POST", "/v1/senders", {"sender": name})
+        self._cluster_time.node_time_ms = result["wallClockMs"]
         self._pool = pool
         self._identity = {"sender": name, "site": site, "generation": result["generation"]}
         self._max_body_bytes: int = result["maxRequestBytes"] - 4 * BATCH_BYTES
@@ -70,7 +72,7 @@ class Sender:
         self._check_process()
         with self._lock:
             channel = self._get_channel(mailbox)
-            channel.advance_time("until_ms", until_ms)
+            channel.advance_time("until_ms", until_ms, self._cluster_time)
             count = channel.acknowledged_count + len(channel.bodies)
             self._schedule_channel(channel)
             self._wait_or_raise(channel, lambda: channel.handle is not None and channel.acknowledged_count >= count)
@@ -151,7 +153,7 @@ class Sender:
                 )
                 self._check_open()
             if sent_at_ms is not None or channel.supplied_time_ms:
-                channel.advance_time("sent_at_ms", sent_at_ms)
+                channel.advance_time("sent_at_ms", sent_at_ms, self._cluster_time)
             self._schedule_channel(channel)
             producer = get_producer()
             channel.add_body(text, producer)

@@ -6,7 +6,7 @@ import unittest
 from unittest import mock
 
 from postrider.channel import Channel, SendQueue
-from postrider.clock import Producer, read_clock_ms
+from postrider.clock import ClusterTimeBound, Producer, read_clock_ms
 from postrider.errors import PostriderError
 
 
@@ -21,6 +21,20 @@ class ChannelTest(unittest.TestCase):
             queue.channels.append(channel)
             byte_count = sum(map(len, queue.take_runs(byte_count / 0.63)[channel]))
         self.assertGreater(byte_count, 1_000_000)
+
+    def test_default_time_ignores_steps_of_the_wall_clock(self) -> None:
+        for step_seconds in (-120, 10):
+            with (
+                self.subTest(step_seconds),
+                mock.patch("time.time", return_value=2_000_000_000) as get_wall_time,
+                mock.patch("time.monotonic", return_value=0) as get_time,
+            ):
+                channel, cluster_time = Channel("rig"), ClusterTimeBound()
+                channel.advance_time("sent_at_ms", 2_000_000_000_000, cluster_time)
+                get_time.return_value += 1
+                get_wall_time.return_value += 1 + step_seconds
+                channel.advance_time("sent_at_ms", None, cluster_time)
+                self.assertEqual(channel.supplied_time_ms, 2_000_000_001_000)
 
     def test_attempt_after_a_timeout_gets_more_time(self) -> None:
         channel = Channel("rig")

@@ -10,6 +10,7 @@ import threading
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import postrider
 from proxy import Proxy
@@ -199,6 +200,15 @@ class ClusterTest(ClientTestCase):
                     sender.send("python/buffered", 1, sent_at_ms=time_ms)
             sender.promise_time("python/buffered", start_ms + 25_000)
         self.assertEqual([alarm.body - start_ms for alarm in read_messages(alarms, 2)], [7000, 16_000])
+
+    def test_time_ahead_of_the_cluster_is_refused(self) -> None:
+        read_time = time.time
+        with (
+            mock.patch("time.time", lambda: read_time() + 600),
+            self.client.open_sender("fast-clock") as sender,
+            self.assertRaisesRegex(postrider.PostriderError, "ahead of the cluster's clock"),
+        ):
+            sender.send("python/absent", 1, sent_at_ms=time.time() * 1000 - 20_000)
 
     def test_acknowledgement_does_not_wait_for_a_timer(self) -> None:
         link = Proxy(self.client.get_node_url())

@@ -74,7 +74,7 @@ final class SendingEndpoints {
     record Outputs(boolean isComplete) {}
 
     /** {@code needsClose} is always true. It makes the Python client of 0.7.0 close its channels. */
-    record OpenedSender(long generation, int maxRequestBytes, boolean needsClose) {}
+    record OpenedSender(long generation, int maxRequestBytes, boolean needsClose, long wallClockMs) {}
 
     record OpenedChannel(
             String channel, long lastSequence, long generation, String channelId, String clientId, String location) {}
@@ -94,7 +94,7 @@ final class SendingEndpoints {
                 call -> allocateGeneration(
                         call,
                         sender,
-                        generation -> call.complete(new OpenedSender(generation, maxRequestBytes.getAsInt(), true))));
+                        generation -> call.complete(new OpenedSender(generation, maxRequestBytes.getAsInt(), true, gateway.getRouter().getLoop().getWallClockMs()))));
     }
 
     CompletableFuture<OpenedChannel> openChannel(Parameters parameters) {
