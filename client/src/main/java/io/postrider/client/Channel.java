@@ -48,6 +48,9 @@ public final class Channel {
     /** The last supplied time or promise, or 0. The lock of the HandoffQueue guards its changes, and it is 0 for all messages or none. */
     private volatile long suppliedTimeMs;
 
+    /** Converts monotonic time to the default time of a message, which a step of the wall clock must not change. */
+    private long defaultTimeOffsetMs;
+
     // Only the loop uses the remaining fields.
     private @Nullable SendChannel channel;
     private @Nullable List<Waiter> waiters;
@@ -107,10 +110,20 @@ public final class Channel {
                     "this sender's first message to mailbox '" + mailbox + "' had no sentAtMs, so it cannot supply "
                             + name);
         }
-        long newTimeMs = timeMs == NO_TIME ? Math.max(nowMs, suppliedTimeMs) : timeMs;
-        SuppliedTimeCheck.checkTime(name, newTimeMs, suppliedTimeMs, nowMs);
-        suppliedTimeMs = newTimeMs;
-        return newTimeMs;
+        long monotonicMs = Math.floorDiv(System.nanoTime(), 1_000_000);
+        if (timeMs == NO_TIME && hasSuppliedTimes()) {
+            long defaultTimeMs = Math.max(monotonicMs + defaultTimeOffsetMs, suppliedTimeMs);
+            suppliedTimeMs = defaultTimeMs;
+            return defaultTimeMs;
+        }
+        SuppliedTimeCheck.checkTime(name, timeMs, suppliedTimeMs, nowMs);
+        sender.clusterTime.checkTime(name, timeMs);
+        // A supplied time that follows a forward step takes the default along, which would otherwise stand still.
+        defaultTimeOffsetMs = hasSuppliedTimes()
+                ? Math.max(defaultTimeOffsetMs, Math.min(timeMs, nowMs) - monotonicMs)
+                : nowMs - monotonicMs;
+        suppliedTimeMs = timeMs;
+        return timeMs;
     }
 
     /** Must follow a barrier that this channel has passed without a failure. */

@@ -61,7 +61,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private volatile boolean disconnected;
 
-    private PostriderClient(Transport transport, Router router, ClusterFile cluster, NodeCache nodeCache) {
+    private PostriderClient(Transport transport, Router router, ClusterFile cluster, NodeCache nodeCache, ClusterTimeBound clusterTime) {
         super(router);
         this.nodeCache = nodeCache;
         Supplier<Limits> limits = () -> router.getTopology().getSnapshot().getLimits();
@@ -75,6 +75,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                 new BodyEncoder(limits),
                 limits,
                 transport.getLoop(0)::isCurrentThread,
+ clusterTime,
                 new OpenSenders(Integer.getInteger("postrider.maxSenders", (int)
                         Math.min(Runtime.getRuntime().maxMemory() >> 13, 1 << 19))));
         singleMessages = new SingleMessageSender(router, getRunner(), bufferLimitBytes);
@@ -98,18 +99,20 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
             throw new PostriderException(ErrorCode.INVALID_ARGUMENT, "the cluster file lists no seed address");
         }
         NodeCache nodeCache = new NodeCache(NodeCache.getDefaultDirectory(), cluster);
+        Transport transport = Transport.openClient(cluster, 1);
+        TransportLoop loop = transport.getLoop(0);
+        ClusterTimeBound clusterTime = new ClusterTimeBound(loop);
         Consumer<RemoteTopologySource> configuration = topology -> {
+            topology.setClockListener(clusterTime::addSample);
             topology.declareSite(Objects.requireNonNullElse(System.getenv("POSTRIDER_SITE"), ""));
             topology.setKnownNodes(nodeCache.listNodes());
             topology.setKnownNodesListener(nodeCache::saveNodes);
         };
-        Transport transport = Transport.openClient(cluster, 1);
-        TransportLoop loop = transport.getLoop(0);
         Router router = CompletableFuture.supplyAsync(
                         () -> Router.createForClient(loop, loop, seeds, ClockSettings.DEFAULT, configuration),
                         loop::execute)
                 .join();
-        PostriderClient client = new PostriderClient(transport, router, cluster, nodeCache);
+        PostriderClient client = new PostriderClient(transport, router, cluster, nodeCache, clusterTime);
         try {
             awaitResult(client.getRunner()
                     .<Void>runCall(
@@ -117,6 +120,13 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                             options,
                             call -> new ConnectionAttempt(call, loop, router.getTopology(), seeds)
                                     .awaitTopology(client.withOptions(options))));
+            if (clusterTime.isTooFarAhead(loop.getWallClockMs())) {
+                // The wrong clock may be that of the one node that has responded.
+                awaitResult(client.getClock()
+                        .measureError()
+                        .thenAccept(measurement -> clusterTime.addSample(loop.getWallClockMs() + measurement.errorMs()))
+                        .exceptionally(_ -> null));
+            }
         } catch (RuntimeException exception) {
             transport.close();
             throw exception;

@@ -43,6 +43,7 @@ public final class Sender {
 
     final HandoffQueue queue;
     final BodyEncoder encoder;
+    final ClusterTimeBound clusterTime;
     final SenderSession session;
     private final SenderServices services;
     private final CallOptions options;
@@ -64,6 +65,7 @@ public final class Sender {
         this.options = options;
         queue = services.queue();
         encoder = services.encoder();
+        clusterTime = services.clusterTime();
     }
 
     /** Returns what handlers see as {@code message.sender}. */

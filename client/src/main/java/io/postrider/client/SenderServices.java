@@ -12,4 +12,5 @@ record SenderServices(
         BodyEncoder encoder,
         Supplier<Limits> limits,
         BooleanSupplier isLoopThread,
+        ClusterTimeBound clusterTime,
         OpenSenders openSenders) {}

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class RemoteTopologySource implements TopologySource {
     private final long orderKey;
     private List<NodeInfo> knownNodes = List.of();
     private @Nullable Consumer<List<NodeInfo>> knownNodesListener;
+    private LongConsumer clockListener = _ -> {};
     private List<NodeInfo> activeNodes = List.of();
     private @Nullable NodeInfo nextNode;
     private int localFetchCount;
@@ -69,6 +71,11 @@ public final class RemoteTopologySource implements TopologySource {
     /** {@code listener} gets the nodes from which a later process should start, the local ones first, whenever they may have changed. */
     public void setKnownNodesListener(Consumer<List<NodeInfo>> listener) {
         knownNodesListener = listener;
+    }
+
+    /** After each fetch, {@code listener} gets the latest time that the responder's wall clock may show. */
+    public void setClockListener(LongConsumer listener) {
+        clockListener = listener;
     }
 
     @Override
@@ -218,6 +225,7 @@ public final class RemoteTopologySource implements TopologySource {
         private final List<Runnable> callbacks;
         private final List<NodeInfo> candidates;
         private final List<Cancellable> calls = new ArrayList<>();
+        private final long startMs = loop.getMonotonicMs();
         private Cancellable hedgeTimer = Cancellable.NONE;
         private int failureCount;
 
@@ -250,6 +258,9 @@ public final class RemoteTopologySource implements TopologySource {
                     activeNodes.stream()
                             .filter(active -> !knownNodes.isEmpty() && hasSameAddress(active, knownNodes.getFirst()))
                             .forEach(active -> sites.setRememberedSite(active.site()));
+                }
+                if (changes.wallClockMs() > 0) {
+                    clockListener.accept(changes.wallClockMs() + loop.getMonotonicMs() - startMs);
                 }
                 lastResponder = node;
                 failedFetchCount = 0;

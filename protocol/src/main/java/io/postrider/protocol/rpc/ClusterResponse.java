@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers to {@link ClusterRequest}. */
 public sealed interface ClusterResponse extends Response {
-    /** {@code site} is that of the node that answers a client, and otherwise empty. */
+    /** {@code site} and {@code wallClockMs} are those of the node that answers a client, and otherwise empty and 0. */
     @Tag(71)
-    record TopologyChanges(Topology topology, String site) implements ClusterResponse {
+    record TopologyChanges(Topology topology, String site, long wallClockMs) implements ClusterResponse {
         public TopologyChanges(Topology topology) {
-            this(topology, "");
+            this(topology, "", 0);
         }
     }
 

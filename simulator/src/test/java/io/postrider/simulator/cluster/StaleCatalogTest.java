@@ -94,7 +94,7 @@ class StaleCatalogTest {
         cluster.getNetwork()
                 .addFilter((_, _, type, frame, _) -> !(type == FrameType.RESPONSE
                         && ResponseFrame.CODEC.decode(frame).response()
-                                instanceof ClusterResponse.TopologyChanges(Topology changes, String _)
+                                instanceof ClusterResponse.TopologyChanges(Topology changes, String _, long _)
                         && changes.nodes().stream().anyMatch(node -> node.info().id() == unlistedId)));
         fixture.runFor(5000);
         fixture.getMachine(0).destroy();

@@ -175,7 +175,7 @@ public final class TopologyCache {
                     new Response.NotLeader(0, mirrors.get(loop.getRandom().nextInt(1, mirrors.size()))));
         } else {
             responder.accept(new ClusterResponse.TopologyChanges(
-                    listChanges(afterVersion, role), config.node().site()));
+                    listChanges(afterVersion, role), config.node().site(), loop.getWallClockMs()));
         }
     }
 
@@ -262,7 +262,7 @@ public final class TopologyCache {
     }
 
     private void onResponse(Response response) {
-        if (!(response instanceof ClusterResponse.TopologyChanges(Topology changes, String _))
+        if (!(response instanceof ClusterResponse.TopologyChanges(Topology changes, String _, long _))
                 || changes.version() <= snapshot.getVersion()) {
             return;
         }
