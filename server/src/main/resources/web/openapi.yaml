@@ -31,6 +31,7 @@ paths:
                   generation: { type: integer }
                   maxRequestBytes: { type: integer }
                   needsClose: { type: boolean, description: Always true. A sender should end with DELETE /v1/channels. }
+                  wallClockMs: { type: integer, description: The time on the clock of this node. }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels:
     post:

@@ -38,7 +38,8 @@ final class ClusterTimeBound {
         if (isTooFarAhead(timeMs)) {
             throw new PostriderException(
                     ErrorCode.INVALID_ARGUMENT,
-                    name + " " + timeMs + " is " + measureLeadMs(timeMs) + " ms ahead of the cluster's clock; the limit is " + SuppliedTimes.MAX_LEAD_MS);
+                    name + " " + timeMs + " is " + measureLeadMs(timeMs)
+                            + " ms ahead of the cluster's clock; the limit is " + SuppliedTimes.MAX_LEAD_MS);
         }
     }
 

@@ -61,7 +61,12 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private volatile boolean disconnected;
 
-    private PostriderClient(Transport transport, Router router, ClusterFile cluster, NodeCache nodeCache, ClusterTimeBound clusterTime) {
+    private PostriderClient(
+            Transport transport,
+            Router router,
+            ClusterFile cluster,
+            NodeCache nodeCache,
+            ClusterTimeBound clusterTime) {
         super(router);
         this.nodeCache = nodeCache;
         Supplier<Limits> limits = () -> router.getTopology().getSnapshot().getLimits();
@@ -75,7 +80,7 @@ public final class PostriderClient extends ClusterClient implements AutoCloseabl
                 new BodyEncoder(limits),
                 limits,
                 transport.getLoop(0)::isCurrentThread,
- clusterTime,
+                clusterTime,
                 new OpenSenders(Integer.getInteger("postrider.maxSenders", (int)
                         Math.min(Runtime.getRuntime().maxMemory() >> 13, 1 << 19))));
         singleMessages = new SingleMessageSender(router, getRunner(), bufferLimitBytes);

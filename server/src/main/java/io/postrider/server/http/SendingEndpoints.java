@@ -94,7 +94,11 @@ final class SendingEndpoints {
                 call -> allocateGeneration(
                         call,
                         sender,
-                        generation -> call.complete(new OpenedSender(generation, maxRequestBytes.getAsInt(), true, gateway.getRouter().getLoop().getWallClockMs()))));
+                        generation -> call.complete(new OpenedSender(
+                                generation,
+                                maxRequestBytes.getAsInt(),
+                                true,
+                                gateway.getRouter().getLoop().getWallClockMs()))));
     }
 
     CompletableFuture<OpenedChannel> openChannel(Parameters parameters) {

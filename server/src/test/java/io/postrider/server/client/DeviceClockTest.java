@@ -30,7 +30,8 @@ class DeviceClockTest extends ClientFixture {
         long endMs = System.currentTimeMillis();
 
         sender.close().join();
-        assertThat((Long) ((List<?>) awaitBriefcase(mailbox, "times")).getLast()).isBetween(startMs, endMs + 2);
+        assertThat((Long) ((List<?>) awaitBriefcase(mailbox, "times")).getLast())
+                .isBetween(startMs, endMs + 2);
     }
 
     @Test
@@ -40,7 +41,8 @@ class DeviceClockTest extends ClientFixture {
         shiftClock(600_000);
 
         assertThat(assertThrowsWith(
-                        ErrorCode.INVALID_ARGUMENT, () -> sender.send(mailbox, 1, System.currentTimeMillis() + 580_000)))
+                        ErrorCode.INVALID_ARGUMENT,
+                        () -> sender.send(mailbox, 1, System.currentTimeMillis() + 580_000)))
                 .hasMessageContaining("ahead of the cluster's clock");
 
         sender.send(mailbox, 2, System.currentTimeMillis());
