@@ -36,7 +36,8 @@ final class SenderClocks {
         long offsetMs = Objects.requireNonNullElse(time.wallOffsetMs(), 0L);
         boolean hasUnknownAge = false;
         if (isSameTerm) {
-            offsetMs = Math.clamp(offsetMs, maxOffsetMs - (shardClockMs - minShardClockMs), maxOffsetMs);
+            // A client can send any times, so the bounds can overflow.
+            offsetMs = Math.min(Math.max(offsetMs, maxOffsetMs - (shardClockMs - minShardClockMs)), maxOffsetMs);
         } else if (Math.abs(maxOffsetMs - offsetMs) > SenderClock.MIN_AGE_MS) {
             // A Java client repeats a refused batch with an exact bound. A gateway would repeat the same time.
             OptionalLong ageMs = append.registrations().isEmpty()

@@ -178,7 +178,7 @@ public final class ClockAligner {
         mailbox.recordChannelChange(channel.id);
         long startMs = state.getFormatVersion() < 5
                 ? 0
-                : Math.min(block.endMs() - newMs, state.clockMs + mailbox.clockOffsetMs);
+                : Math.max(0, Math.min(block.endMs() - newMs, state.clockMs + mailbox.clockOffsetMs));
         // A repeated close finds its channel closed, and another one may be the only input.
         if (mailbox.isMerging() || (!channel.isInput() && mailbox.hasOneInput())) {
             StageApplier.addPostponement(state, mailbox, channel, startMs, newMs);
