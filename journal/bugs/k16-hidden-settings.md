@@ -64,3 +64,7 @@ They also miss other setters without a parameter, and an accessor that only hand
 and in a closure whose module omits a `/* @__PURE__ */` call of a factory with the same variables.
 
 **Test.** In `HandlerModulesTest`: `unexportedSettingOfAPackageIsShippedOrRefused`, `settingWhoseCallReturnsAValueIsRefused`, `reorderedClosuresOfAModuleAreRefused` and `closureOfAnotherModulesFactoryIsCompared`.
+
+**Blocks, getters and aliases** (`definitions/inner-settings.js`). Every scope of a package now reports all its captured variables, and so do the blocks outside functions in the user's modules.
+The snapshot also missed a primitive that became an object, members below `_`, typed arrays and additions to instances. Sixteen real packages are accepted after an import, as before.
+Blocks inside the functions of the user's modules stay unreported, because their text is part of the code's hash.

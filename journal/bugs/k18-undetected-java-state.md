@@ -57,3 +57,15 @@ The expected failure is `JavaJarTest.privateStateInAnObjectOfAJarsLibraryFailsTh
 
 A tester (a model) gave two briefcase classes one inherited field, as a ring's index in one and an unwritten counter in the other. Once the worker knew the index, it skipped the check for both, and a move reset the counter.
 The known indexes are now kept for each briefcase class (`JavaReloadTest.indexOfOneBriefcaseClassIsStillCheckedInAnother`). One class that uses a field in both ways still passes; 0.5.0 refused it.
+
+## Refusals for new code
+
+`AccumulatorSearch` refuses a definition whose constant is a seeded random generator, a checksum, a digest or an iterator, or a library's object in which a called method adds to a field.
+A comparison of private fields after runs was rejected, because it takes a lazily cached hash for state (`JavaJarTest.accumulatorIsRefusedUnlessItIsTransientOrItsCodeIsAttached`).
+
+For code that is attached in format 5, a nested field follows the rule of the briefcase's own fields: it must affect the output or be a ring's index (`nestedFieldThatTheCodecReadsButDoesNotWriteFailsTheCommit`).
+
+**Still open.** A library's field that is only overwritten, its private collections and its static fields look like caches (`lastValueInAnObjectOfAJarsLibraryIsRefusedOrFailsTheCommit`).
+A counter that is also a ring's index looks like an index (`counterThatIsAlsoTheIndexOfARingFailsTheCommit`). Both are expected failures.
+
+**Cost.** New code must store a stale nested field, as it must in the briefcase class, even if no run uses it. Jackson's `ObjectMapper`, Gson, and a distribution and a spline of Commons Math are accepted; its `SummaryStatistics` is refused.

@@ -38,3 +38,7 @@ as does a stored moment after a format with an era (`N`), which rewrites the loc
 
 **Refusal was not built.** The additions are found during a run, so refusing them would suspend stored groups that hold a moment or a zod schema. Exempting those needs a marker
 in new code, which changes every hash, and keeps all of the rules above.
+
+**Refusal with a marker.** The marker is now in the definition (`hasStrictChecks`, format 5), so no hash changes. For new code, only the caches that moment and zod are known to fill, and lazy getters, are dropped.
+Any other addition makes a copy, or fails the run with its path. Groups that were attached earlier keep the rules above. Stored values of moment, zod 3 and zod 4 gave the same results as before.
+The cost is that a stored object of another package with a cache of patterns now fails its run. The mock of moment in `package-objects.js` therefore has moment's own names.

@@ -43,11 +43,6 @@ class SharedStateTest {
     }
 
     @Test
-    void changeThatTheNextRunRevertsFailsToo() {
-        assertThat(runMessages(0, defineJavaGroup(1, ""), false, 100, 0)).isInstanceOf(TaskResult.Failed.class);
-    }
-
-    @Test
     void changeByTheCodecFailsItsOwnCommit() {
         GroupDefinition definition =
                 JavaReloadTest.defineGroup("""

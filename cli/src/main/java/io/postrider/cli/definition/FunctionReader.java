@@ -116,7 +116,8 @@ final class FunctionReader {
                 .subMap(scope.tree.location.start.offset, scope.tree.location.end.offset)
                 .values()
                 .stream()
-                .filter(reference -> reference.name().equals("__postriderTrack") && reference.scope().function == scope)
+                .filter(reference ->
+                        reference.name().equals("__postriderTrack") && reference.scope().function == scope.function)
                 .map(reference -> ((CallExpressionTree) reference.parent()).arguments.arguments.get(1))
                 .mapToInt(id -> Integer.parseInt(((LiteralExpressionTree) id).literalToken.toString()))
                 .findFirst()

@@ -2,6 +2,7 @@ package io.postrider.cli.module;
 
 import com.google.javascript.jscomp.parsing.parser.trees.BlockTree;
 import com.google.javascript.jscomp.parsing.parser.trees.CallExpressionTree;
+import com.google.javascript.jscomp.parsing.parser.trees.ClassDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.ExpressionStatementTree;
 import com.google.javascript.jscomp.parsing.parser.trees.FunctionDeclarationTree;
 import com.google.javascript.jscomp.parsing.parser.trees.GetAccessorTree;
@@ -21,13 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Makes a module in the console report the captured variables of the scopes that it creates while it loads: its top level, and the
- * functions that this calls or passes to a call. Its factories also report while other modules load. The other functions of a package report
- * the variables that their closures change. Those of the user's modules keep their text, which a definition may ship.
+ * functions that this calls or passes to a call. Its factories also report while other modules load. So do all other scopes of a package, and
+ * the blocks outside functions. The other functions of the user's modules keep their text, which a definition may ship.
  */
 final class LoadScopes {
     private static final int MAX_CALL_DEPTH = 3;
@@ -53,8 +53,11 @@ final class LoadScopes {
                 scopes.instrumentFunction(scope, scopes.formatReport(scope));
             } else if (file.isPackage() && scope.tree instanceof FunctionDeclarationTree) {
                 // Its copies cannot be identified, so it counts as foreign.
-                scopes.instrumentFunction(
-                        scope, scopes.formatReport(scope, file.getWrittenVariables()::contains, "true"));
+                scopes.instrumentFunction(scope, scopes.formatReport(scope, "true"));
+            } else if ((file.isPackage() || scope.function.isTopLevel())
+                    && !scope.isTopLevel()
+                    && !(scope.tree instanceof ClassDeclarationTree)) {
+                StateTracker.insertExpression(scopes.source, editor, scope, scopes.formatReport(scope, "true"));
             }
         }
         return editor.getText() + "\n;"
@@ -156,14 +159,14 @@ final class LoadScopes {
     }
 
     private String formatReport(Scope scope) {
-        return formatReport(scope, variable -> variable.isCaptured, "!!__isLoaded");
+        return formatReport(scope, "!!__isLoaded");
     }
 
-    /** Returns an empty string if no variable of {@code scope} satisfies {@code isReported}. */
-    private String formatReport(Scope scope, Predicate<Scope.Variable> isReported, String isForeignExpression) {
+    /** Returns an empty string if {@code scope} has no captured variable. */
+    private String formatReport(Scope scope, String isForeignExpression) {
         List<String> names = scope.variables.values().stream()
-                .filter(variable -> isReported.test(variable)
-                        && !List.of("this", "arguments").contains(variable.name))
+                .filter(variable ->
+                        variable.isCaptured && !List.of("this", "arguments").contains(variable.name))
                 .map(variable -> variable.name)
                 .toList();
         return names.isEmpty()

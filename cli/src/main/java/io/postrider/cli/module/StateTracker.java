@@ -105,6 +105,11 @@ public final class StateTracker {
         String expression = scope.tree instanceof FunctionDeclarationTree function && function.isAsync
                 ? "__pr.refuseAsync()"
                 : formatTracking(scope.variables.values());
+        insertExpression(source, editor, scope, expression);
+    }
+
+    /** Makes {@code scope}, which is no class, evaluate {@code expression} when it is entered, unless that is empty. */
+    static void insertExpression(ParsedSource source, SourceEditor editor, Scope scope, String expression) {
         if (expression.isEmpty()) {
             return;
         }

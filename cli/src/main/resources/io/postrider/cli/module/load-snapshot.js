@@ -15,7 +15,9 @@
       if (!isObject(value) && typeof value !== 'function' && !includesData) return;
       const expression = key === null ? path : `${path}[${JSON.stringify(key)}]`;
       if (!isObject(value)) leaves.set(expression, value);
-      else if (!visited.has(value) && !ArrayBuffer.isView(value) && !String(key).startsWith('_')) pending.push([expression, value]);
+      else if (value instanceof Date || (ArrayBuffer.isView(value) && 'join' in value)) {
+        if (includesData) leaves.set(expression, value instanceof Date ? value.getTime() : value.join());
+      } else if (!visited.has(value) && (includesData || !String(key).startsWith('_'))) pending.push([expression, value]);
       if (isObject(value)) visited.add(value);
     }
     try {
@@ -26,7 +28,7 @@
         const keys = Object.keys(object);
         for (const key of keys) addValue(path, key, Object.getOwnPropertyDescriptor(object, key).value);
         if (object instanceof Map || object instanceof Set) addValue(`[...${path}]`, null, [...object]);
-        if (Array.isArray(object) || Object.getPrototypeOf(object) === Object.prototype) addValue(`Object.keys(${path}).length`, null, keys.length);
+        addValue(`Object.keys(${path}).length`, null, keys.length);
       }
     } catch {} // The variable is not initialized, or a proxy refuses to be listed.
     return leaves;
@@ -38,7 +40,7 @@
     const leaves = watcher?.leaves?.size > 0 ? listLeaves(watcher) : new Map();
     for (const [expression, value] of leaves) {
       const loaded = watcher.leaves.get(expression);
-      if (!watcher.leaves.has(expression) || Object.is(loaded, value)) continue;
+      if (watcher.leaves.has(expression) ? Object.is(loaded, value) : !watcher.includesData) continue;
       if (watcher.includesData || Function.prototype.toString.call(loaded) === Function.prototype.toString.call(value)) return expression;
     }
     return null;

@@ -55,7 +55,8 @@ class HandlerModulesTest {
                 "module-decoders",
                 "empty-bind",
                 "repeated-replacement",
-                "unreadable-briefcase"
+                "unreadable-briefcase",
+                "inner-settings"
             })
     void scriptPassesItsAssertions(String name, @TempDir Path directory) {
         Commands.runCommand("run", "src/test/resources/definitions/" + name + ".js", directory.toString())
@@ -124,7 +125,6 @@ class HandlerModulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "N86", withExceptions = AssertionError.class)
     void addedPatternOfAPrivatelyHeldPackageInstanceIsStoredOrRefused(@TempDir Path directory) {
         scriptPassesItsAssertions("added-package-pattern", directory);
     }

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -76,7 +77,7 @@ final class BriefcaseCodec {
     }
 
     /** Throws {@link IllegalArgumentException} if the group has state that the result would not restore. */
-    byte[] encode(Object briefcase) {
+    byte[] encode(Object briefcase, boolean isStrict) {
         BriefcaseWriter writer = writeBriefcase(briefcase);
         byte[] value = writer.toByteArray();
         try {
@@ -88,7 +89,7 @@ final class BriefcaseCodec {
         List<TypeHint> hints = writer.getHints();
         if (briefcase != null && !listFields(briefcase.getClass()).isEmpty()) {
             Supplier<Object> restore = () -> reader.readBriefcase(value, hints, handlers::readBriefcase);
-            checkFields(briefcase, restore.get(), List.of(), restore);
+            checkFields(briefcase, restore.get(), List.of(), restore, isStrict);
         }
         // It comes last, because the group's codec can change a constant too.
         constants.checkUnchanged();
@@ -108,7 +109,8 @@ final class BriefcaseCodec {
     }
 
     /** {@code ownerPath} leads from the briefcase to {@code live} and {@code restored}. */
-    private void checkFields(Object live, Object restored, List<Field> ownerPath, Supplier<Object> restore) {
+    private void checkFields(
+            Object live, Object restored, List<Field> ownerPath, Supplier<Object> restore, boolean isStrict) {
         if (!live.getClass().isInstance(restored)) {
             return;
         }
@@ -116,7 +118,7 @@ final class BriefcaseCodec {
             Object expected = Constants.readField(field, live);
             Object actual = Constants.readField(field, restored);
             if (isLost(expected, actual)) {
-                checkLostField(live.getClass(), ownerPath, field, expected, restore);
+                checkLostField(live.getClass(), ownerPath, field, expected, restore, isStrict);
             } else if (expected != null
                     && actual != null
                     && ownerPath.size() < MAX_OWNER_DEPTH
@@ -124,25 +126,27 @@ final class BriefcaseCodec {
                     && constants.findPath(actual) == null) {
                 List<Field> path = new ArrayList<>(ownerPath);
                 path.add(field);
-                checkFields(expected, actual, path, restore);
+                checkFields(expected, actual, path, restore, isStrict);
             }
         }
     }
 
     /**
      * Refuses a field that comes back with another value and has no effect on what is written. A field that has one,
-     * such as the start index of a ring buffer, may be normalized. In a nested object, a field that is read may also be stale.
+     * such as the start index of a ring buffer, may be normalized. Unless {@code isStrict}, a nested field that is read may also be stale.
      */
     private void checkLostField(
             Class<?> ownerClass,
             List<Field> ownerPath,
             Field field,
             @Nullable Object expected,
-            Supplier<Object> restore) {
-        // Subclasses may use an inherited field differently.
-        String fieldName =
-                ownerClass.getName() + ":" + field.getDeclaringClass().getName() + "." + field.getName();
-        if (ownerPath.isEmpty() && loader.getIndexFieldNames().contains(fieldName)) {
+            Supplier<Object> restore,
+            boolean isStrict) {
+        boolean needsIndex = isStrict || ownerPath.isEmpty();
+        // Subclasses may use an inherited field differently, and a codec may write only one of two rings in order.
+        String fieldName = ownerPath + ownerClass.getName() + ":"
+                + field.getDeclaringClass().getName() + "." + field.getName();
+        if (needsIndex && loader.getIndexFieldNames().contains(fieldName)) {
             return;
         }
         Object probe = restore.get();
@@ -152,13 +156,13 @@ final class BriefcaseCodec {
             return;
         }
         if (!loader.getWrittenFields().hasField(field)
-                || (ownerPath.isEmpty() && !isElementIndex(field, expected, restore))) {
+                || (needsIndex && !isElementIndex(ownerPath, field, expected, restore))) {
             throw new IllegalArgumentException("writeBriefcase and readBriefcase lose the field '"
                     + field.getName() + "' of "
                     + field.getDeclaringClass().getName()
                     + "; store it, or declare a cache or buffer as transient");
         }
-        if (ownerPath.isEmpty()) {
+        if (needsIndex) {
             loader.getIndexFieldNames().add(fieldName);
         }
     }
@@ -176,12 +180,13 @@ final class BriefcaseCodec {
     }
 
     /** Returns whether {@code field} lacks an effect only because the elements that it selects are equal, or their count is 0. */
-    private boolean isElementIndex(Field field, @Nullable Object expected, Supplier<Object> restore) {
+    private boolean isElementIndex(
+            List<Field> ownerPath, Field field, @Nullable Object expected, Supplier<Object> restore) {
         if (!(expected instanceof Integer || expected instanceof Long)) {
             return false;
         }
         try {
-            return hasEffectOnSamples(field, expected, restore);
+            return hasEffectOnSamples(ownerPath, field, expected, restore);
         } finally {
             // The group's code has seen sample values, and its caches may keep what it derived from them.
             if (constants.hasUncheckedState() || loader.hasUncheckedState()) {
@@ -190,14 +195,15 @@ final class BriefcaseCodec {
         }
     }
 
-    private boolean hasEffectOnSamples(Field field, Object expected, Supplier<Object> restore) {
+    private boolean hasEffectOnSamples(List<Field> ownerPath, Field field, Object expected, Supplier<Object> restore) {
         // An object that two restored briefcases share belongs to a cache, and so may be part of live briefcases.
-        Set<Object> earlierObjects = DistinctElements.collectObjects(restore.get(), this::listFields);
+        Set<Object> earlierObjects =
+                DistinctElements.collectObjects(findOwner(restore.get(), ownerPath), this::listFields);
         Predicate<Object> isShared = object -> earlierObjects.contains(object) || constants.findPath(object) != null;
         UndoLog undoLog = new UndoLog();
         DistinctElements elements = new DistinctElements(isShared, undoLog, this::listFields, loader, false);
         DistinctElements control = new DistinctElements(isShared, undoLog, this::listFields, loader, true);
-        Object restored = restore.get();
+        Object restored = findOwner(restore.get(), ownerPath);
         List<ProbeChange> changes = new ArrayList<>(List.<ProbeChange>of(DistinctElements::varyContainers));
         for (Field container : elements.listContainers(restored)) {
             // One other element shows an index even if the codec cannot write it. A codec that skips nulls needs
@@ -220,14 +226,15 @@ final class BriefcaseCodec {
             for (Field count : counts) {
                 ProbeTest hasEffect = writer -> {
                     Object probe = restore.get();
+                    Object owner = findOwner(probe, ownerPath);
                     try (undoLog) {
                         if (!count.equals(field)) {
-                            undoLog.setField(probe, count, 1);
+                            undoLog.setField(owner, count, 1);
                         }
                         if (writer != null) {
-                            change.apply(writer, probe);
+                            change.apply(writer, owner);
                         }
-                        return affectsOutput(probe, List.of(), field, expected);
+                        return affectsOutput(probe, ownerPath, field, expected);
                     }
                 };
                 try {
@@ -246,15 +253,19 @@ final class BriefcaseCodec {
 
     private @Nullable Output writeWithField(Object probe, List<Field> ownerPath, Field field, @Nullable Object value) {
         try (UndoLog undoLog = new UndoLog()) {
-            Object owner = probe;
-            for (Field step : ownerPath) {
-                owner = step.get(owner);
-            }
-            undoLog.setField(owner, field, value);
+            undoLog.setField(findOwner(probe, ownerPath), field, value);
             return writeProbe(probe);
         } catch (IllegalAccessException | RuntimeException _) {
             return null;
         }
+    }
+
+    private static Object findOwner(Object briefcase, List<Field> ownerPath) {
+        Object owner = briefcase;
+        for (Field step : ownerPath) {
+            owner = Objects.requireNonNull(Constants.readField(step, owner));
+        }
+        return owner;
     }
 
     private Output writeProbe(Object probe) {

@@ -7,6 +7,7 @@ import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.time.temporal.Temporal;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Collection;
@@ -63,6 +64,9 @@ final class Constants {
     private final Map<String, Object> valuesByFieldPath = new LinkedHashMap<>();
     private final Queue<Object> unvisited = new ArrayDeque<>();
     private final ConstantSnapshots snapshots;
+
+    /** The objects whose private fields no snapshot covers. */
+    private final List<String> opaquePaths = new ArrayList<>();
 
     private boolean hasUncheckedState;
 
@@ -122,6 +126,25 @@ final class Constants {
                         + " read the clock and random numbers in createBriefcase, or declare the field as transient");
             }
         });
+    }
+
+    /** Throws if an object accumulates state that {@link #checkUnchanged} cannot see. {@code other} is a second copy of the classes. */
+    void checkAccumulators(Constants other, AccumulatorSearch search) {
+        if (parent != null) {
+            parent.checkAccumulators(other, search);
+        }
+        for (String path : opaquePaths) {
+            String state;
+            try {
+                state = search.describeState(Objects.requireNonNull(objectsByPath.get(path)), other.findObject(path));
+            } catch (NoClassDefFoundError _) {
+                continue; // A field has a type of an optional dependency.
+            }
+            if (state != null) {
+                throw new IllegalArgumentException(path + " holds " + state + ", so a move would reset it;"
+                        + " keep state in the briefcase, or declare a cache or buffer as transient");
+            }
+        }
     }
 
     /** Returns whether a field is transient, or has an object whose changes {@link #checkUnchanged} cannot see. */
@@ -245,7 +268,10 @@ final class Constants {
                 if (object.getClass().isArray()) {
                     snapshots.watchPrimitives(path, object);
                 } else {
-                    hasUncheckedState |= mayHaveHiddenState(object);
+                    if (mayHaveHiddenState(object)) {
+                        hasUncheckedState = true;
+                        opaquePaths.add(path);
+                    }
                     watchPublicFields(path, object);
                 }
             }

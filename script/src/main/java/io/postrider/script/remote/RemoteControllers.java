@@ -71,7 +71,8 @@ final class RemoteControllers implements ControllerEvaluator {
                     GroupSpec.ErrorPolicy.SUSPEND,
                     timeoutMs.getAsInt(),
                     System.currentTimeMillis(),
-                    0);
+                    0,
+                    true);
         });
     }
 
