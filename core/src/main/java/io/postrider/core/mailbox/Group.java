@@ -481,7 +481,7 @@ public final class Group extends GroupExecution {
         return count == 0 ? 0 : MailboxSizes.TIMER_BYTES * (count + 1L) + (timers == null ? 0 : timers.getNameBytes());
     }
 
-    long getTimerBytes() {
+    public long getTimerBytes() {
         return timers == null ? 0 : timers.getByteCount();
     }
 

@@ -12,6 +12,8 @@ import io.postrider.simulator.history.SendStream;
 import io.postrider.simulator.history.SentMessage;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Blocked time postpones only the timers that were not due at its start, also in a mailbox that lags. */
 class BlockIntervalTest {
@@ -51,6 +53,18 @@ class BlockIntervalTest {
         test.sendHeartbeats(device, 3000);
         assertThat(test.listMarks()).containsExactly(Uncertainty.NONE);
         assertThat(test.alarms.getFirst().nowMs() - firstMs[0]).isBetween(TIMEOUT_MS - 20L, TIMEOUT_MS + 20L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void blockOfTheRemainingSenderHidesNoSilenceOfAClosedOne(boolean isNamed) {
+        test.scenario.sendMessages(device, 1);
+        SendStream closing = test.openStream(isNamed ? "device" : null, "rig");
+        test.sendHeartbeats(closing, 500);
+        closing.sender.getSession().close(() -> {});
+        test.scheduler.runFor(300);
+        test.blockSender(device, 3000);
+        assertThat(test.alarms).hasSize(1);
     }
 
     @Test

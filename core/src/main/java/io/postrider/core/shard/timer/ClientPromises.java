@@ -7,6 +7,7 @@ import io.postrider.core.shard.term.Leadership;
 import io.postrider.core.shard.term.ShardClock;
 import io.postrider.core.shard.timer.InputQueries.Reading;
 import io.postrider.core.shard.timer.apply.ClockAligner;
+import io.postrider.core.shard.timer.apply.ClosedSenders;
 import io.postrider.core.shard.timer.state.InputProgress;
 import io.postrider.core.shard.timer.state.SenderClock;
 import io.postrider.core.state.Command;
@@ -422,7 +423,11 @@ final class ClientPromises {
         if (reading == null || !isOwner(stream.device, channel)) {
             return;
         }
-        if (progress != null && blockedMs > 0 && progress.isPresent && InputQueries.mustLogBlocks(mailbox)) {
+        if (progress != null
+                && blockedMs > 0
+                && progress.isPresent
+                && (InputQueries.mustLogBlocks(mailbox)
+                        || ClosedSenders.mayHaveTimer(mailbox, channel, frontier.targetMs - blockedMs))) {
             queries.proposeAlignment(mailbox, channel, reading, progress.sequence);
         } else if (InputQueries.isMisaligned(mailbox, channel, reading)) {
             frontier.awaitsAlignment = true;

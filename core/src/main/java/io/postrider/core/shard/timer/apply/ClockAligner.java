@@ -179,8 +179,8 @@ public final class ClockAligner {
         long startMs = state.getFormatVersion() < 5
                 ? 0
                 : Math.max(0, Math.min(block.endMs() - newMs, state.clockMs + mailbox.clockOffsetMs));
-        // A repeated close finds its channel closed, and another one may be the only input.
-        if (mailbox.isMerging() || (!channel.isInput() && mailbox.hasOneInput())) {
+        if (mailbox.isMerging()
+                || (state.getFormatVersion() >= 5 && ClosedSenders.mayHaveTimer(mailbox, channel, startMs))) {
             StageApplier.addPostponement(state, mailbox, channel, startMs, newMs);
             long totalMs = Math.max(newMs, channel.isLink() ? 0 : blockedMs);
             long fromMs =
